@@ -1,0 +1,136 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Tables on which a pass makes a wrong decision. */
+class RepairDecisionTest {
+  private final ClusterFixture fixture = new ClusterFixture(2, 3);
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void filledCellResolvesAConflictOfProtectedColumns() {
+    loadRowsWithNullState();
+    fixture.admin.setRules(
+        TABLE, "zip -> state\nzip -> city where state is null\nprotect zip, city");
+
+    expectAbortOfRepairableTable("all its columns are protected");
+  }
+
+  @Test
+  void filledCellResolvesAConflictOfReferenceValues() {
+    loadRowsWithNullState();
+    Table reference =
+        fixture.client.openTable(
+            fixture.admin.createTable(
+                "cities", Schema.of(List.of("id", "city"), List.of("id"), List.of())));
+    reference.put(Key.of("0"), Map.of("city", "Salem"));
+    reference.put(Key.of("1"), Map.of("city", "Lynn"));
+    fixture.admin.setRules(
+        TABLE, "id -> city from cities\nzip -> city where state is null\nprotect zip\nid -> state");
+
+    expectAbortOfRepairableTable("the pass found no repair");
+  }
+
+  @Test
+  void preferLatestDoesNotCopyAStreetToTheRowsOfADefaultPhone() {
+    List<String> lines = new ArrayList<>();
+    for (int row = 0; row < 4200; row++) {
+      lines.add(
+          row < 200
+              ? "%d,123-456-7890,Elm%d,%d".formatted(row, row * 37, row + 1)
+              : "%d,617-555-%d,Oak%2$d,1".formatted(row, 1000 + row / 4));
+    }
+    loadLines("id,phone,street,time", lines);
+    fixture.admin.setRules(TABLE, "phone -> street\nprefer latest time for street");
+
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+
+    long rowCount = countMatchingCells("street", "Elm" + 199 * 37);
+    expectFailure(
+        "200 rows have the newest street",
+        () -> assertThat(rowCount).as("%d rows have the newest street", rowCount).isOne());
+  }
+
+  @Test
+  void majorityWithReorderedWordsWins() {
+    var random = new Random(1);
+    List<String> lines = new ArrayList<>();
+    for (int book = 0; book < 1000; book++) {
+      int page = random.nextInt(100, 900);
+      String section =
+          random.ints(10, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
+      int rowCount = book < 20 ? 15 : book < 30 ? 12 : 7;
+      for (int row = 0; row < rowCount; row++) {
+        String pages = book < 30 && row < 12 ? section + " " + page : page + " " + section;
+        lines.add("%d,B%d,%s,S%d".formatted(lines.size(), book, pages, random.nextInt(12)));
+      }
+    }
+    loadLines("id,book,pages,source", lines);
+    fixture.admin.setRules(TABLE, "book -> pages");
+
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+
+    long cellCount = countMatchingCells("pages", "[a-z]+ [0-9]+");
+    expectFailure(
+        "cells in the majority's word order",
+        () ->
+            assertThat(cellCount)
+                .as("cells in the majority's word order")
+                .isEqualTo(20 * 15 + 10 * 12));
+  }
+
+  private void loadRowsWithNullState() {
+    loadLines("id,zip,city,state", List.of("2,01970,Salem,MA"));
+    Table table = fixture.client.openTable(TABLE);
+    table.put(Key.of("0"), Map.of("zip", "01970", "city", "Salem"));
+    table.put(Key.of("1"), Map.of("zip", "01970", "city", "Lynn"));
+  }
+
+  /** Also asserts that a state in rows 0 and 1 is a repair. */
+  private void expectAbortOfRepairableTable(String expectedReason) {
+    String abortReason = runPass().getAbortReason();
+    expectFailure(expectedReason, () -> assertThat(abortReason).isEmpty());
+
+    for (String id : List.of("0", "1")) {
+      fixture.client.openTable(TABLE).put(Key.of(id), Map.of("state", "MA"));
+    }
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  private void loadLines(String header, List<String> lines) {
+    fixture.loadRows(
+        List.of(header.split(",")),
+        lines.stream().map(line -> List.of(line.split(",", -1))).toList());
+  }
+
+  private Pass runPass() {
+    return fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
+  }
+
+  private long countMatchingCells(String column, String regex) {
+    return fixture.client.openTable(TABLE).scan(Scan.ALL).toList().stream()
+        .map(row -> row.getText(column))
+        .filter(cell -> cell != null && cell.matches(regex))
+        .count();
+  }
+}
