@@ -64,9 +64,10 @@ final class WriteDeduplicator {
     if (response != null) {
       return response;
     }
-    return id.getSequence() < session.firstRetainedSequence
-        ? EVICTED
-        : refuseIfEvicted(id, session.evictedPosition);
+    if (id.getSequence() < session.firstRetainedSequence) {
+      return !id.getRetry() && id.getChecksKnownPosition() ? createOutdatedResponse() : EVICTED;
+    }
+    return refuseIfEvicted(id, session.evictedPosition);
   }
 
   void recordResponse(WriteId id, WriteResponse response) {
@@ -126,12 +127,15 @@ final class WriteDeduplicator {
     if (id.getRetry()) {
       return EVICTED;
     }
-    return id.getChecksKnownPosition()
-        ? WriteResponse.newBuilder()
-            .setStatus(WriteResponse.Status.KNOWN_POSITION_OUTDATED)
-            .setPosition(sessions.lastEntry().getValue().lastPosition)
-            .build()
-        : null;
+    return id.getChecksKnownPosition() ? createOutdatedResponse() : null;
+  }
+
+  /** Only for a first attempt, whose response the client ignores once it has sent a retry. */
+  private WriteResponse createOutdatedResponse() {
+    return WriteResponse.newBuilder()
+        .setStatus(WriteResponse.Status.KNOWN_POSITION_OUTDATED)
+        .setPosition(sessions.lastEntry().getValue().lastPosition)
+        .build();
   }
 
   private final class Session {

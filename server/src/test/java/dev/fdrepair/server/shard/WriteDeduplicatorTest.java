@@ -74,6 +74,28 @@ class WriteDeduplicatorTest {
         .allMatch(id -> requireNonNull(deduplicator.findResponse(id.build())).getPosition() > 0);
   }
 
+  @Test
+  void firstAttemptBelowDiscardedResponsesIsSentAgainButNeverExecuted() {
+    for (long client = 0; client < 40; client++) {
+      for (long sequence = 1; sequence <= 1_000; sequence++) {
+        executeWrite(createId(client, sequence));
+      }
+    }
+
+    // Sequence 0 has never been executed. Sequence 1 has, so its first attempt is a delayed copy.
+    for (long sequence = 0; sequence <= 1; sequence++) {
+      WriteId.Builder id = createId(0, sequence).setChecksKnownPosition(true);
+      assertThat(deduplicator.findResponse(id.build()))
+          .isEqualTo(
+              WriteResponse.newBuilder()
+                  .setStatus(Status.KNOWN_POSITION_OUTDATED)
+                  .setPosition(position)
+                  .build());
+      assertIsEvicted(id.setRetry(true));
+    }
+    executeWrite(createId(0, 1_001).setChecksKnownPosition(true).setKnownPosition(position));
+  }
+
   @CanIgnoreReturnValue
   private WriteResponse executeWrite(WriteId.Builder id) {
     assertThat(deduplicator.findResponse(id.build())).isNull();
