@@ -77,13 +77,14 @@ public final class JobCoordinator {
       return runWorkers(type, parameters, attempt);
     }
     // A job that waits for a node must not make others wait.
-    var _ = awaitAssignment(type, attempt);
+    var _ = awaitAssignment(type, attempt, attempt.number());
     return admission.runJob(attempt, () -> runWorkers(type, parameters, attempt));
   }
 
   private <P extends MessageLite, R extends MessageLite> JobResult<R> runWorkers(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
-    SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(type, attempt);
+    SortedMap<Integer, List<Integer>> shardsByNode =
+        awaitAssignment(type, attempt, attempt.number());
     if (type.kind() != JobType.Kind.LEADER && attempt.number() == 1) {
       // A node that has just lost its elections may still have a share of the retained index.
       ShardAssignment.listFollowerNodes(attempt.leadership().getLiveness().getStatuses())
@@ -105,19 +106,33 @@ public final class JobCoordinator {
     return awaitWorkers(type, monitors, attempt);
   }
 
-  /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
+  /**
+   * Like {@link #runJob}, for an attempt that an earlier leader has opened. An attempt without
+   * workers fails only once the next one could start, so that a waiting job does not lose an
+   * attempt with each change of the leader.
+   */
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
-    return admission.runJob(attempt, () -> adoptWorkers(type, attempt));
+    Optional<JobResult<R>> result =
+        admission.runJob(
+            attempt,
+            () ->
+                attempt
+                    .cancellation()
+                    .await(findAnyWorker(attempt.getJobId()))
+                    .map(request -> adoptWorkers(type, request, attempt)));
+    if (result.isPresent()) {
+      return result.get();
+    }
+    var _ = awaitAssignment(type, attempt, attempt.number() + 1);
+    return admission.runJob(
+        attempt,
+        () -> {
+          throw new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers");
+        });
   }
 
   private <R extends MessageLite> JobResult<R> adoptWorkers(
-      JobType<?, R> type, JobAttempt attempt) {
-    StartJobRequest request =
-        attempt
-            .cancellation()
-            .await(findAnyWorker(attempt.getJobId()))
-            .orElseThrow(() ->
-                new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers"));
+      JobType<?, R> type, StartJobRequest request, JobAttempt attempt) {
     List<WorkerMonitor> monitors = createMonitors(JobMethods.listWorkerNodes(request), attempt);
     FanOut.startCalls(monitors.size(), index -> monitors.get(index).startPolling());
     return awaitWorkers(type, monitors, attempt);
@@ -174,9 +189,9 @@ public final class JobCoordinator {
   }
 
   private SortedMap<Integer, List<Integer>> awaitAssignment(
-      JobType<?, ?> type, JobAttempt attempt) {
+      JobType<?, ?> type, JobAttempt attempt, int attemptNumber) {
     // In a first attempt, a shard has just appended the marker, so only a heartbeat can be missing.
-    boolean allowsFollowers = type.kind() == JobType.Kind.ANY_REPLICA && attempt.number() > 1;
+    boolean allowsFollowers = type.kind() == JobType.Kind.ANY_REPLICA && attemptNumber > 1;
     long deadlineNanos = scheduler.getNanoTime() + attempt.availability().timeout().toNanos();
     while (true) {
       List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();

@@ -155,6 +155,27 @@ class PassCoordinationTest {
   }
 
   @Test
+  void waitingPassSurvivesManyControllerLeaderChanges() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int number =
+        startPassAndKillNode(
+            PassOptions.newBuilder().setRequireAllNodes(true).build(), WORKER_ONLY_NODE);
+    for (int changeCount = 0; changeCount < 6; changeCount++) {
+      fixture.simulation.runFor(Duration.ofSeconds(8));
+      int leader = fixture.cluster.getStatus().getControllerLeader();
+      SimulatedScheduler paused = fixture.cluster.getProcess(leader).getScheduler();
+      paused.pause();
+      fixture.simulation.runFor(Duration.ofSeconds(6));
+      paused.resume();
+    }
+
+    fixture.cluster.startNode(WORKER_ONLY_NODE);
+
+    assertThat(fixture.awaitPass(number).getAbortReason()).isEmpty();
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
   void isolationForOneSecondCostsNoAttempt() {
     fixture.loadDirtyTable(GROUP_COUNT);
     SimulatedNetwork network = fixture.simulation.getNetwork();
