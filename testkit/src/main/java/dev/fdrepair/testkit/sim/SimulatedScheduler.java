@@ -40,6 +40,7 @@ public final class SimulatedScheduler implements Scheduler {
   private int peakTaskCount;
   private OptionalDouble speed = OptionalDouble.empty();
   private boolean isPaused;
+  private boolean areSerialExecutorsBlocked;
   private boolean isClosed;
 
   SimulatedScheduler(Simulation simulation) {
@@ -57,6 +58,13 @@ public final class SimulatedScheduler implements Scheduler {
     isPaused = false;
     deferredActions.forEach(this::runSoon);
     deferredActions.clear();
+  }
+
+  /**
+   * Stops every serial executor permanently, as a hung disk does. Handlers and timers still run.
+   */
+  public void blockSerialExecutors() {
+    areSerialExecutorsBlocked = true;
   }
 
   /** Fixes the result of {@link #measureSpeed}, which is otherwise random in each call. */
@@ -114,7 +122,9 @@ public final class SimulatedScheduler implements Scheduler {
     Queue<Runnable> actions = new ArrayDeque<>();
     return action -> {
       actions.add(action);
-      runSoon(() -> actions.remove().run());
+      if (!areSerialExecutorsBlocked) {
+        runSoon(() -> actions.remove().run());
+      }
     };
   }
 

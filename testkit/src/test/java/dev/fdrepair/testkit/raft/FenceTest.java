@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.raft;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.server.raft.Placement;
@@ -79,6 +80,22 @@ class FenceTest {
 
     assertRecovery();
     cluster.assertConvergence(rebuilt);
+  }
+
+  @Test
+  void groupRecoversFromARestartBesideAHungDisk() {
+    startCluster(5, 3);
+    cluster.processes[2].getScheduler().blockSerialExecutors();
+    cluster.services[2].setDiskHangDetector(() -> true);
+    cluster.runForSeconds(20);
+    cluster.commitCommands(10);
+
+    restartWithDisk(0, cluster.disks[0]);
+    cluster.runForSeconds(30);
+
+    expectFailure(
+        "AWAITING_REPORTS",
+        () -> assertThat(cluster.getStatus(0).state()).isEqualTo(ReplicaState.ACTIVE));
   }
 
   @Test

@@ -48,7 +48,7 @@ final class RaftCluster implements AutoCloseable {
   /** By node, the number of moves of each node that it knows of. */
   final int[][] replacementCounts;
 
-  private final RaftService[] services;
+  final RaftService[] services;
   private final int snapshotInterval;
   private final Map<Long, String> commandsByPosition = new HashMap<>();
   private int commandCount;
