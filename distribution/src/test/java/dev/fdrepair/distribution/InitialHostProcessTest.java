@@ -21,7 +21,8 @@ class InitialHostProcessTest {
     runNode(cluster, List.of("a", "a", "b", "b", "c", "c"));
 
     assertThatThrownBy(() -> runNode(cluster, List.of("a", "a", "b", "d", "c", "c")))
-        .hasMessageContaining("initial_host");
+        .hasMessageContaining("initial_host")
+        .hasMessageContaining("start the node with an empty one");
 
     runNode(cluster, List.of("x", "x", "y", "y", "z", "z"));
   }

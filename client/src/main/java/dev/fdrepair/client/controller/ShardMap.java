@@ -113,17 +113,18 @@ public final class ShardMap {
 
   /** Returns the number of the node's moves that the configuration or the changes show. */
   public int getReplacementCount(int nodeId) {
+    return Math.max(config.getNode(nodeId).replacementCount(), getRecordedReplacementCount(nodeId));
+  }
+
+  /** Returns the number of the node's moves that the changes show. */
+  public int getRecordedReplacementCount(int nodeId) {
     AddressChange change = addressChangesByNode.get(nodeId);
-    return Math.max(
-        config.getNode(nodeId).replacementCount(),
-        change == null ? 0 : getReplacementCount(change));
+    return change == null ? 0 : getReplacementCount(change);
   }
 
   /** Whether the configuration counts a move of the node that the changes do not have. */
   public boolean hasUnrecordedMove(int nodeId) {
-    AddressChange change = addressChangesByNode.get(nodeId);
-    return config.getNode(nodeId).replacementCount()
-        > (change == null ? 0 : getReplacementCount(change));
+    return config.getNode(nodeId).replacementCount() > getRecordedReplacementCount(nodeId);
   }
 
   /** Whether the node's configured host is neither its initial one nor that of its last move. */

@@ -30,12 +30,20 @@ public final class MembershipClient {
   /**
    * Directs all nodes and clients to {@code address} for {@code nodeId}. A node that then starts
    * there with that id copies its replicas from the others. Fails with FAILED_PRECONDITION if the
-   * node is still running, and with INVALID_INPUT if another node uses the address.
+   * node is still running or another request moves it first, and with INVALID_INPUT if another node
+   * uses the address.
    */
   public CompletableFuture<Empty> replaceNode(int nodeId, NodeAddress address) {
-    return controller.changeState(
-        REPLACE_NODE,
-        AddressChange.newBuilder().setNodeId(nodeId).setAddress(address.toString()).build());
+    return controller
+        .readShardMap()
+        .thenCompose(shardMap ->
+            controller.changeState(
+                REPLACE_NODE,
+                AddressChange.newBuilder()
+                    .setNodeId(nodeId)
+                    .setAddress(address.toString())
+                    .setReplacementCount(shardMap.getRecordedReplacementCount(nodeId) + 1)
+                    .build()));
   }
 
   public CompletableFuture<RebuildProgress> getRebuildProgress(int nodeId) {

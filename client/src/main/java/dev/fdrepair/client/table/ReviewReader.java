@@ -141,6 +141,7 @@ public final class ReviewReader {
               .setShard(shard)
               .setTableId(table.getTableId())
               .setOperationId(pass.getOperationId())
+              .setStartTimeMillis(pass.getSnapshotTimeMillis())
               .setPageSize(BUFFERED_DECISION_COUNT / table.partitioner().getShardCount());
       nextPage = fetchPage(0);
     }

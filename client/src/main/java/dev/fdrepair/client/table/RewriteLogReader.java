@@ -74,6 +74,7 @@ public final class RewriteLogReader {
     return RewriteLogRequest.newBuilder()
         .setTableId(table.getTableId())
         .setOperationId(pass.getOperationId())
+        .setStartTimeMillis(pass.getSnapshotTimeMillis())
         .setOpenedVersion(table.fetchOpenedVersion(pass))
         .addAllDecisionIds(decisionIds)
         .build();

@@ -1,5 +1,6 @@
 package dev.fdrepair.distribution.cli;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,7 +34,7 @@ class ReplacedNodeProcessTest {
 
   @BeforeAll
   static void replaceNode() throws IOException {
-    var _ = LocalCluster.create(CLUSTER.resolvePath("spare"), 3, OptionalInt.empty());
+    var _ = LocalCluster.create(CLUSTER.resolvePath("spare"), 4, OptionalInt.empty());
     CLUSTER.createTable("contacts", "id,zip,city\n1,2,3\n", "zip -> city\n");
     CLUSTER.runJson("cluster stop");
     DiskDamage.copyDirectory(CLUSTER.resolvePath("cluster"), CLUSTER.resolvePath("former"));
@@ -121,6 +122,37 @@ class ReplacedNodeProcessTest {
                       2, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT)
                   ::join)
           .hasMessageContaining("cluster directory is outdated");
+    }
+  }
+
+  @Test
+  void copyThatMovesToTheRetiredAddressRefusesOutdatedClients() throws IOException {
+    Path path = CLUSTER.resolvePath("moved-copy");
+    DiskDamage.copyDirectory(CLUSTER.resolvePath("backup"), path);
+    var directory = new ClusterDirectory(path);
+    directory.writeConfig(
+        directory
+            .readConfig()
+            .withAddress(0, getSpareAddress(0))
+            .withAddress(1, getSpareAddress(1))
+            .withAddress(2, getSpareAddress(3)));
+    NodeAddress retiredAddress = getFormerDirectory().readConfig().getNode(2).address();
+
+    try (var copy = LocalCluster.open(path);
+        Transport outdatedClient = NettyTransport.connect(getFormerDirectory(), Role.ADMIN)) {
+      copy.start(NODE_OPTIONS);
+      copy.getNode(2).kill();
+      CommandResult.runCommand(
+              path, "cluster replace-node 2 --cluster DIR --address " + retiredAddress)
+          .assertExitCode(0);
+
+      var response =
+          outdatedClient.call(2, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT);
+      expectFailure(
+          "Expecting code to raise a throwable",
+          () ->
+              assertThatThrownBy(response::join)
+                  .hasMessageContaining("cluster directory is outdated"));
     }
   }
 

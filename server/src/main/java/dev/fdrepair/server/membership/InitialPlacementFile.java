@@ -31,7 +31,8 @@ public final class InitialPlacementFile {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "cluster.properties places the shards differently than at the last start. Keep each zone, and for each changed host add node.K.initial_host=OLD_HOST."
-              + " If it does describe the cluster as it was created, delete "
+              + " If it does describe the cluster as it was created and all other nodes run, move this data directory aside and start the node with an empty one;"
+              + " if they refuse that correct file too, delete "
               + path);
     }
   }

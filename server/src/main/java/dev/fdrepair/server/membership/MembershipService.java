@@ -120,6 +120,13 @@ public final class MembershipService {
     if (currentAddress.equals(NodeAddress.parse(change.getAddress()))) {
       return controller.readCatalog();
     }
+    if (controller.getShardMap().getRecordedReplacementCount(change.getNodeId())
+        >= change.getReplacementCount()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "another request has moved node %d to %s since this one began"
+              .formatted(change.getNodeId(), currentAddress));
+    }
     return controller.executeCommand(
         CatalogCommand.newBuilder().setSetAddress(addFormerAddresses(change, currentAddress)));
   }

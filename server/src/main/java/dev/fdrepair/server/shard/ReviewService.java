@@ -51,7 +51,8 @@ final class ReviewService {
         .readInTask(
             ShardReplica.selectLiveTable(request.getTableId()),
             table -> {
-              RewriteLog log = table.getRewriteLog(request.getOperationId());
+              RewriteLog log =
+                  table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());
               return () -> readDecisionPage(log.getDecisionBlocks(), request);
             });
   }

@@ -56,7 +56,8 @@ final class RewriteLogService {
               .participant()
               .getRetained()
               .checkPatchUnchanged(request.getOperationId(), request.getOpenedVersion());
-          RewriteLog log = table.getRewriteLog(request.getOperationId());
+          RewriteLog log =
+              table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());
           return () -> readPage(log, request);
         });
   }

@@ -84,6 +84,21 @@ record ShardTable(
     };
   }
 
+  /**
+   * Returns the log of an operation's patch, or throws NOT_FOUND. Throws VERSION_EXPIRED if the
+   * operation's retained start time differs from {@code startTimeMillis}.
+   */
+  RewriteLog getRewriteLog(long operationId, long startTimeMillis) {
+    if (participant.isReplaced(
+        ViewSelector.newBuilder()
+            .setAfterOperationId(operationId)
+            .setStartTimeMillis(startTimeMillis)
+            .build())) {
+      throw REPLACED_VIEW.toException();
+    }
+    return getRewriteLog(operationId);
+  }
+
   /** Returns the log of an operation's patch, or throws NOT_FOUND. */
   RewriteLog getRewriteLog(long operationId) {
     return store

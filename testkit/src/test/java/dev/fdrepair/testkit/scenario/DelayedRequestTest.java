@@ -9,6 +9,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.wire.RowMethods;
@@ -16,6 +17,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +167,25 @@ class DelayedRequestTest {
     evictAndDeliver(() -> fixture.admin.dropIndex(TABLE, name));
 
     assertThat(fixture.admin.getTable(TABLE).getIndexesMap()).isEmpty();
+  }
+
+  @Test
+  void delayedReplacementDoesNotRevertALaterOne() {
+    var controller = fixture.client.getControllerClient();
+    var membership = new MembershipClient(controller);
+    var scheduler = fixture.client.getEnvironment().scheduler();
+    var laterAddress = new NodeAddress("later", 1);
+    fixture.cluster.getProcess(2).kill();
+    long startNanos = fixture.simulation.getNanoTime();
+    AtomicBoolean isDelayed = delayNextRequest(MembershipClient.REPLACE_NODE);
+
+    scheduler.await(membership.replaceNode(2, new NodeAddress("earlier", 1)));
+    scheduler.await(membership.replaceNode(2, laterAddress));
+    assertThat(isDelayed).isTrue();
+    assertThat(fixture.simulation.getNanoTime() - startNanos).isLessThan(REQUEST_DELAY.toNanos());
+    fixture.simulation.runFor(REQUEST_DELAY);
+
+    assertThat(scheduler.await(controller.readShardMap()).getAddress(2)).isEqualTo(laterAddress);
   }
 
   /**

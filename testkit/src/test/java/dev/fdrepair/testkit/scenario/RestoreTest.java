@@ -1,9 +1,11 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableList;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Filter;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** A client keeps running while all nodes are restored from a backup. */
 class RestoreTest {
   private static final int NODE_COUNT = 4;
+  private static final int SNAPSHOT_EVICTING_PASS_COUNT = 6;
 
   private final ClusterFixture fixture = new ClusterFixture(1, NODE_COUNT);
   private List<SimulatedDisk> backup;
@@ -108,6 +111,45 @@ class RestoreTest {
     restoreBackup();
 
     assertThat(view.count(Filter.ALL)).isEqualTo(50);
+  }
+
+  @Test
+  void logOfARemovedPassDoesNotReachALaterOne() {
+    Pass removed = runPass();
+    var log = fixture.client.openTable(TABLE).getRewriteLog().readPass(removed.getNumber());
+    assertThat(log).isNotEmpty();
+    restoreBackup();
+
+    assertThat(runPass().getOperationId()).isEqualTo(removed.getOperationId());
+    assertIsExpired(() -> ImmutableList.copyOf(log));
+  }
+
+  @Test
+  void decisionsOfARemovedPassDoNotReachALaterOne() {
+    Pass removed = runPass();
+    var decisions = fixture.client.openTable(TABLE).getReviewReader().readDecisions(removed, 1);
+    assertThat(decisions).isNotEmpty();
+    restoreBackup();
+
+    assertThat(runPass().getOperationId()).isEqualTo(removed.getOperationId());
+    assertIsExpired(() -> ImmutableList.copyOf(decisions));
+  }
+
+  @Test
+  void logOfARemovedPassDoesNotReachALaterOneWithoutASnapshot() {
+    Pass removed = runPass();
+    var log = fixture.client.openTable(TABLE).getRewriteLog().readPass(removed.getNumber());
+    restoreBackup();
+    assertThat(runPass().getOperationId()).isEqualTo(removed.getOperationId());
+    for (int index = 0; index < SNAPSHOT_EVICTING_PASS_COUNT; index++) {
+      fixture.loadDirtyTable(10);
+      assertThat(runPass().getStatistics().getRewrites()).isPositive();
+    }
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () -> assertIsExpired(() -> ImmutableList.copyOf(log)));
   }
 
   private Pass runPass() {
