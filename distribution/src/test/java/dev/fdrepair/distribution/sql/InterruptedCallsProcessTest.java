@@ -1,7 +1,9 @@
 package dev.fdrepair.distribution.sql;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
@@ -80,6 +82,21 @@ class InterruptedCallsProcessTest {
     assertInterrupted(ErrorCode.OUTCOME_UNKNOWN, () -> admin.setRules(TABLE, "city -> zip"));
 
     assertThat(admin.getRules(TABLE).getText()).isEqualTo("city -> zip");
+  }
+
+  @Test
+  void closedClientDoesNotAwaitAPass() {
+    FdRepairClient closedClient = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.ADMIN);
+    closedClient.close();
+
+    FdRepairException failure =
+        catchThrowableOfType(
+            FdRepairException.class,
+            () -> closedClient.getPassClient().awaitPass(TABLE, 1, _ -> {}));
+
+    expectFailure(
+        "but was: OUTCOME_UNKNOWN",
+        () -> assertThat(failure.getCode()).isEqualTo(ErrorCode.ABORTED));
   }
 
   @Test

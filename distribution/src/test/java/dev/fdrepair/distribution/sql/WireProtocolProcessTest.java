@@ -1,5 +1,6 @@
 package dev.fdrepair.distribution.sql;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +57,17 @@ class WireProtocolProcessTest {
 
     assertThat(responses).contains("E08P01", "E22021", "E22P03").doesNotContain("EXX000");
     assertThat(exchangeBatch(VALID_BATCH)).containsExactly("1", "t", "T", "2", "T", "D", "C", "3");
+  }
+
+  @Test
+  void refusalAfterBeginInOneQueryFailsTheTransaction() throws IOException {
+    client.sendMessage('Q', "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE\0");
+    assertThat(client.readBatch()).contains("E0A000");
+
+    client.sendMessage('Q', "SELECT 1\0");
+    List<String> responses = client.readBatch();
+
+    expectFailure("[\"T\", \"D\", \"C\"]", () -> assertThat(responses).containsExactly("E25P02"));
   }
 
   @Test
