@@ -397,6 +397,15 @@ class FeedProcessTest {
   }
 
   @Test
+  void loadsAQuotedTsvCellThatContainsAList() throws IOException {
+    CLUSTER.writeFile(
+        "feed.tsv", "id\tnote\n0\tplain\n1\t\"Steps:\nIn order" + "\n1.\tstep".repeat(9) + "\"\n");
+
+    expectFailure(
+        "--quote", () -> CLUSTER.runCommand(0, "load " + table + " DIR/feed.tsv --key id"));
+  }
+
+  @Test
   void checksTheKeysOfAColumnWhoseNameHasSpaces() throws IOException {
     CLUSTER.writeFile("stored.csv", "id,v\n1,a\n");
     CLUSTER.writeFile("feed.csv", "\"id \",v\n1.0,b\n");

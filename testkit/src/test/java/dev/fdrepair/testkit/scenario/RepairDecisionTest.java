@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables on which a pass makes a wrong decision. */
 class RepairDecisionTest {
@@ -51,13 +53,14 @@ class RepairDecisionTest {
     expectAbortOfRepairableTable("the pass found no repair");
   }
 
-  @Test
-  void preferLatestDoesNotCopyAStreetToTheRowsOfADefaultPhone() {
+  @ParameterizedTest
+  @ValueSource(strings = {"123-456-7890", "99999", "+00000000000"})
+  void preferLatestDoesNotCopyAStreetToTheRowsOfADefaultPhone(String phone) {
     List<String> lines = new ArrayList<>();
     for (int row = 0; row < 4200; row++) {
       lines.add(
           row < 200
-              ? "%d,123-456-7890,Elm%d,%d".formatted(row, row * 37, row + 1)
+              ? "%d,%s,Elm%d,%d".formatted(row, phone, row * 37, row + 1)
               : "%d,617-555-%d,Oak%2$d,1".formatted(row, 1000 + row / 4));
     }
     loadLines("id,phone,street,time", lines);

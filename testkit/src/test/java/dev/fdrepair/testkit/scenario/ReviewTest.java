@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -255,6 +256,20 @@ class ReviewTest {
     assertThat(runPass(REPAIR).getStatistics().getRewrites()).isEqualTo(5);
 
     assertThat(rejectRow(first, "0").getStatistics().getCellsSkipped()).isOne();
+  }
+
+  @Test
+  void rejectRestoresARowWhoseDeterminantAnUndoHasRestored() {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("North");
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city\nprefer edits for branch");
+    Pass first = runPass(REPAIR);
+    table.put(Key.of("1"), Map.of("branch", "South"));
+    fixture.awaitPass(fixture.passes.startUndo(TABLE, runPass(REPAIR).getNumber()));
+
+    rejectRow(first, "0");
+
+    expectFailure("but was: \"Salem\"", () -> assertThat(getCity("0")).isEqualTo("Salm"));
   }
 
   @Test
