@@ -48,7 +48,7 @@ class OldDataProcessTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa"})
+  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf"})
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -80,7 +80,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa"})
+  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf"})
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -98,7 +98,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa"})
+  @ValueSource(strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf"})
   void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
