@@ -1,16 +1,19 @@
-# `awaitPass` on a closed client invites an endless retry (open)
+# `awaitPass` on a closed client invited an endless retry
 
 The second tester of the SQL fixes saw `OUTCOME_UNKNOWN` at once, after which the manual says to repeat the call. An
-interrupted thread gets the same.
+interrupted thread got the same.
 
 ## Cause
 
-Every failed wait for a pass has that code.
+Nearly every failed wait for a pass had that code. Of eight other calls, only a row write on a closed client had it too,
+although it was never sent.
 
 ## Fix
 
-None yet. Untried: throw `ABORTED` on entry in both states, except in `abortPass`, which has sent a change.
+A call that begins on a closed client fails with `ABORTED`, and so does `awaitPass` on an interrupted thread. `awaitPass` also
+passes on `UNAUTHENTICATED` and `PERMISSION_DENIED`. A wait that has begun still ends with `OUTCOME_UNKNOWN`, so a retry loop
+ends at its next call. `abortPass` and `exceptions --delete` have sent a change, and report every failed wait as `OUTCOME_UNKNOWN`.
 
 ## Test
 
-`InterruptedCallsProcessTest.closedClientDoesNotAwaitAPass` is an expected failure.
+`InterruptedCallsProcessTest.closedClientAbortsEveryCall` and `interruptedThreadAbortsEveryCall`.

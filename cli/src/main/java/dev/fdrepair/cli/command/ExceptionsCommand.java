@@ -7,7 +7,6 @@ import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.ReviewText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
-import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
@@ -37,12 +36,13 @@ final class ExceptionsCommand extends TableCommand {
   int runCommand(FdRepairClient client) {
     String deletionText = "";
     if (!deletedIds.isEmpty()) {
-      PassClient passes = client.getPassClient();
       Pass deletion =
-          passes.awaitPass(
-              table,
-              passes.startExceptionDeletion(table, deletedIds),
-              running -> terminal.printProgress(PassText.formatProgress(running)));
+          client
+              .getPassClient()
+              .runPass(
+                  table,
+                  passes -> passes.startExceptionDeletion(table, deletedIds),
+                  running -> terminal.printProgress(PassText.formatProgress(running)));
       if (deletion.getState() == Pass.State.ABORTED) {
         throw new FdRepairException(
             ErrorCode.ABORTED, "no exception was deleted: " + deletion.getAbortReason());

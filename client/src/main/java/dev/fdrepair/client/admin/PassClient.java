@@ -87,15 +87,20 @@ public final class PassClient {
 
   /**
    * Returns the pass once it has ended. Until then, reports it to {@code progressListener}. Throws
-   * OUTCOME_UNKNOWN if the wait fails, because the pass continues; it can be awaited again.
+   * OUTCOME_UNKNOWN if the wait fails, because the pass continues; it can be awaited again. ABORTED
+   * means that the client was closed or the thread interrupted before the call. No error means that
+   * the pass has been aborted.
    */
   public Pass awaitPass(String table, int pass, Consumer<Pass> progressListener) {
+    boolean canWait =
+        !Thread.currentThread().isInterrupted() && !calls.controller().getRouter().isClosed();
     try {
       return bindTable(table).pollPass(table, pass, progressListener);
     } catch (FdRepairException failure) {
       throw switch (failure.getCode()) {
-        case NOT_FOUND, TABLE_NOT_FOUND, INVALID_INPUT -> failure;
-        default -> ChangeOutcomes.createUnknownOutcomeError(failure);
+        case NOT_FOUND, TABLE_NOT_FOUND, INVALID_INPUT, UNAUTHENTICATED, PERMISSION_DENIED ->
+            failure;
+        default -> canWait ? ChangeOutcomes.createUnknownOutcomeError(failure) : failure;
       };
     }
   }
@@ -126,7 +131,8 @@ public final class PassClient {
       if (pass.getState() == Pass.State.RUNNING) {
         calls.changeState(
             AdminMethods.ABORT_PASS, passes.createPassRequest(table, pass.getNumber()));
-        return Optional.of(passes.awaitPass(table, pass.getNumber(), _ -> {}));
+        return Optional.of(
+            ChangeOutcomes.readOutcome(() -> passes.pollPass(table, pass.getNumber(), _ -> {})));
       }
     }
     return Optional.empty();

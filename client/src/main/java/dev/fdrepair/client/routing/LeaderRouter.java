@@ -102,6 +102,10 @@ public final class LeaderRouter {
     waitingCalls.forEach(RoutedCall::abortCall);
   }
 
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   /** Registers a call that needs a timer, because the timers of a closed client never run. */
   void addWaitingCall(RoutedCall<?, ?> call, CompletableFuture<?> result) {
     if (waitingCalls.add(call)) {

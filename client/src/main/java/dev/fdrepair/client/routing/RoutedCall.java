@@ -53,7 +53,9 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
 
   /** Starts the call. Cancelling the returned future prevents further attempts. */
   CompletableFuture<R> start() {
-    if (hint.isLeaderless()) {
+    if (router.isClosed()) {
+      failAsClosed(ErrorCode.ABORTED);
+    } else if (hint.isLeaderless()) {
       router.addWaitingCall(this, result);
       waitForLeader();
     } else {
@@ -64,7 +66,10 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
 
   /** Fails the call because its client is closed. Thread-safe. */
   void abortCall() {
-    ErrorCode code = request.isWrite() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.ABORTED;
+    failAsClosed(request.isWrite() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.ABORTED);
+  }
+
+  private void failAsClosed(ErrorCode code) {
     result.completeExceptionally(new FdRepairException(code, "the client is closed"));
   }
 

@@ -1,13 +1,15 @@
 package dev.fdrepair.distribution.sql;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.LoadRequest;
@@ -24,6 +26,7 @@ import dev.fdrepair.testkit.history.ListRowSource;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -85,18 +88,28 @@ class InterruptedCallsProcessTest {
   }
 
   @Test
-  void closedClientDoesNotAwaitAPass() {
+  void closedClientAbortsEveryCall() {
     FdRepairClient closedClient = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.ADMIN);
+    Map<String, ThrowingCallable> calls = createCalls(closedClient);
     closedClient.close();
 
-    FdRepairException failure =
-        catchThrowableOfType(
-            FdRepairException.class,
-            () -> closedClient.getPassClient().awaitPass(TABLE, 1, _ -> {}));
+    assertAborted(calls);
+  }
 
-    expectFailure(
-        "but was: OUTCOME_UNKNOWN",
-        () -> assertThat(failure.getCode()).isEqualTo(ErrorCode.ABORTED));
+  @Test
+  void interruptedThreadAbortsEveryCall() {
+    Map<String, ThrowingCallable> calls = createCalls(client);
+    Thread.currentThread().interrupt();
+
+    assertAborted(calls);
+  }
+
+  @Test
+  void interruptDuringTheWaitForAPassIsAnUnknownOutcome() throws Exception {
+    CLUSTER.repairTable(TABLE);
+    PassClient passes = interruptAfter(AdminMethods.AWAIT_PASS).getPassClient();
+
+    assertInterrupted(ErrorCode.OUTCOME_UNKNOWN, () -> passes.awaitPass(TABLE, 1, _ -> {}));
   }
 
   @Test
@@ -143,6 +156,37 @@ class InterruptedCallsProcessTest {
                 Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, handler);
     return FdRepairClient.create(
         client.getEnvironment(), transport, CLUSTER.getDirectory().readConfig());
+  }
+
+  private static Map<String, ThrowingCallable> createCalls(FdRepairClient caller) {
+    Table table = caller.openTable(TABLE);
+    table.put(Key.of("1"), Map.of());
+    PassClient passes = caller.getPassClient();
+    AdminClient admin = caller.getAdminClient();
+    var source = new ListRowSource(List.of("id"), List.of(List.of("4")));
+    return Map.of(
+        "awaitPass", () -> passes.awaitPass(TABLE, 1, _ -> {}),
+        "repairTable", () -> passes.repairTable(TABLE, PassOptions.getDefaultInstance()),
+        "abortPass", () -> passes.abortPass(TABLE),
+        "put", () -> table.put(Key.of("1"), Map.of()),
+        "get", () -> table.get(Key.of("1")),
+        "getAll", () -> table.getAll(List.of(Key.of("1"), Key.of("2"))),
+        "setRules", () -> admin.setRules(TABLE, "city -> zip"),
+        "getClusterStatus", admin::getClusterStatus,
+        "loadRows",
+            () ->
+                caller
+                    .getLoader()
+                    .loadRows(LoadRequest.of(TABLE, List.of(), List.of()), source, _ -> {}));
+  }
+
+  private static void assertAborted(Map<String, ThrowingCallable> calls) {
+    assertSoftly(softly ->
+        calls.forEach((name, call) ->
+            softly
+                .assertThat(catchThrowableOfType(FdRepairException.class, call).getCode())
+                .as(name)
+                .isEqualTo(ErrorCode.ABORTED)));
   }
 
   private static void assertInterrupted(ErrorCode expectedCode, ThrowingCallable call) {
