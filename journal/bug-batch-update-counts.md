@@ -10,10 +10,25 @@ inserts and a duplicate commits 255 rows, although the manual called it one tran
 last Sync as failed, because PostgreSQL would roll them back. The server does send a correct CommandComplete
 for each committed statement.
 
-**Fix.** None is possible in the server. It cannot undo writes to several shards atomically, which is why the
-setting exists. A ReadyForQuery that no Sync has requested would end the driver's processing of the batch, and
-withholding the error would hide a failed write. The counts are right with the default setting. The manual
-states both behaviours.
+**No server can fix it.** This follows from the source of pgjdbc 42.7.15. Call the statements between two of its Sync messages a window.
+
+1. At the first error, `BatchResultHandler.handleError` sets every count from `committedRows` on to `EXECUTE_FAILED`.
+2. Only `secureProgress` advances `committedRows`. With the extended protocol, `QueryExecutorImpl` calls it only between windows,
+   whose size the driver chooses from its own estimate of the responses.
+3. Each result writes the count at an index that then advances, and the error advances it too. So no later message can rewrite
+   the count of the window's first statement.
+
+Whatever a server sends, an error in a window therefore marks its first statement as failed. The count is right only if that
+statement is not committed, but the setting promises that it is.
+
+| Attempt | Why it fails |
+|---|---|
+| Send the error first, and the completions after it | The first statement is still marked, and the error names the wrong entry. |
+| Send a ReadyForQuery before the error | The driver ends the window there, and takes the error for the result of its next statement. |
+| Report the failure as a warning with a count of 0 | `executeBatch` returns normally although a write is missing. |
+| Check all conditions first, and write at Sync | Statements would not commit by themselves, and a shard can still fail after another has committed. |
+
+The counts are exact with `preferQueryMode=simple`, where the driver secures each statement, and with the default setting.
 
 **Test.** `TransactionsProcessTest.updateCountsOfANonAtomicBatchMatchWhatWasCommitted` is expected to fail.
 `longJdbcBatchIsAtomicOnlyWithoutAutocommit` checks the manual.

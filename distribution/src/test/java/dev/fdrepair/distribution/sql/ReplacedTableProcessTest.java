@@ -153,6 +153,23 @@ class ReplacedTableProcessTest {
     }
   }
 
+  @Test
+  void statementIsDescribedWithTheSchemaOfTheReplacementBeforeBind() throws Exception {
+    try (var client = WireClient.connect(CLUSTER.getDirectory())) {
+      client.sendMessage('Q', "SELECT * FROM target WHERE id = 3\0");
+      assertThat(client.readBatch()).containsExactly("T", "D", "C");
+      replaceTable();
+
+      client.sendMessage('P', "\0SELECT * FROM target WHERE id = 3\0\0\0");
+      client.sendMessage('D', "S\0");
+      client.sendMessage('B', "\0".repeat(8));
+      client.sendMessage('E', "\0".repeat(5));
+      client.sendMessage('S', "");
+
+      assertThat(client.readBatch()).containsExactly("1", "t", "T", "2", "D", "C");
+    }
+  }
+
   private void executeOrCopy(String statement) throws SQLException, IOException {
     if (statement.startsWith("COPY")) {
       sql.copyIn(statement, "3,02134,Bostn\n");

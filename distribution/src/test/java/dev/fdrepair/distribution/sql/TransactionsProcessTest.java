@@ -1,6 +1,7 @@
 package dev.fdrepair.distribution.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.fdrepair.client.FdRepairClient;
@@ -190,6 +191,18 @@ class TransactionsProcessTest {
     sql.assertFailure("40001", "INSERT INTO outdated VALUES (1)");
     sql.execute("ROLLBACK TO first");
     SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void skippedWriteThatWasRolledBackIsNoConflict() throws Exception {
+    CLUSTER.createDirtyTable("skipped");
+    assertThat(sql.selectRows("SELECT id FROM skipped")).hasSize(3);
+    CLUSTER.repairTable("skipped");
+    sql.execute("SAVEPOINT first");
+    assertThat(sql.execute("DELETE FROM skipped WHERE id = 4")).isZero();
+    sql.execute("ROLLBACK TO first");
+
+    assertThatCode(sql.connection()::commit).doesNotThrowAnyException();
   }
 
   @Test

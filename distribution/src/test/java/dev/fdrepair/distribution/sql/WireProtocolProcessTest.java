@@ -1,6 +1,5 @@
 package dev.fdrepair.distribution.sql;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 @Timeout(120)
@@ -59,15 +60,44 @@ class WireProtocolProcessTest {
     assertThat(exchangeBatch(VALID_BATCH)).containsExactly("1", "t", "T", "2", "T", "D", "C", "3");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        "/* first */ START TRANSACTION; LOCK TABLE items",
+        "BEGIN; COMMIT; BEGIN; SELEC 1;",
+        "BEGIN; SAVEPOINT a; LOCK items; ROLLBACK TO a",
+        "BEGIN; COMMIT AND CHAIN",
+        "BEGIN; SELECT 0x1F",
+        "BEGIN; SELECT '\377'"
+      })
+  void refusalAfterBeginInOneQueryFailsTheTransaction(String query) throws IOException {
+    assertThat(exchangeQuery(query)).singleElement().asString().startsWith("E");
+
+    assertThat(exchangeQuery("SELECT 1")).containsExactly("E25P02");
+    assertThat(exchangeQuery("ROLLBACK; SELECT 1")).containsExactly("C", "T", "D", "C");
+  }
+
   @Test
-  void refusalAfterBeginInOneQueryFailsTheTransaction() throws IOException {
-    client.sendMessage('Q', "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE\0");
-    assertThat(client.readBatch()).contains("E0A000");
+  void tooManyTokensAfterBeginFailTheTransaction() throws IOException {
+    assertThat(exchangeQuery("BEGIN;" + "SELECT 1;".repeat(40_000))).containsExactly("E54000");
 
-    client.sendMessage('Q', "SELECT 1\0");
-    List<String> responses = client.readBatch();
+    assertThat(exchangeQuery("SELECT 1")).containsExactly("E25P02");
+  }
 
-    expectFailure("[\"T\", \"D\", \"C\"]", () -> assertThat(responses).containsExactly("E25P02"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; LOCK items; COMMIT",
+        "BEGIN; SELEC 1; ROLLBACK;",
+        "BEGIN; COMMIT AND NO CHAIN",
+        "SELECT '; BEGIN' AS begin; LOCK items",
+        "DO $$ BEGIN NULL; BEGIN NULL; END; END $$"
+      })
+  void refusedQueryThatLeavesNoTransactionOpenKeepsAutocommit(String query) throws IOException {
+    assertThat(exchangeQuery(query)).singleElement().asString().startsWith("E");
+
+    assertThat(exchangeQuery("SELECT 1")).containsExactly("T", "D", "C");
   }
 
   @Test
@@ -109,6 +139,11 @@ class WireProtocolProcessTest {
 
     assertThat(client.readBatch()).hasSizeLessThan(1_000).endsWith("E57014");
     assertThat(exchangeBatch(VALID_BATCH)).contains("D");
+  }
+
+  private List<String> exchangeQuery(String query) throws IOException {
+    client.sendMessage('Q', query + "\0");
+    return client.readBatch();
   }
 
   private List<String> exchangeBatch(List<String> messages) throws IOException {

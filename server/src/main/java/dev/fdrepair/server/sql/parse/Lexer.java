@@ -59,13 +59,14 @@ final class Lexer {
   static List<List<Token>> splitStatements(String sql, MemoryAccount memory) {
     boolean isCountedFirst = sql.length() > MAX_UNCOUNTED_LENGTH;
     if (isCountedFirst) {
-      reserveTokens(readTokens(sql, _ -> {}), memory);
+      reserveTokens(readTokens(sql, MAX_TOKENS, _ -> {}), memory);
     }
     List<List<Token>> statements = new ArrayList<>();
     statements.add(new ArrayList<>());
     int tokenCount =
         readTokens(
             sql,
+            MAX_TOKENS,
             token -> {
               if (token.matches(";")) {
                 statements.add(new ArrayList<>());
@@ -81,11 +82,11 @@ final class Lexer {
   }
 
   /** Passes each token to {@code consumer}, and returns their number. */
-  private static int readTokens(String sql, Consumer<Token> consumer) {
+  static int readTokens(String sql, int maxTokenCount, Consumer<Token> consumer) {
     var lexer = new Lexer(sql);
     int tokenCount = 0;
     while (lexer.advanceToToken()) {
-      RowLimits.checkLimit("the number of tokens in the query", ++tokenCount, MAX_TOKENS);
+      RowLimits.checkLimit("the number of tokens in the query", ++tokenCount, maxTokenCount);
       consumer.accept(lexer.readToken());
     }
     return tokenCount;

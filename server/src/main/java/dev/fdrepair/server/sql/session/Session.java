@@ -3,6 +3,9 @@ package dev.fdrepair.server.sql.session;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
@@ -15,6 +18,7 @@ import dev.fdrepair.server.sql.type.Field;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +48,8 @@ public final class Session implements AutoCloseable {
 
   /** The table caches of 100 sessions then take a tenth of the heap. */
   private static final int TABLE_CACHE_HEAP_DIVISOR = 1_000;
+
+  private static final Duration TABLE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final FdRepairClient client;
   private final Path spoolDirectory;
@@ -230,8 +236,31 @@ public final class Session implements AutoCloseable {
     rollBack();
   }
 
+  /** A description reaches no shard, so the controller must confirm a cached table. */
   List<Field> describeResult(Statement statement, List<Datum> arguments) {
-    return retryIfTableIsStale(() -> statement.describeResult(this, arguments));
+    long initialHitCount = tableCacheHitCount;
+    List<Field> fields = retryIfTableIsStale(() -> statement.describeResult(this, arguments));
+    if (statementTable == null
+        || tableCacheHitCount == initialHitCount
+        || !isKnownToBeDropped(statementTable)) {
+      return fields;
+    }
+    clearTableCache();
+    return statement.describeResult(this, arguments);
+  }
+
+  /** False if the controller does not answer, because row requests work without it. */
+  private boolean isKnownToBeDropped(OpenTable table) {
+    TableName name = TableName.newBuilder().setName(table.getName()).build();
+    var response =
+        client
+            .getControllerClient()
+            .callLeader(ControllerMethods.GET_TABLE, name, TABLE_CHECK_TIMEOUT);
+    try {
+      return client.getEnvironment().scheduler().await(response).getTableId() != table.getId();
+    } catch (FdRepairException failure) {
+      return failure.getCode() == ErrorCode.TABLE_NOT_FOUND;
+    }
   }
 
   Result executeStatement(Statement statement, List<Datum> arguments) {

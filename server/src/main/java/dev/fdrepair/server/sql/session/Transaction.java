@@ -42,6 +42,7 @@ public final class Transaction {
       String name,
       long sequence,
       int writeCount,
+      boolean hasSkippedChange,
       Settings settings,
       boolean isReadOnly,
       long totalBytes) {}
@@ -119,6 +120,7 @@ public final class Transaction {
             name,
             ++savepointSequence,
             writes.size(),
+            hasSkippedChange,
             settings,
             isReadOnly,
             getSavepointBytes() + SAVEPOINT_OVERHEAD_BYTES + 2L * name.length()));
@@ -133,6 +135,7 @@ public final class Transaction {
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     writes.truncate(savepoint.writeCount());
+    hasSkippedChange = savepoint.hasSkippedChange();
     settings = savepoint.settings();
     isReadOnly = savepoint.isReadOnly();
     state = State.EXPLICIT;

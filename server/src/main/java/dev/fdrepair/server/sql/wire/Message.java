@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message from the client. Its body is read once, from left to right.
  *
- * @param refusal why the body was discarded, if it did not fit in the memory budget
+ * @param refusal why the body was cut to {@link #PREFIX_BYTES}, if it did not fit in the memory
+ *     budget
  */
 record Message(char type, ByteBuffer body, @Nullable FdRepairException refusal) {
   /** Stands for the missing type of a startup message or a cancel request. */
@@ -35,6 +36,9 @@ record Message(char type, ByteBuffer body, @Nullable FdRepairException refusal) 
   static final char SASL_RESPONSE = 'p';
 
   static final int NULL_LENGTH = -1;
+
+  /** How much of a message is examined if there is no memory for it. */
+  static final int PREFIX_BYTES = 4_096;
 
   Message(char type, ByteBuffer body) {
     this(type, body, null);
@@ -59,6 +63,13 @@ record Message(char type, ByteBuffer body, @Nullable FdRepairException refusal) 
     return type == EXECUTE
         && body.remaining() >= prefix.remaining()
         && body.slice(body.position(), prefix.remaining()).equals(prefix);
+  }
+
+  /** Returns up to {@code maxByteCount} bytes from the start of the body, one per character. */
+  String decodePrefix(int maxByteCount) {
+    return StandardCharsets.ISO_8859_1
+        .decode(body.slice(0, Math.min(maxByteCount, getSize())))
+        .toString();
   }
 
   byte readByte() {

@@ -71,8 +71,7 @@ final class MessageDecoder extends ByteToMessageDecoder {
       try {
         memory.resizeTo(length > MAX_UNAUTHENTICATED_BYTES ? 2L * length : 0);
       } catch (FdRepairException refusal) {
-        output.add(new Message((char) input.readUnsignedByte(), ByteBuffer.allocate(0), refusal));
-        bytesToDiscard = length;
+        refuseMessage(input, refusal, output);
       }
       return;
     }
@@ -86,6 +85,17 @@ final class MessageDecoder extends ByteToMessageDecoder {
     } else {
       isBeforeStartup = false;
       output.add(new Message(type, ByteBuffer.wrap(body)));
+    }
+  }
+
+  /** Does nothing until the message's prefix has arrived. */
+  private void refuseMessage(ByteBuf input, FdRepairException refusal, List<Object> output) {
+    if (input.isReadable(1 + Integer.BYTES + Message.PREFIX_BYTES)) {
+      char type = (char) input.readUnsignedByte();
+      byte[] prefix = new byte[Message.PREFIX_BYTES];
+      bytesToDiscard = input.readInt() - Integer.BYTES - prefix.length;
+      input.readBytes(prefix);
+      output.add(new Message(type, ByteBuffer.wrap(prefix), refusal));
     }
   }
 

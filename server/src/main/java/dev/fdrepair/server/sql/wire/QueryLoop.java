@@ -3,6 +3,7 @@ package dev.fdrepair.server.sql.wire;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.parse.SqlParser;
+import dev.fdrepair.server.sql.parse.TransactionScanner;
 import dev.fdrepair.server.sql.session.FormatCodes;
 import dev.fdrepair.server.sql.session.ParsedStatement;
 import dev.fdrepair.server.sql.session.Portal;
@@ -14,7 +15,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,12 +79,12 @@ final class QueryLoop {
         }
         case Message.QUERY -> {
           if (!hasFailed) {
-            tryMessage(message, this::runSimpleQuery);
+            tryAction(() -> runSimpleQuery(message));
             return true;
           }
         }
         case Message.PARSE, Message.BIND, Message.DESCRIBE, Message.EXECUTE, Message.CLOSE ->
-            hasFailed = hasFailed || !tryMessage(message, extendedQueries::handleMessage);
+            hasFailed = hasFailed || !tryAction(() -> handleExtendedMessage(message));
         case Message.FLUSH -> output.flush();
         case Message.COPY_DATA, Message.COPY_DONE, Message.COPY_FAIL -> {
           // The remainder of a COPY that has already failed.
@@ -95,10 +95,7 @@ final class QueryLoop {
   }
 
   private void runSimpleQuery(Message message) {
-    String sql = message.readString();
-    message.expectEnd();
-    for (Iterator<ParsedStatement> statements =
-            parser.parseStatements(sql, session.getMemory().getMessageAccount()).iterator();
+    for (Iterator<ParsedStatement> statements = parseSimpleQuery(message).iterator();
         statements.hasNext(); ) {
       try (var portal = new Portal(statements.next(), List.of(), FormatCodes.TEXT)) {
         runner.runSimple(portal, !statements.hasNext());
@@ -107,19 +104,39 @@ final class QueryLoop {
     session.endBatch();
   }
 
-  /** Like {@link #tryAction}, for a handler that needs memory in proportion to its message. */
-  @CanIgnoreReturnValue
-  private boolean tryMessage(Message message, Consumer<Message> handler) {
-    return tryAction(() -> {
-      MemoryAccount account = session.getMemory().getMessageAccount();
-      long byteCount = MESSAGE_COPY_COUNT * message.body().capacity();
-      if (message.getSize() <= MAX_UNREFUSED_BYTES) {
-        account.forceReserveBytes(byteCount);
-      } else {
-        account.reserveBytes(byteCount);
+  /**
+   * A refused query still begins the transaction that it would have left open. The error then fails
+   * that transaction, so that the client's next statements do not commit one by one.
+   */
+  private List<ParsedStatement> parseSimpleQuery(Message message) {
+    int maxScannedBytes = Message.PREFIX_BYTES;
+    try {
+      reserveMemory(message);
+      maxScannedBytes = Integer.MAX_VALUE;
+      String sql = message.readString();
+      message.expectEnd();
+      return parser.parseStatements(sql, session.getMemory().getMessageAccount());
+    } catch (RuntimeException refusal) {
+      if (TransactionScanner.leavesTransactionOpen(message.decodePrefix(maxScannedBytes))) {
+        session.getTransaction().begin();
       }
-      handler.accept(message);
-    });
+      throw refusal;
+    }
+  }
+
+  private void handleExtendedMessage(Message message) {
+    reserveMemory(message);
+    extendedQueries.handleMessage(message);
+  }
+
+  private void reserveMemory(Message message) {
+    MemoryAccount account = session.getMemory().getMessageAccount();
+    long byteCount = MESSAGE_COPY_COUNT * message.body().capacity();
+    if (message.getSize() <= MAX_UNREFUSED_BYTES) {
+      account.forceReserveBytes(byteCount);
+    } else {
+      account.reserveBytes(byteCount);
+    }
   }
 
   /** Returns false after reporting the failure of {@code action} to the client. */
