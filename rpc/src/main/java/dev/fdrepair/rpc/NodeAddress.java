@@ -1,11 +1,13 @@
 package dev.fdrepair.rpc;
 
+import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 
 /** Where a node listens: RPC on {@code port}, SQL on the next port and HTTP on the one after. */
 public record NodeAddress(String host, int port) {
@@ -58,6 +60,11 @@ public record NodeAddress(String host, int port) {
                 ? InetAddresses.forString(host)
                 : InetAddress.getLoopbackAddress(),
             listenPort);
+  }
+
+  /** Returns the hash that stands for this address in handshakes and in data directories. */
+  public int computeHash() {
+    return Hashing.murmur3_32_fixed().hashString(toString(), StandardCharsets.UTF_8).asInt();
   }
 
   @Override

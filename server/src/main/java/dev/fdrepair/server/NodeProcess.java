@@ -22,6 +22,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import dev.fdrepair.server.job.HeapMonitor;
+import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.membership.InitialPlacementFile;
 import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
@@ -111,8 +112,11 @@ public final class NodeProcess implements AutoCloseable {
       PeerVersionCheck.checkPeers(cluster, options.getNodeId(), options.config().getNodeCount());
     }
     MemoryBudget memory = MemoryBudget.createForProcess();
+    var identity =
+        new ClusterIdentity(
+            new FileSystemDisk(), options.dataDirectory(), options.config(), options.raft());
     Transport transport =
-        NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory);
+        NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory, identity);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
     InitialPlacementFile.checkPlacement(
@@ -125,8 +129,10 @@ public final class NodeProcess implements AutoCloseable {
         Hashing.hmacSha256(cluster.readPassword(Role.NODE).getBytes(UTF_8))
             .hashString("row hashes", UTF_8)
             .asLong();
+    identity.startSaving(environment.scheduler());
     Node node = Node.start(environment, transport, dispatcher, options, rowHashSecret);
     resources.register(node::close);
+    identity.setShardMapSupplier(node.getControllerClient()::getShardMap);
     node.startDiskProbe();
     replacementError = node.getReplacementError();
     resources.register(HeapMonitor.start(node.getWorkers())::close);

@@ -122,9 +122,15 @@ public final class ShardMap {
     return change == null ? 0 : getReplacementCount(change);
   }
 
-  /** Whether the configuration counts a move of the node that the changes do not have. */
-  public boolean hasUnrecordedMove(int nodeId) {
-    return config.getNode(nodeId).replacementCount() > getRecordedReplacementCount(nodeId);
+  /** Returns the node's current address, and those from which recorded moves lead to it. */
+  public List<NodeAddress> getAddressHistory(int nodeId) {
+    NodeAddress address = getAddress(nodeId);
+    List<NodeAddress> history = new ArrayList<>(List.of(address));
+    AddressChange change = addressChangesByNode.get(nodeId);
+    if (change != null && NodeAddress.parse(change.getAddress()).equals(address)) {
+      change.getFormerAddressesList().forEach(former -> history.add(NodeAddress.parse(former)));
+    }
+    return history;
   }
 
   /** Whether the node's configured host is neither its initial one nor that of its last move. */

@@ -1,6 +1,5 @@
 package dev.fdrepair.distribution.cli;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,7 +64,7 @@ class ReplacedNodeProcessTest {
     try (Transport former =
         NettyTransport.startNode(
             getFormerDirectory(), 2, new Dispatcher(), MemoryBudget.createForProcess())) {
-      assertCallIsRefused(former, 0);
+      assertCallIsRefused(former, 0, "node 2 has moved");
     }
   }
 
@@ -79,7 +78,7 @@ class ReplacedNodeProcessTest {
           .assertExitCode(0);
 
       assertThat(CLUSTER.readOutput("export contacts")).containsExactly("1,2,3");
-      assertCallIsRefused(outdatedClient, 2);
+      assertClientIsRefused(outdatedClient);
     }
   }
 
@@ -108,20 +107,13 @@ class ReplacedNodeProcessTest {
     var directory = new ClusterDirectory(CLUSTER.resolvePath("earlier-backup"));
     ClusterConfig config = directory.readConfig();
     directory.writeConfig(
-        config
-            .withAddress(0, getSpareAddress(0))
-            .withAddress(1, getSpareAddress(1))
-            .withAddress(2, config.getNode(2).address(), 1));
+        config.withAddress(0, getSpareAddress(0)).withAddress(1, getSpareAddress(1)));
 
     try (var copy = LocalCluster.open(directory.path());
         Transport outdatedClient = NettyTransport.connect(getFormerDirectory(), Role.ADMIN)) {
       copy.start(NODE_OPTIONS);
 
-      assertThatThrownBy(
-              outdatedClient.call(
-                      2, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT)
-                  ::join)
-          .hasMessageContaining("cluster directory is outdated");
+      assertClientIsRefused(outdatedClient);
     }
   }
 
@@ -146,13 +138,7 @@ class ReplacedNodeProcessTest {
               path, "cluster replace-node 2 --cluster DIR --address " + retiredAddress)
           .assertExitCode(0);
 
-      var response =
-          outdatedClient.call(2, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT);
-      expectFailure(
-          "Expecting code to raise a throwable",
-          () ->
-              assertThatThrownBy(response::join)
-                  .hasMessageContaining("cluster directory is outdated"));
+      assertClientIsRefused(outdatedClient);
     }
   }
 
@@ -170,12 +156,16 @@ class ReplacedNodeProcessTest {
     return LocalCluster.open(path);
   }
 
-  private static void assertCallIsRefused(Transport transport, int nodeId) {
+  private static void assertClientIsRefused(Transport outdatedClient) {
+    assertCallIsRefused(outdatedClient, 2, "cluster directory is outdated");
+  }
+
+  private static void assertCallIsRefused(Transport transport, int nodeId, String expectedMessage) {
     assertThatThrownBy(
             transport.call(
                     nodeId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT)
                 ::join)
-        .hasMessageContaining("node 2 has moved");
+        .hasMessageContaining(expectedMessage);
   }
 
   private static ClusterDirectory getFormerDirectory() {

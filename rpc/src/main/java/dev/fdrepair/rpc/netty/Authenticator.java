@@ -7,6 +7,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.PeerCheck;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.proto.Acceptance;
 import dev.fdrepair.rpc.proto.Challenge;
@@ -37,6 +38,8 @@ final class Authenticator {
 
   private final ClusterConfig config;
   private final OptionalInt localNodeId;
+  private final NodeAddresses addresses;
+  private final PeerCheck peerCheck;
   private final Map<Role, String> passwords = new EnumMap<>(Role.class);
 
   /** The nodes whose last challenge had another protocol version, which has been logged. */
@@ -44,9 +47,16 @@ final class Authenticator {
 
   /** Reads the passwords of {@code roles} from {@code directory}. */
   Authenticator(
-      ClusterDirectory directory, ClusterConfig config, OptionalInt localNodeId, List<Role> roles) {
+      ClusterDirectory directory,
+      ClusterConfig config,
+      OptionalInt localNodeId,
+      List<Role> roles,
+      NodeAddresses addresses,
+      PeerCheck peerCheck) {
     this.config = config;
     this.localNodeId = localNodeId;
+    this.addresses = addresses;
+    this.peerCheck = peerCheck;
     roles.forEach(role -> passwords.put(role, directory.readPassword(role)));
   }
 
@@ -56,6 +66,7 @@ final class Authenticator {
         .setClusterId(config.clusterId())
         .setNodeId(nodeId)
         .setNonce(generateNonce())
+        .setAddressHash(config.getNode(nodeId).address().computeHash())
         .build();
   }
 
@@ -70,9 +81,12 @@ final class Authenticator {
               .formatted(
                   route.nodeId(), clusterId, challenge.getNodeId(), challenge.getClusterId()));
     }
+    peerCheck.recordChallenge(challenge);
     ByteString nonce = generateNonce();
     Hello.Builder hello =
         Hello.newBuilder()
+            .setOrigin(peerCheck.getOrigin())
+            .setAddresses(addresses.createAddressList())
             .setTargetReplacementCount(config.getNode(route.nodeId()).replacementCount());
     localNodeId.ifPresent(nodeId -> hello.setCaller(describeNode(nodeId)));
     return hello
@@ -84,20 +98,26 @@ final class Authenticator {
         .build();
   }
 
-  /** Checks the caller's proof, and returns the node's. */
+  /** Checks the caller's proof and addresses, and returns the node's proof. */
   Acceptance acceptHello(Challenge challenge, Hello hello) {
     if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED, describeMismatch("the caller", hello.getProtocolVersion()));
     }
     checkProof(hello.getProof(), Prover.CALLER, challenge, hello);
+    peerCheck.checkCaller(hello);
+    if (hello.getRole().equals(Role.NODE.name())) {
+      peerCheck.recordOrigin(hello.getOrigin());
+    }
     return Acceptance.newBuilder()
+        .setOrigin(peerCheck.getOrigin())
         .setProof(computeProof(Prover.NODE, hello.getRole(), challenge, hello.getNonce()))
         .build();
   }
 
   void checkAcceptance(Challenge challenge, Hello hello, Acceptance acceptance) {
     checkProof(acceptance.getProof(), Prover.NODE, challenge, hello);
+    peerCheck.recordOrigin(acceptance.getOrigin());
   }
 
   private ConfiguredNode describeNode(int nodeId) {

@@ -50,8 +50,10 @@ final class ChannelResources implements AutoCloseable {
   private final HostResolver resolver = new HostResolver();
   private final Supplier<SslContext> clientTlsContext;
   private final Supplier<SslContext> serverTlsContext;
+  private final int nodeCount;
 
-  ChannelResources(ClusterDirectory directory) {
+  ChannelResources(ClusterDirectory directory, int nodeCount) {
+    this.nodeCount = nodeCount;
     // Only the cluster's own certificate is trusted, and the handshake identifies the node, so host
     // names are not checked. A replacement node can therefore have any address.
     clientTlsContext =
@@ -130,7 +132,9 @@ final class ChannelResources implements AutoCloseable {
     }
     channel
         .pipeline()
-        .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true), new FrameDecoder());
+        .addLast(
+            new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true),
+            new FrameDecoder(nodeCount));
   }
 
   @Override

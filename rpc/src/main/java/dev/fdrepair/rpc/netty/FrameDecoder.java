@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Splits a connection's bytes into frames. An unauthenticated peer may send only small ones. */
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_BYTES = 1_024;
+
+  /** Bounds the size of a handshake's address list. */
+  private static final int HANDSHAKE_BYTES_PER_NODE = 8;
+
   private static final int MAX_UNRESERVED_BYTES = 16 << 10;
 
   /** A payload is in a direct buffer, on the heap and in the parsed message. */
@@ -21,12 +25,16 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   private static final List<Frame.Kind> KINDS = List.of(Frame.Kind.values());
 
-  private int maxPayloadBytes = MAX_HANDSHAKE_BYTES;
+  private int maxPayloadBytes;
 
   /** Holds a client's large frame while it arrives. Null between nodes, which are never refused. */
   private @Nullable MemoryAccount memory;
 
   private int bytesToDiscard;
+
+  FrameDecoder(int nodeCount) {
+    maxPayloadBytes = MAX_HANDSHAKE_BYTES + HANDSHAKE_BYTES_PER_NODE * nodeCount;
+  }
 
   /** Makes the decoder answer and discard a large request that does not fit in {@code account}. */
   void setMemory(MemoryAccount account) {

@@ -1,12 +1,19 @@
 package dev.fdrepair.rpc.netty;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.PeerCheck;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.proto.AddressList;
 import dev.fdrepair.rpc.proto.Challenge;
+import dev.fdrepair.rpc.proto.ClusterOrigin;
 import dev.fdrepair.rpc.proto.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -19,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The node's side of one connection: authenticates the caller, then dispatches its requests. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -26,8 +34,16 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
+  /** Nearly all callers have equal lists, whose size is proportional to the node count. */
+  private static final Interner<AddressList> ADDRESS_LISTS = Interners.newWeakInterner();
+
+  /** A refused caller connects again for every retry. */
+  private static final Cache<String, Boolean> LOGGED_REFUSALS =
+      CacheBuilder.newBuilder().maximumSize(100).expireAfterWrite(Duration.ofMinutes(1)).build();
+
   private final ChannelResources resources;
   private final Authenticator authenticator;
+  private final PeerCheck peerCheck;
   private final Dispatcher dispatcher;
   private final Challenge challenge;
 
@@ -37,6 +53,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Future<?> handshakeTimer;
   private @Nullable Role role;
   private Hello callerHello = Hello.getDefaultInstance();
+  private @Nullable ClusterOrigin checkedOrigin;
 
   /** False for the traffic between nodes that a window bounds and that serves no client. */
   private boolean chargesResponses;
@@ -44,12 +61,14 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   InboundConnection(
       ChannelResources resources,
       Authenticator authenticator,
+      PeerCheck peerCheck,
       Dispatcher dispatcher,
       int nodeId,
       MemoryAccount memory) {
     this.memory = memory;
     this.resources = resources;
     this.authenticator = authenticator;
+    this.peerCheck = peerCheck;
     this.dispatcher = dispatcher;
     this.challenge = authenticator.createChallenge(nodeId);
   }
@@ -71,6 +90,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     } else if (frame.kind() == Frame.Kind.PING) {
       context.writeAndFlush(Frame.encodePing());
     } else {
+      recheckCaller();
       int callId = frame.callId();
       var response =
           dispatcher.dispatchRemoteRequest(callerHello, frame.methodId(), role, frame.payload());
@@ -92,10 +112,15 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof FdRepairException failure) {
-      LOGGER.warn(
-          "Refused the connection from {}: {}",
-          context.channel().remoteAddress(),
-          failure.getMessage());
+      boolean isRepeated =
+          failure.getCode() == ErrorCode.UNAVAILABLE
+              && LOGGED_REFUSALS.asMap().putIfAbsent(failure.toString(), true) != null;
+      LOGGER
+          .atLevel(isRepeated ? Level.DEBUG : Level.WARN)
+          .log(
+              "Refused the connection from {}: {}",
+              context.channel().remoteAddress(),
+              failure.getMessage());
       context.writeAndFlush(Frame.encodeError(Frame.NO_CALL_ID, failure));
     } else {
       LOGGER.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
@@ -109,11 +134,22 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     context.writeAndFlush(response).addListener(_ -> memory.releaseBytes(byteCount));
   }
 
+  /** A node can learn that its cluster is a restored copy after it has accepted the caller. */
+  private void recheckCaller() {
+    ClusterOrigin origin = peerCheck.getOrigin();
+    if (origin != checkedOrigin) {
+      peerCheck.checkCaller(callerHello);
+      checkedOrigin = origin;
+    }
+  }
+
   private void authenticateCaller(Channel channel, Hello hello) {
+    checkedOrigin = peerCheck.getOrigin();
     ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
     TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
     role = Role.valueOf(hello.getRole());
-    callerHello = hello;
+    callerHello =
+        hello.toBuilder().setAddresses(ADDRESS_LISTS.intern(hello.getAddresses())).build();
     chargesResponses = role != Role.NODE || trafficClass == TrafficClass.INTERACTIVE;
     Objects.requireNonNull(handshakeTimer).cancel(false);
     channel.pipeline().get(FrameDecoder.class).allowLargeFrames();

@@ -13,6 +13,7 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.PeerCheck;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
@@ -41,37 +42,51 @@ public final class NettyTransport implements Transport {
   private final Authenticator authenticator;
   private final Role role;
   private final @Nullable LocalNode localNode;
-  private final Map<Integer, NodeAddress> addresses = new ConcurrentHashMap<>();
+  private final PeerCheck peerCheck;
+  private final NodeAddresses addresses;
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final AtomicInteger callCount = new AtomicInteger();
 
   private record LocalNode(int nodeId, Dispatcher dispatcher) {}
 
-  private NettyTransport(ClusterDirectory directory, Role role, @Nullable LocalNode localNode) {
+  private NettyTransport(
+      ClusterDirectory directory, Role role, @Nullable LocalNode localNode, PeerCheck peerCheck) {
     ClusterConfig config = directory.readConfig();
+    this.addresses = new NodeAddresses(config);
+    this.peerCheck = peerCheck;
     this.authenticator =
         new Authenticator(
             directory,
             config,
             localNode == null ? OptionalInt.empty() : OptionalInt.of(localNode.nodeId()),
-            localNode == null ? List.of(role) : List.of(Role.values()));
-    this.resources = new ChannelResources(directory);
+            localNode == null ? List.of(role) : List.of(Role.values()),
+            addresses,
+            peerCheck);
+    this.resources = new ChannelResources(directory, config.getNodeCount());
     this.role = role;
     this.localNode = localNode;
-    for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
-      addresses.put(nodeId, config.getNode(nodeId).address());
-    }
   }
 
   /** Returns a client's transport, which authenticates as {@code role}. */
   public static NettyTransport connect(ClusterDirectory directory, Role role) {
-    return new NettyTransport(directory, role, null);
+    return new NettyTransport(directory, role, null, PeerCheck.NONE);
   }
 
   /** Returns the transport of node {@code nodeId}, which passes requests to {@code dispatcher}. */
   public static NettyTransport startNode(
       ClusterDirectory directory, int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
-    var transport = new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher));
+    return startNode(directory, nodeId, dispatcher, memory, PeerCheck.NONE);
+  }
+
+  /** Returns the transport of a node that serves only the callers that pass {@code peerCheck}. */
+  public static NettyTransport startNode(
+      ClusterDirectory directory,
+      int nodeId,
+      Dispatcher dispatcher,
+      MemoryBudget memory,
+      PeerCheck peerCheck) {
+    var transport =
+        new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher), peerCheck);
     try {
       transport.startListening(nodeId, dispatcher, memory);
     } catch (RuntimeException failure) {
@@ -118,12 +133,12 @@ public final class NettyTransport implements Transport {
 
   @Override
   public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
-    return resources.probeHost(getAddress(nodeId), timeout);
+    return resources.probeHost(addresses.getAddress(nodeId), timeout);
   }
 
   @Override
   public void setAddress(int nodeId, NodeAddress address) {
-    if (address.equals(addresses.put(nodeId, address))) {
+    if (!addresses.setAddress(nodeId, address)) {
       return;
     }
     for (TrafficClass trafficClass : TrafficClass.values()) {
@@ -151,7 +166,7 @@ public final class NettyTransport implements Transport {
 
   private void startListening(int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
     resources.startThreads();
-    NodeAddress address = getAddress(nodeId);
+    NodeAddress address = addresses.getAddress(nodeId);
     SslContext tlsContext = resources.getServerTlsContext(address);
     ChannelResources.bindPort(
         resources.getGroup(TrafficClass.BULK),
@@ -165,6 +180,7 @@ public final class NettyTransport implements Transport {
                   new InboundConnection(
                       resources,
                       authenticator,
+                      peerCheck,
                       dispatcher,
                       nodeId,
                       memory.openAccount(MemoryPool.REQUESTS)));
@@ -203,16 +219,8 @@ public final class NettyTransport implements Transport {
 
   private OutboundConnection openConnection(Route route) {
     EventLoop eventLoop = resources.getGroup(route.trafficClass()).next();
-    var connection = new OutboundConnection(route, getAddress(route.nodeId()), eventLoop);
+    var connection = new OutboundConnection(route, addresses, eventLoop);
     eventLoop.execute(() -> connection.connect(resources, authenticator, role));
     return connection;
-  }
-
-  private NodeAddress getAddress(int nodeId) {
-    NodeAddress address = addresses.get(nodeId);
-    if (address == null) {
-      throw new FdRepairException(ErrorCode.NOT_FOUND, "the cluster has no node " + nodeId);
-    }
-    return address;
   }
 }

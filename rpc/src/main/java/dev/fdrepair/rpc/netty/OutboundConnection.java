@@ -38,6 +38,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final int MAX_UNANSWERED_PROBES = 10;
 
   private final Route route;
+  private final NodeAddresses addresses;
   private final NodeAddress address;
   private final EventLoop eventLoop;
   private final Map<Integer, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
@@ -55,9 +56,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     CLOSED
   }
 
-  OutboundConnection(Route route, NodeAddress address, EventLoop eventLoop) {
+  OutboundConnection(Route route, NodeAddresses addresses, EventLoop eventLoop) {
     this.route = route;
-    this.address = address;
+    this.addresses = addresses;
+    this.address = addresses.getAddress(route.nodeId());
     this.eventLoop = eventLoop;
   }
 
@@ -151,6 +153,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void close(FdRepairException failure) {
+    if (state == State.CONNECTING) {
+      addresses.setReachable(address, false);
+    }
     state = State.CLOSED;
     queuedFrames.clear();
     pendingCalls.values().forEach(call -> call.response().completeExceptionally(failure));
@@ -190,6 +195,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private void open() {
     if (state == State.CONNECTING) {
       state = State.OPEN;
+      addresses.setReachable(address, true);
       queuedFrames.forEach(this::writeFrame);
       queuedFrames.clear();
     }

@@ -11,42 +11,23 @@ import dev.fdrepair.rpc.proto.Hello;
 import java.util.Optional;
 
 /**
- * Tells a node apart from its former process and from a restored copy, which have its id and its
- * passwords, by their addresses and replacement counts. Thread-safe.
+ * Tells a node apart from its former process, which has its id and its passwords, by their
+ * addresses and replacement counts. Thread-safe.
  */
 record AddressChecks(ControllerClient controller, int localNodeId, String localAddress) {
   /** Throws FAILED_PRECONDITION if another process has replaced this one. */
   void checkNotReplaced() {
     ShardMap shardMap = controller.getShardMap();
-    if (isRedirected(shardMap, localNodeId)) {
+    if (!shardMap.getAddress(localNodeId).equals(shardMap.getConfiguredAddress(localNodeId))) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
-          "node %d has been replaced by a node at %s, and must not run at %s"
+          ("node %1$d has been replaced by a node at %2$s, and must not run at %3$s."
+                  + " If all nodes have been restored from a backup, set node.%1$d.replacement_count=%4$d for that copy's nodes and clients")
               .formatted(
                   localNodeId,
                   shardMap.getAddress(localNodeId),
-                  shardMap.getConfiguredAddress(localNodeId)));
-    }
-  }
-
-  /**
-   * Throws FAILED_PRECONDITION if the shard map overrides any configured address. In a restored
-   * copy that would direct this node to the original cluster.
-   */
-  void checkNoAddressIsOverridden() {
-    ShardMap shardMap = controller.getShardMap();
-    for (int nodeId = 0; nodeId < shardMap.getNodeCount(); nodeId++) {
-      if (isRedirected(shardMap, nodeId)) {
-        throw new FdRepairException(
-            ErrorCode.FAILED_PRECONDITION,
-            ("the data directory comes from another address, and cluster.properties predates the move of node %1$d from %2$s to %3$s."
-                    + " To restore node %1$d at %2$s, set node.%1$d.replacement_count=%4$d for all nodes and clients; otherwise correct node.%1$d")
-                .formatted(
-                    nodeId,
-                    shardMap.getConfiguredAddress(nodeId),
-                    shardMap.getAddress(nodeId),
-                    shardMap.getReplacementCount(nodeId)));
-      }
+                  shardMap.getConfiguredAddress(localNodeId),
+                  shardMap.getReplacementCount(localNodeId)));
     }
   }
 
@@ -56,13 +37,6 @@ record AddressChecks(ControllerClient controller, int localNodeId, String localA
    */
   void checkCaller(Hello hello, int methodId) {
     ShardMap shardMap = controller.getShardMap();
-    if (shardMap.hasUnrecordedMove(localNodeId)
-        && hello.getTargetReplacementCount() < shardMap.getReplacementCount(localNodeId)) {
-      throw new FdRepairException(
-          ErrorCode.UNAVAILABLE,
-          "expected node.%d.replacement_count=%d; the caller's cluster directory is outdated"
-              .formatted(localNodeId, shardMap.getReplacementCount(localNodeId)));
-    }
     if (shardMap.getChanges().getAddressesCount() == 0) {
       return;
     }
@@ -83,9 +57,5 @@ record AddressChecks(ControllerClient controller, int localNodeId, String localA
           "node %d has moved from %s to %s; the caller's cluster directory is outdated"
               .formatted(nodeId, address, newAddress.get()));
     }
-  }
-
-  private static boolean isRedirected(ShardMap shardMap, int nodeId) {
-    return !shardMap.getAddress(nodeId).equals(shardMap.getConfiguredAddress(nodeId));
   }
 }

@@ -2,15 +2,14 @@ package dev.fdrepair.server.membership;
 
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
-import dev.fdrepair.client.membership.proto.StoredAddress;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.raft.FrameFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -18,8 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's durable copy of the shard map. After a restart of the whole cluster, the controller's
- * members need it to find each other if one of them has a new address. The file {@code address}
- * beside it shows whether the data directory has been moved or copied to another address.
+ * members need it to find each other if one of them has a new address.
  */
 final class ShardMapFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardMapFile.class);
@@ -29,12 +27,10 @@ final class ShardMapFile {
   private final Scheduler scheduler;
   private final ControllerClient controller;
   private final FrameFile file;
-  private final FrameFile addressFile;
   private final AddressChecks addressChecks;
   private final Consumer<FdRepairException> replacementListener;
   private final Executor executor;
   private long savedEpoch;
-  private boolean isAddressSaved;
 
   ShardMapFile(
       Environment environment,
@@ -44,27 +40,25 @@ final class ShardMapFile {
       Consumer<FdRepairException> replacementListener) {
     this.replacementListener = replacementListener;
     this.addressChecks = addressChecks;
-    this.addressFile = new FrameFile(environment.disk(), dataDirectory.resolve("address"));
     this.scheduler = environment.scheduler();
     this.controller = controller;
     this.file = new FrameFile(environment.disk(), dataDirectory.resolve(FILE_NAME));
     this.executor = scheduler.createSerialExecutor(FILE_NAME);
   }
 
+  /** Returns the changes that are stored in {@code dataDirectory}, or else none. */
+  static ShardMapChanges readChanges(Disk disk, Path dataDirectory) {
+    return new FrameFile(disk, dataDirectory.resolve(FILE_NAME))
+        .readRecoverableMessage(ShardMapChanges.parser())
+        .orElse(ShardMapChanges.getDefaultInstance());
+  }
+
   /**
    * Gives the stored map to the controller client, and then saves the client's map periodically.
-   * Throws FAILED_PRECONDITION if the node must not run with its configured addresses.
+   * Throws FAILED_PRECONDITION if that map shows that the node has been replaced.
    */
   void start() {
     file.readRecoverableMessage(ShardMapChanges.parser()).ifPresent(controller::updateShardMap);
-    Optional<String> savedAddress =
-        addressFile.readRecoverableMessage(StoredAddress.parser()).map(StoredAddress::getAddress);
-    isAddressSaved = savedAddress.equals(Optional.of(addressChecks.localAddress()));
-    if (savedAddress.isPresent()
-        ? !isAddressSaved
-        : controller.getShardMap().hasEditedHost(addressChecks.localNodeId())) {
-      addressChecks.checkNoAddressIsOverridden();
-    }
     addressChecks.checkNotReplaced();
     savedEpoch = controller.getShardMap().getEpoch();
     executor.execute(this::saveIfChanged);
@@ -74,11 +68,6 @@ final class ShardMapFile {
     scheduler.schedule(SAVE_INTERVAL, () -> executor.execute(this::saveIfChanged));
     ShardMapChanges changes = controller.getShardMap().getChanges();
     try {
-      if (!isAddressSaved && changes.getAddressesCount() > 0) {
-        addressFile.writeMessage(
-            StoredAddress.newBuilder().setAddress(addressChecks.localAddress()).build());
-        isAddressSaved = true;
-      }
       if (changes.getEpoch() != savedEpoch) {
         file.writeMessage(changes);
         savedEpoch = changes.getEpoch();

@@ -1,0 +1,185 @@
+package dev.fdrepair.server.membership;
+
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.membership.proto.StoredAddress;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.PeerCheck;
+import dev.fdrepair.rpc.proto.AddressList;
+import dev.fdrepair.rpc.proto.Challenge;
+import dev.fdrepair.rpc.proto.ClusterOrigin;
+import dev.fdrepair.rpc.proto.Hello;
+import dev.fdrepair.server.raft.FrameFile;
+import dev.fdrepair.server.raft.RaftOptions;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Identifies a cluster by the addresses of all of its nodes. Two copies that run at the same time
+ * share no address, so a caller that reaches one has an address that the other does not know.
+ *
+ * <p>So has a caller behind a proxy. A restored cluster refuses both. Any other cluster compares
+ * only the addresses that may have changed, and only for a caller that calls this node by an
+ * address that it has had. Thread-safe.
+ */
+public final class ClusterIdentity implements PeerCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
+  private static final String FILE_NAME = "address";
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+
+  private final FrameFile file;
+  private final int localNodeId;
+  private final List<Integer> configuredHashes;
+
+  /** The hash of each called node's address in that node's own cluster directory. */
+  private final Map<Integer, Integer> declaredHashesByNode = new ConcurrentHashMap<>();
+
+  private volatile Supplier<ShardMap> shardMapSupplier;
+  private volatile StoredAddress state;
+  private Optional<StoredAddress> savedState;
+
+  /** Compares {@code config} with the last start in {@code dataDirectory}, and writes nothing. */
+  public ClusterIdentity(Disk disk, Path dataDirectory, ClusterConfig config, RaftOptions raft) {
+    this.file = new FrameFile(disk, dataDirectory.resolve(FILE_NAME));
+    this.localNodeId = raft.nodeId();
+    this.configuredHashes =
+        config.nodes().stream().map(node -> node.address().computeHash()).toList();
+    ShardMap storedMap =
+        ShardMap.createInitial(config).withChanges(ShardMapFile.readChanges(disk, dataDirectory));
+    this.shardMapSupplier = () -> storedMap;
+    this.savedState =
+        file.readRecoverableMessage(StoredAddress.parser())
+            .filter(saved -> saved.getAddressHashesCount() == config.getNodeCount());
+
+    int replacementCount = config.getNode(localNodeId).replacementCount();
+    int localHash = configuredHashes.get(localNodeId);
+    StoredAddress.Builder initial =
+        savedState.orElse(StoredAddress.getDefaultInstance()).toBuilder();
+    if (savedState.isEmpty()) {
+      initial.addAllAddressHashes(configuredHashes);
+      if (disk.exists(raft.directory())) {
+        initial.setOrigin(
+            storedMap.hasEditedHost(localNodeId)
+                ? ClusterOrigin.RESTORED_VALUE
+                : ClusterOrigin.UPGRADED_VALUE);
+      }
+    } else if (initial.getAddressHashes(localNodeId) != localHash
+        && replacementCount <= initial.getReplacementCount()) {
+      initial.setOrigin(ClusterOrigin.RESTORED_VALUE);
+    }
+    this.state =
+        initial
+            .setAddressHashes(localNodeId, localHash)
+            .setReplacementCount(replacementCount)
+            .build();
+  }
+
+  /** Saves the state now, and periodically after a change. Must precede the start of the node. */
+  public void startSaving(Scheduler scheduler) {
+    saveIfChanged(scheduler, scheduler.createSerialExecutor(FILE_NAME));
+  }
+
+  /** Replaces the stored shard map with the one that the running node keeps current. */
+  public void setShardMapSupplier(Supplier<ShardMap> supplier) {
+    shardMapSupplier = supplier;
+  }
+
+  @Override
+  public ClusterOrigin getOrigin() {
+    return Objects.requireNonNull(ClusterOrigin.forNumber(state.getOrigin()));
+  }
+
+  @Override
+  public void checkCaller(Hello hello) {
+    ShardMap shardMap = shardMapSupplier.get();
+    AddressList addresses = hello.getAddresses();
+    if (addresses.getAddressHashesCount() != shardMap.getNodeCount()) {
+      throw createRefusal("node_count=" + shardMap.getNodeCount());
+    }
+    StoredAddress current = state;
+    boolean isRestored =
+        current.getOrigin() == ClusterOrigin.RESTORED_VALUE
+            || hello.getOriginValue() == ClusterOrigin.RESTORED_VALUE;
+    if (!isRestored && !hasKnownAddress(addresses, localNodeId, shardMap)) {
+      return;
+    }
+    // After a move, the local address may be one that a copy has left.
+    boolean comparesAllNodes =
+        isRestored
+            || current.getOrigin() != ClusterOrigin.CREATED_VALUE
+            || shardMap.getReplacementCount(localNodeId) > 0;
+    Set<Integer> movedNodeIds = Set.copyOf(addresses.getMovedNodeIdsList());
+    for (int nodeId = 0; nodeId < shardMap.getNodeCount(); nodeId++) {
+      boolean mayHaveChanged =
+          comparesAllNodes
+              || movedNodeIds.contains(nodeId)
+              || current.getAddressHashes(nodeId) != configuredHashes.get(nodeId);
+      if (mayHaveChanged
+          && nodeId != localNodeId
+          && !hasKnownAddress(addresses, nodeId, shardMap)) {
+        throw createRefusal("node.%d=%s".formatted(nodeId, shardMap.getAddress(nodeId)));
+      }
+    }
+  }
+
+  /** An edited address that leads to a node with the previous address is only a proxy. */
+  @Override
+  public synchronized void recordChallenge(Challenge challenge) {
+    int nodeId = challenge.getNodeId();
+    declaredHashesByNode.put(nodeId, challenge.getAddressHash());
+    if (challenge.getAddressHash() == state.getAddressHashes(nodeId)) {
+      state = state.toBuilder().setAddressHashes(nodeId, configuredHashes.get(nodeId)).build();
+    }
+  }
+
+  @Override
+  public synchronized void recordOrigin(ClusterOrigin peerOrigin) {
+    int originValue = Math.max(ClusterOrigin.CREATED_VALUE, peerOrigin.getNumber());
+    if (originValue > state.getOrigin()) {
+      state = state.toBuilder().setOrigin(originValue).build();
+    }
+  }
+
+  private boolean hasKnownAddress(AddressList addresses, int nodeId, ShardMap shardMap) {
+    Integer hash = addresses.getAddressHashes(nodeId);
+    return hash.equals(configuredHashes.get(nodeId))
+        || hash.equals(declaredHashesByNode.get(nodeId))
+        || shardMap.getAddressHistory(nodeId).stream()
+            .anyMatch(address -> address.computeHash() == hash);
+  }
+
+  private static FdRepairException createRefusal(String expectedProperty) {
+    return new FdRepairException(
+        ErrorCode.UNAVAILABLE,
+        "expected %s; the caller's cluster directory is outdated, or belongs to another copy of the cluster"
+            .formatted(expectedProperty));
+  }
+
+  private void saveIfChanged(Scheduler scheduler, Executor executor) {
+    StoredAddress current = state;
+    try {
+      if (!savedState.equals(Optional.of(current))) {
+        file.writeMessage(current);
+        savedState = Optional.of(current);
+      }
+    } catch (UncheckedIOException failure) {
+      LOGGER.warn("Cannot save the addresses: {}", failure.getMessage());
+    }
+    scheduler.schedule(
+        SAVE_INTERVAL, () -> executor.execute(() -> saveIfChanged(scheduler, executor)));
+  }
+}
