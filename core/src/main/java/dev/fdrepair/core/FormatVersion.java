@@ -22,7 +22,7 @@ public enum FormatVersion {
   CATALOG(3),
   TABLE_MANIFEST(3),
   /** Segments, deltas, indexes, memtables, patches, lists and archives. */
-  STORAGE_FILE(5);
+  STORAGE_FILE(6);
 
   private final int current;
 

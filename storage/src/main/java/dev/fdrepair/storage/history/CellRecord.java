@@ -29,7 +29,7 @@ final class CellRecord {
   long changePosition;
 
   long rewritePosition;
-  long valuePosition;
+  ValuePositions valuePositions;
 
   private long overruledEditTime;
   private int overrulingRewriteCount;
@@ -65,7 +65,7 @@ final class CellRecord {
             exception);
     changePosition = stored.getChangePosition();
     rewritePosition = stored.getRewritePosition();
-    valuePosition = stored.hasValuePosition() ? stored.getValuePosition() : changePosition;
+    valuePositions = ValuePositions.decodePositions(stored);
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
   }
@@ -99,8 +99,15 @@ final class CellRecord {
     overrulingRewriteCount = isStillOverruled ? overrulingRewriteCount + 1 : 0;
   }
 
-  void undoRewrite(@Nullable Value value, @Nullable Value restoredValue, long time) {
-    history = history.withUndo(value, restoredValue, time);
+  void undoRewrite(@Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
+    int changeCount = history.changes().size();
+    history = history.withUndo(value, restoredValue, stamp.time());
+    valuePositions =
+        valuePositions.withUndo(
+            stamp.position(),
+            changeCount - history.changes().size(),
+            history.getOrigin().isMadeByPass(),
+            changePosition);
     if (overrulingRewriteCount > 0 && --overrulingRewriteCount == 0) {
       List<CellChange> changes =
           overruledEditTime == 0
@@ -122,9 +129,7 @@ final class CellRecord {
             .setColumn(column)
             .setChangePosition(changePosition)
             .setRewritePosition(rewritePosition);
-    if (valuePosition != changePosition) {
-      cell.setValuePosition(valuePosition);
-    }
+    valuePositions.encodePositions(cell);
     CellChange successor = null;
     for (CellChange change : history.changes()) {
       cell.addChanges(encodeChange(change, successor));

@@ -145,14 +145,18 @@ public final class HistoryRecord {
     }
     boolean followsRewrite = cell.history.getOrigin().isMadeByPass();
     cell.addChange(change);
-    if (!cell.history.isRepeatedLoad() || (followsRewrite && change.origin().isMadeByPass())) {
-      cell.valuePosition = position;
-    }
+    boolean isNewValue =
+        !cell.history.isRepeatedLoad() || (followsRewrite && change.origin().isMadeByPass());
+    ValuePositions positions = cell.valuePositions;
     if (change.origin().isMadeByPass()) {
+      cell.valuePositions =
+          positions.withRewrite(
+              isNewValue ? position : positions.position(), followsRewrite, cell.changePosition);
       storeCell(column, cell, position);
     } else {
+      cell.valuePositions = isNewValue ? ValuePositions.ofWrite(position) : positions;
       storeNewCell(column, cell, position);
-      if (!cell.history.isRepeatedLoad()) {
+      if (isNewValue) {
         endExceptions(column, position);
       }
     }
@@ -164,7 +168,7 @@ public final class HistoryRecord {
   public void recordUndo(
       int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
     CellRecord cell = decodeCell(column, value);
-    cell.undoRewrite(value, restoredValue, stamp.time());
+    cell.undoRewrite(value, restoredValue, stamp);
     storeCell(column, cell, stamp.position());
   }
 
@@ -197,11 +201,12 @@ public final class HistoryRecord {
 
   /**
    * Whether the cell got another value after {@code position}. A {@linkplain
-   * CellHistory#isRepeatedLoad repeated load} and its correction do not count.
+   * CellHistory#isRepeatedLoad repeated load} and its correction do not count. Neither do a rewrite
+   * from {@code position} on and its undo.
    */
   public boolean isChangedAfter(int column, long position) {
     CellRecord cell = decodeCell(column, null);
-    return insertPosition > position || cell.valuePosition > position;
+    return insertPosition > position || cell.valuePositions.isChangedAfter(position);
   }
 
   /** Whether a pass has replaced an edit or a load of the cell, and nobody has written it since. */

@@ -13,6 +13,7 @@ import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +97,60 @@ class HistoryRecordTest {
     history.recordWrite(BitSet.valueOf(new byte[] {1 << CITY}), 4);
 
     assertThat(history.isChangedAfter(CITY, 2)).isFalse();
+  }
+
+  /**
+   * Step {@code i} has the position {@code 10 * (i + 1)}, and is an edit, load, rewrite or undo
+   * with its new value. Flag {@code i} says whether the cell has changed since just before that
+   * step.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "Rb Ua, 01",
+    "Eb Rc Ub, 101",
+    "Rb Rc Ub, 101",
+    "Rb Rc Ub Ua, 0111",
+    "Rb Ua Rc Ua, 0101",
+    "Rb Rc Rb Ua, 0111",
+    "Rb Rc Rd Re Rf Ue, 111101",
+    "Rb Ua Ec, 111",
+    "Rb La Rb Rc Ub, 10001",
+    "Rb Ua Rb Ua Rb Ua Rb Ua Rb Ua, 0111010101"
+  })
+  void undoIsAChangeOnlySinceTheUndoneRewrite(String steps, String expectedFlags) {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    var origins = Map.of('E', CellOrigin.EDIT, 'L', CellOrigin.LOAD, 'R', CellOrigin.REWRITE);
+    Value value = Value.of("a");
+    int position = 0;
+    for (String step : steps.split(" ", -1)) {
+      position += 10;
+      Value newValue = Value.of(step.substring(1));
+      CellOrigin origin = origins.get(step.charAt(0));
+      if (origin == null) {
+        history.recordUndo(ZIP, value, newValue, new WriteStamp(position, position));
+      } else {
+        history.recordChange(
+            ZIP, value, new CellChange(origin, position, value, newValue), position);
+      }
+      value = newValue;
+      history = new HistoryRecord(history.encodeHistory());
+    }
+
+    var flags = new StringBuilder();
+    for (int marker = 5; marker < position + 10; marker += 10) {
+      flags.append(history.isChangedAfter(ZIP, marker) ? 1 : 0);
+    }
+    assertThat(flags).hasToString(expectedFlags + "0");
+  }
+
+  @Test
+  void undoOfAPassIsNoChangeAfterThatPass() {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    history.recordChange(ZIP, AUSTIN, new CellChange(CellOrigin.REWRITE, 4, AUSTIN, BOSTON), 4);
+
+    history.recordUndo(ZIP, BOSTON, AUSTIN, new WriteStamp(8, 8));
+
+    assertThat(history.isChangedAfter(ZIP, 4)).isFalse();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -269,7 +268,21 @@ class ReviewTest {
 
     rejectRow(first, "0");
 
-    expectFailure("but was: \"Salem\"", () -> assertThat(getCity("0")).isEqualTo("Salm"));
+    assertThat(getCity("0")).isEqualTo("Salm");
+  }
+
+  @Test
+  void rejectSkipsARowWhoseDeterminantAnUndoHasChanged() {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nort");
+    fixture.admin.setRules(TABLE, "zip -> branch");
+    Pass first = runPass(REPAIR);
+    fixture.admin.setRules(TABLE, "branch -> city");
+    Pass second = runPass(REPAIR);
+    fixture.awaitPass(fixture.passes.startUndo(TABLE, first.getNumber()));
+
+    assertThat(rejectRow(second, "0").getStatistics().getCellsSkipped()).isOne();
+    assertThat(getCity("0")).isEqualTo("Salem");
   }
 
   @Test
