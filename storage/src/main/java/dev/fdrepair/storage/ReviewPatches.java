@@ -39,6 +39,7 @@ public final class ReviewPatches {
    * @param isDryRun if true, no cell is restored, because any new value is that of another pass
    */
   public UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log, boolean isDryRun) {
+    var sizeCheck = new RestoredRowCheck(files);
     long restoredCount = 0;
     long skippedCount = 0;
     try (var writer = new PatchWriter(files)) {
@@ -49,6 +50,7 @@ public final class ReviewPatches {
         if (row == null || hasChangedDeterminant(row, rewrite.column(), markerPosition)) {
           skippedCount++;
         } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
+          sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
         } else if (Objects.equals(row.getValue(rewrite.column()), rewrite.oldValue())) {
@@ -57,6 +59,7 @@ public final class ReviewPatches {
           skippedCount++;
         }
       }
+      sizeCheck.finishRow();
       return new UndoPatch(writer.finish(), restoredCount, skippedCount);
     }
   }

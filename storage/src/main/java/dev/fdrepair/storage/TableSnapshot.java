@@ -269,6 +269,7 @@ public final class TableSnapshot {
    */
   public UndoPatch writeUndoPatch(RewriteLog log) {
     try (var writer = new PatchWriter(files)) {
+      var sizeCheck = new RestoredRowCheck(files);
       int entryCount = log.getEntryCount();
       long restoredCount = 0;
       long skippedCount = 0;
@@ -278,12 +279,14 @@ public final class TableSnapshot {
         if (row != null
             && isInEffect(row, rewrite)
             && !row.isWrittenAfter(rewrite.column(), log.getMarkerPosition())) {
+          sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(invertRewrite(rewrite));
           restoredCount++;
         } else if (rewrite.exception() == null) {
           skippedCount++;
         }
       }
+      sizeCheck.finishRow();
       return new UndoPatch(writer.finish(), restoredCount, skippedCount);
     }
   }

@@ -1,43 +1,32 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.client.table.wire.RowLimits;
-import dev.fdrepair.core.Abbreviations;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
+import static dev.fdrepair.storage.RowGrowthLimit.getLength;
+
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.RowGrowthLimit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Aborts a pass that would grow a row of one batch until no compaction can copy it. As for writes,
- * only a value above its column's share of the row limit costs a read. One task owns an instance.
- */
+/** Applies the {@link RowGrowthLimit} to the rewrites of one batch. One task owns an instance. */
 final class RowGrowthCheck {
-  /** Writes can grow a row to twice their limit, and a pass must be able to repair such a row. */
-  private static final long MIN_LIMIT_BYTES = 2L * RowLimits.MAX_ROW_BYTES;
-
-  private static final int HEAP_DIVISOR = 8;
-
   private final Schema schema;
   private final RowBatch batch;
-  private final long maxRowBytes;
+  private final RowGrowthLimit limit;
   private final BitSet rowsWithLargeValues = new BitSet();
 
   RowGrowthCheck(Schema schema, RowBatch batch, long heapBytes) {
     this.schema = schema;
     this.batch = batch;
-    this.maxRowBytes = Math.max(MIN_LIMIT_BYTES, heapBytes / HEAP_DIVISOR);
+    limit = new RowGrowthLimit(schema, heapBytes);
   }
 
   void recordRewrite(Rewrite rewrite) {
-    if (getLength(rewrite.newValue()) * schema.getColumnCount() > RowLimits.MAX_ROW_BYTES) {
+    if (limit.requiresCheck(rewrite.newValue())) {
       rowsWithLargeValues.set(rewrite.row());
     }
   }
@@ -66,27 +55,12 @@ final class RowGrowthCheck {
             + IntStream.range(0, schema.getColumnCount())
                 .mapToLong(column -> readLength(row, column))
                 .sum();
-    if (rowBytes > maxRowBytes) {
-      String key =
-          schema.keyColumns().stream()
-              .map(column -> String.valueOf(batch.getColumn(column).getValue(row)))
-              .toList()
-              .toString();
-      throw new FdRepairException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the pass would grow the row with the key %s to %d bytes, and the limit is %d; shrink the row, or start the nodes with a larger --memory"
-              .formatted(
-                  Abbreviations.abbreviateText(key, Abbreviations.MAX_LABEL_LENGTH),
-                  rowBytes,
-                  maxRowBytes));
-    }
+    limit.checkRow(
+        schema.keyColumns().stream().map(column -> batch.getColumn(column).getValue(row)).toList(),
+        rowBytes);
   }
 
   private long readLength(int row, int column) {
     return getLength(batch.getColumn(column).getValue(row));
-  }
-
-  private static long getLength(@Nullable Value value) {
-    return value == null ? 0 : value.getLength();
   }
 }
