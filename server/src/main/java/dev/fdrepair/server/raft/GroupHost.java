@@ -84,7 +84,19 @@ final class GroupHost<R> {
     return response;
   }
 
+  /**
+   * A starting replica cannot do without this node's report, because only silent nodes are fenced.
+   * It gets one from the calling thread if the disk may block the executor.
+   */
   CompletableFuture<Report> receiveProbe(Probe probe) {
+    Replica<R> current = replica;
+    if (probe.getRequestsFence()
+        && !isClosed
+        && (context.isDiskHung().getAsBoolean() || (current != null && current.isStalled()))) {
+      Report.Builder report =
+          current == null ? Report.newBuilder() : current.getLifecycle().createBlockedReport();
+      return CompletableFuture.completedFuture(completeReport(report, probe));
+    }
     return CompletableFuture.supplyAsync(() -> answerProbe(probe), context.executor());
   }
 
@@ -120,17 +132,28 @@ final class GroupHost<R> {
     if (isClosed) {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
-    adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
+    try {
+      adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
+    } catch (UncheckedIOException failure) {
+      if (!probe.getRequestsFence()) {
+        throw failure;
+      }
+    }
     Report.Builder report = createLocalReport(probe.getSenderNode());
+    if (replica == null) {
+      openPlacedReplica();
+    }
+    return completeReport(report, probe);
+  }
+
+  /** Thread-safe. */
+  private Report completeReport(Report.Builder report, Probe probe) {
     if (probe.getRequestsFence()) {
       context
           .fencing()
           .store()
           .findFenceOrDropTicket(context.group(), probe.getSenderNode())
           .ifPresent(report::setFence);
-    }
-    if (replica == null) {
-      openPlacedReplica();
     }
     return addReplacementCounts(peers.mergeRemovalReport(report))
         .addAllPlacement(peers.getPlacement().toMessages())

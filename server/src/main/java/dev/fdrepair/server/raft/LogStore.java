@@ -50,13 +50,18 @@ final class LogStore implements RaftStore, AutoCloseable {
   /** Includes the entries before the snapshot that MicroRaft may still send to a follower. */
   private final NavigableMap<Long, List<String>> entryFilesByPosition = new TreeMap<>();
 
-  private LogMetadata metadata = LogMetadata.getDefaultInstance();
+  private volatile LogMetadata metadata = LogMetadata.getDefaultInstance();
   private LogFile log;
+
+  /** Updated with every change of the log, before any message can depend on that change. */
+  private volatile LogSummary summary;
 
   /** The name that the active file will get. */
   private String sealedName = "";
 
   private long truncatedPosition;
+
+  private record LogSummary(EntryId logEnd, List<MemberList> memberLists) {}
 
   /**
    * Opens the store in {@code directory}, or creates one that has {@code initialMembers}. Throws
@@ -82,6 +87,7 @@ final class LogStore implements RaftStore, AutoCloseable {
     } else {
       log = createLogFile(Snapshot.newBuilder().setMemberList(initialMembers).build(), List.of());
     }
+    summary = summarizeLog();
     truncatedPosition = log.getSnapshot().getPosition();
     sealedName = createSealedName();
   }
@@ -125,20 +131,25 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   /**
    * Returns what a stale-disk guard needs to know about this log. The end of a learner's log is
-   * omitted: no commit depends on it, and no candidate might be able to reach it.
+   * omitted: no commit depends on it, and no candidate might be able to reach it. Thread-safe.
    */
   Report.Builder createReport(ReplicaId owner) {
-    List<MemberList> lists = getMemberLists();
+    LogSummary current = summary;
+    List<MemberList> lists = current.memberLists();
     List<Member> voters = collectMembers(lists, MemberList::getVotersList);
     Report.Builder report =
         Report.newBuilder()
             .setTerm(metadata.getTerm())
-            .setMemberListPosition(getSnapshot().getMemberList().getPosition())
+            .setMemberListPosition(lists.getFirst().getPosition())
             .setLastMemberList(lists.getLast())
             .addAllMemberLists(lists)
             .addAllPossibleMembers(collectMembers(lists, MemberList::getMembersList))
             .addAllVoterNodes(voters.stream().map(Member::getNode).toList());
-    return voters.contains(owner.toMessage()) ? report.setLogEnd(getLogEnd()) : report;
+    return voters.contains(owner.toMessage()) ? report.setLogEnd(current.logEnd()) : report;
+  }
+
+  private LogSummary summarizeLog() {
+    return new LogSummary(getLogEnd(), getMemberLists());
   }
 
   /** Returns the snapshot's member list and all later ones. */
@@ -205,11 +216,14 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   @Override
   public void persistLogEntries(List<LogEntry> logEntries) {
+    boolean hasMemberChange = false;
     for (LogEntry logEntry : logEntries) {
       Entry entry = EntryCodec.encodeEntry(logEntry);
       log.appendEntry(entry);
       recordEntryFiles(entry);
+      hasMemberChange |= entry.hasMemberChange();
     }
+    summary = hasMemberChange ? summarizeLog() : new LogSummary(getLogEnd(), summary.memberLists());
   }
 
   /** Starts a new log file. The later entries survive only if the log contains the snapshot's. */
@@ -229,6 +243,7 @@ final class LogStore implements RaftStore, AutoCloseable {
   void startLogFile(Snapshot snapshot, List<Entry> laterEntries) {
     log.finishFile();
     log = createLogFile(snapshot, laterEntries);
+    summary = summarizeLog();
     sealPreviousFile();
     sealedName = createSealedName();
   }
@@ -236,6 +251,7 @@ final class LogStore implements RaftStore, AutoCloseable {
   @Override
   public void truncateLogEntriesFrom(long position) {
     log.truncateFrom(position);
+    summary = summarizeLog();
     entryFilesByPosition.tailMap(position).clear();
   }
 

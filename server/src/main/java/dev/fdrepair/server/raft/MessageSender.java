@@ -1,6 +1,8 @@
 package dev.fdrepair.server.raft;
 
+import com.google.common.collect.Comparators;
 import dev.fdrepair.server.raft.proto.Entry;
+import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Member;
 import io.microraft.RaftEndpoint;
@@ -27,6 +29,8 @@ final class MessageSender implements io.microraft.transport.Transport {
 
   /** The response to the append that MicroRaft is handling. */
   private @Nullable CompletableFuture<Envelope> pendingResponse;
+
+  private volatile EntryId lastSentEntry = EntryId.getDefaultInstance();
 
   /** The instance whose messages are sent. */
   interface Owner {
@@ -83,6 +87,7 @@ final class MessageSender implements io.microraft.transport.Transport {
         .setTargetGeneration(targetReplica.generation());
     boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
     if (envelope.hasAppend()) {
+      recordSentEntries(envelope.getTerm(), envelope.getAppend().getEntriesList());
       callFollower(targetReplica.node(), envelope.build());
     } else if (isAppendResponse && pendingResponse != null) {
       pendingResponse.complete(envelope.build());
@@ -105,6 +110,19 @@ final class MessageSender implements io.microraft.transport.Transport {
   @Override
   public boolean isReachable(RaftEndpoint endpoint) {
     return true;
+  }
+
+  /** Returns the last entry that this instance has created and sent to any node. Thread-safe. */
+  EntryId getLastSentEntry() {
+    return lastSentEntry;
+  }
+
+  private void recordSentEntries(int term, List<Entry> entries) {
+    if (!entries.isEmpty() && entries.getLast().getTerm() == term) {
+      lastSentEntry =
+          Comparators.max(
+              lastSentEntry, EntryIds.of(term, entries.getLast().getPosition()), EntryIds.ORDER);
+    }
   }
 
   /** A failure needs no handling, because MicroRaft repeats an append that has no response. */

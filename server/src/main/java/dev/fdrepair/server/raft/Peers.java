@@ -32,7 +32,7 @@ final class Peers {
   private final Path groupDirectory;
   private final FrameFile placementFile;
   private volatile Placement placement;
-  private Report removalReport;
+  private volatile Report removalReport;
 
   Peers(GroupContext context, Path groupDirectory) {
     this.context = context;
@@ -68,20 +68,24 @@ final class Peers {
             : removalReport);
   }
 
-  /** Returns {@code report} with the members of {@link #recordRemoval}, if those are newer. */
+  /**
+   * Returns {@code report} with the members of {@link #recordRemoval}, if those are newer.
+   * Thread-safe.
+   */
   Report.Builder mergeRemovalReport(Report.Builder report) {
-    if (removalReport.getMemberListPosition() <= report.getLastMemberList().getPosition()) {
+    Report removal = removalReport;
+    if (removal.getMemberListPosition() <= report.getLastMemberList().getPosition()) {
       return report;
     }
     return report
         .clearVoterNodes()
         .clearPossibleMembers()
         .clearMemberLists()
-        .mergeFrom(removalReport)
+        .mergeFrom(removal)
         .addMemberLists(
             MemberList.newBuilder()
-                .setPosition(removalReport.getMemberListPosition())
-                .addAllMembers(removalReport.getPossibleMembersList()));
+                .setPosition(removal.getMemberListPosition())
+                .addAllMembers(removal.getPossibleMembersList()));
   }
 
   /** Returns the placement's nodes, except the local one. */

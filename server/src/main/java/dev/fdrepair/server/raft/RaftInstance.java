@@ -3,6 +3,7 @@ package dev.fdrepair.server.raft;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.LivenessCheck;
 import dev.fdrepair.server.raft.proto.Report;
@@ -271,6 +272,18 @@ final class RaftInstance<R> implements MessageSender.Owner {
               node.getCommittedMembers().getMembers().stream(), node.state().members().stream())
           .distinct()
           .forEach(member -> report.addCurrentMembers(Endpoint.getReplica(member).toMessage()));
+    }
+  }
+
+  /**
+   * Ends the log of {@code report} before the entries that this leader has created but not sent. No
+   * other replica can have acknowledged them, and no candidate could reach them. Thread-safe.
+   */
+  void omitUnsentEntries(Report.Builder report) {
+    EntryId lastSentEntry = sender.getLastSentEntry();
+    if (lastSentEntry.getTerm() == report.getLogEnd().getTerm()
+        && lastSentEntry.getPosition() < report.getLogEnd().getPosition()) {
+      report.setLogEnd(lastSentEntry);
     }
   }
 

@@ -52,7 +52,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private volatile Phase<R> phase = new Stopped<>();
   private Duration restartDelay = MIN_RESTART_DELAY;
   private long lastStartNanos;
-  private boolean isDamaged;
+  private volatile boolean isDamaged;
   private boolean canDiscardLog;
   private boolean hasFailedOnDisk;
   private boolean areFilesVerified;
@@ -138,18 +138,28 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
         && guard.getMissingNodes().contains(senderNode)) {
       guard.requestReport(senderNode, this::checkReports);
     }
+    Report.Builder report = createLogReport();
+    findInstance().ifPresent(instance -> instance.completeReport(report));
+    return report;
+  }
+
+  /** Returns the report of a replica whose executor is blocked. Thread-safe. */
+  Report.Builder createBlockedReport() {
+    Report.Builder report = createLogReport();
+    findInstance().ifPresent(instance -> instance.omitUnsentEntries(report));
+    return report;
+  }
+
+  private Report.Builder createLogReport() {
+    LogStore current = log;
     if (isDamaged) {
       return Report.newBuilder();
     }
-    if (log == null) {
+    if (current == null) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE, "cannot open the log of " + context.group());
     }
-    Report.Builder report = log.createReport(parts.id());
-    if (phase instanceof Running<R>(var instance)) {
-      instance.completeReport(report);
-    }
-    return report;
+    return current.createReport(parts.id());
   }
 
   /** Does the periodic work of the current phase. */

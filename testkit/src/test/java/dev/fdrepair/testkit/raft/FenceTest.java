@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.raft;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.server.raft.Placement;
@@ -93,9 +92,8 @@ class FenceTest {
     restartWithDisk(0, cluster.disks[0]);
     cluster.runForSeconds(30);
 
-    expectFailure(
-        "AWAITING_REPORTS",
-        () -> assertThat(cluster.getStatus(0).state()).isEqualTo(ReplicaState.ACTIVE));
+    assertThat(cluster.getStatus(0).state()).isEqualTo(ReplicaState.ACTIVE);
+    assertRecovery();
   }
 
   @Test
