@@ -15,4 +15,6 @@ the two samples by value finds nothing in a large table. The check remains a sam
 keys has is not tried. The cost is one scan of each key's bytes in a load into an existing table, which was not
 measured. The listings of the nodes carry their Parquet types.
 
+An [exact check](bug-unsampled-key-notation.md) later replaced the sampling.
+
 **Test.** `FeedProcessTest.refusesAStoredKeyInAnotherNotation` and `unifiesTheParquetTypesOfAllNodes`.

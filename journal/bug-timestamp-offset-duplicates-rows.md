@@ -10,5 +10,7 @@ so `7.10` passed beside the stored `7.1` and `7.25`.
 **Fix.** Both count in the shape. The stored sample can lie in one season, so keys with an offset are always sampled,
 and are also looked up with the stored offsets plus and minus one hour. The cost of these reads was not measured.
 
+An [exact check](bug-unsampled-key-notation.md) later replaced the sampling.
+
 **Test.** `FeedProcessTest.refusesAStoredKeyInAnotherNotation`, `refusesAStoredKeyWithTheOffsetOfDaylightSavingTime` and
 `distinguishesLineNumbersFromPaddedFractions`.

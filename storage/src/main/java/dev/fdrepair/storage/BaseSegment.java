@@ -31,6 +31,7 @@ final class BaseSegment implements RowBatch {
   private final int columnCount;
   private final boolean isSmall;
   private final Supplier<HistoryColumn> histories;
+  private final Supplier<List<Long>> keyNotationBounds;
   private final Map<Integer, ColumnIndex> inMemoryIndexes = new ConcurrentHashMap<>();
 
   /** Wraps {@code segment}, whose {@code fileName} is empty unless it is durable. */
@@ -42,6 +43,7 @@ final class BaseSegment implements RowBatch {
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
+    keyNotationBounds = Suppliers.memoize(() -> KeyNotations.computeBounds(segment));
   }
 
   static BaseSegment open(TableFiles files, String fileName) {
@@ -111,6 +113,10 @@ final class BaseSegment implements RowBatch {
 
   boolean isSmall() {
     return isSmall;
+  }
+
+  List<Long> getKeyNotationBounds() {
+    return keyNotationBounds.get();
   }
 
   Segment getSegment() {

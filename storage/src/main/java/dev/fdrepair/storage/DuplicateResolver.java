@@ -1,12 +1,9 @@
 package dev.fdrepair.storage;
 
 import com.google.common.base.Suppliers;
-import com.google.protobuf.Empty;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
@@ -87,7 +84,7 @@ final class DuplicateResolver {
 
   /** Resolves the live rows of {@code rows} against those of all earlier segments. */
   void addSegment(TableSegment rows, long[] keyHashes, LongList sourceTags) {
-    var added = new TaggedSegment(rows, spillSourceTags(sourceTags));
+    var added = new TaggedSegment(rows, files.spillLongs(FileKind.SOURCE_TAGS, sourceTags));
     if (addedKeys == null) {
       addedKeys = new KeyHashFilter(FILTER_WORDS_PER_SEGMENT_ROW * keyHashes.length);
     }
@@ -134,18 +131,6 @@ final class DuplicateResolver {
       case FIRST -> timeOrder != 0 ? timeOrder > 0 : sourceTag < otherSourceTag;
       case LAST, NEWEST -> timeOrder != 0 ? timeOrder > 0 : sourceTag >= otherSourceTag;
     };
-  }
-
-  private SectionSlice spillSourceTags(LongList sourceTags) {
-    var section = new SectionBuffer();
-    sourceTags.forEach(section::appendLong);
-    try (FramedFile.Writer writer = files.createFile(FileKind.SOURCE_TAGS)) {
-      writer.appendSection(section.getContent());
-      FramedFile file =
-          files.openFile(
-              writer.finishTemporarily(Empty.getDefaultInstance()), FileKind.SOURCE_TAGS);
-      return file.openSection(0).readSlice(section.getContent().byteSize());
-    }
   }
 
   /** Compares row indexes by the rows' keys. */

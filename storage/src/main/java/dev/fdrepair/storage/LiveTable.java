@@ -72,7 +72,7 @@ final class LiveTable {
     if (cachedSnapshot == null) {
       LayerStack current =
           scanned == null || scanned.layers().merges().size() > 2 * COMPACTION_OVERLAY_COUNT
-              ? layers.withOverlay(memtable.createCopy())
+              ? copyLayers()
               : scanned.layers().skipMergedLayers().withOverlay(scanned.laterWrites());
       scanned = new ScannedLayers(current, new Memtable(files.getSchema(), memtable.fileName()));
       cachedSnapshot = new TableSnapshot(files, current);
@@ -87,6 +87,11 @@ final class LiveTable {
       scanned.layers().collectFileNames(names);
       scanned.layers().skipMergedLayers().collectFileNames(names);
     }
+  }
+
+  /** Returns the stack with a copy of the memtable. */
+  LayerStack copyLayers() {
+    return layers.withOverlay(memtable.createCopy());
   }
 
   /** Returns the stack below the memtable. */

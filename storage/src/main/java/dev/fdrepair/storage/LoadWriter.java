@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.table.KeyNotation;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -113,6 +114,16 @@ public final class LoadWriter implements AutoCloseable {
             column,
             (key, loaded, stored) ->
                 IfNewerCondition.compareCells(key, loaded, stored, "the stored row") > 0));
+  }
+
+  /**
+   * Returns the notation of the keys of {@code store} and of all rows, which must have been added.
+   */
+  public KeyNotation computeKeyNotation(TableStore store) {
+    flushSegment();
+    return store.readRows(() ->
+        KeyNotations.computeNotation(
+            store.copyLiveLayers(), duplicates.getSegments(), keyCellIndexes.length));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -13,8 +14,11 @@ import dev.fdrepair.storage.file.FileCache;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.MappingReclaimer;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.segment.RowHashLayout;
 import dev.fdrepair.storage.segment.SegmentLayout;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -136,6 +140,17 @@ public final class TableFiles {
   String writeMetadataFile(FileKind kind, MessageLite metadata) {
     try (FramedFile.Writer writer = createFile(kind)) {
       return writer.finishDurably(metadata);
+    }
+  }
+
+  /** Returns {@code values} in a mapped file that has been deleted. */
+  SectionSlice spillLongs(FileKind kind, LongList values) {
+    var section = new SectionBuffer();
+    values.forEach(section::appendLong);
+    try (FramedFile.Writer writer = createFile(kind)) {
+      writer.appendSection(section.getContent());
+      FramedFile file = openFile(writer.finishTemporarily(Empty.getDefaultInstance()), kind);
+      return file.openSection(0).readSlice(section.getContent().byteSize());
     }
   }
 

@@ -240,6 +240,23 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  Load getStagedLoad(long operationId) {
+    synchronized (state) {
+      return findOperation(operationId)
+          .map(operation -> operation.stagedLoad)
+          .orElseThrow(() ->
+              new FdRepairException(
+                  ErrorCode.ABORTED, "operation " + operationId + " has no staged load"));
+    }
+  }
+
+  LayerStack copyLiveLayers() {
+    synchronized (state) {
+      checkOpen();
+      return state.live.copyLayers();
+    }
+  }
+
   /**
    * Atomically applies what the operation has staged, if anything, and starts {@code newVersion}. A
    * load is ordered at {@code position}. A patch is ordered at its marker, however old, so every

@@ -4,10 +4,10 @@ import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
 import dev.fdrepair.cli.file.InputFiles;
-import dev.fdrepair.cli.file.KeySpellingCheck;
 import dev.fdrepair.cli.file.NodeFilesProvider;
 import dev.fdrepair.cli.file.NodeListings;
 import dev.fdrepair.cli.file.ReportingRows;
+import dev.fdrepair.cli.file.TypedColumns;
 import dev.fdrepair.cli.file.proto.ReadReport;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
@@ -105,6 +105,7 @@ final class LoadCommand extends TableCommand {
               failure)
           : failure;
     }
+    result.notices().forEach(terminal::printNotice);
     if (!result.isSkippedRowCountExact()) {
       terminal.printNotice(
           "the load has committed, but a node did not confirm its count of skipped rows; the count may omit rows that clients wrote during the load");
@@ -154,9 +155,7 @@ final class LoadCommand extends TableCommand {
                     .map(existing -> ExpectedTable.of(existing.getDescriptor()))
                     .orElse(ExpectedTable.ANY));
     Map<String, List<String>> storedKeys = sampleKeys(existingTable);
-    Consumer<ReadReport> reportListener =
-        createReportListener(
-            existingTable.map(existing -> new KeySpellingCheck(existing, storedKeys)));
+    Consumer<ReadReport> reportListener = createReportListener();
     if (isOnNodes) {
       NodeSource source =
           NodeFilesProvider.createSource(
@@ -167,20 +166,16 @@ final class LoadCommand extends TableCommand {
       return loader.loadRows(request, source, createProgressListener(terminal));
     }
     InputFiles files = CsvInputOptions.openFiles(paths, options, terminal);
-
+    new TypedColumns(files).checkKeyFormats(storedKeys);
     return loader.loadRows(
-        request,
-        new ReportingRows(files.withKeyChecks(storedKeys), reportListener),
-        createProgressListener(terminal));
+        request, new ReportingRows(files, reportListener), createProgressListener(terminal));
   }
 
   /** Each attempt of the load repeats the notices. */
-  private Consumer<ReadReport> createReportListener(Optional<KeySpellingCheck> keyCheck) {
+  private Consumer<ReadReport> createReportListener() {
     Set<String> printedNotices = new HashSet<>();
-    return report -> {
-      report.getNoticesList().stream().filter(printedNotices::add).forEach(terminal::printNotice);
-      keyCheck.ifPresent(check -> check.checkKeys(report));
-    };
+    return report ->
+        report.getNoticesList().stream().filter(printedNotices::add).forEach(terminal::printNotice);
   }
 
   private Optional<Table> findTable(FdRepairClient client) {

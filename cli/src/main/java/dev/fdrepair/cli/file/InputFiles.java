@@ -126,15 +126,6 @@ public final class InputFiles implements RowSource {
     return report.build().toByteString();
   }
 
-  /**
-   * Returns these rows with the checks that their keys are written like the sampled {@code
-   * storedKeys}.
-   */
-  public RowSource withKeyChecks(Map<String, List<String>> storedKeys) {
-    new TypedColumns(this).checkKeyFormats(storedKeys);
-    return UnusualKeySampler.wrapSource(KeyNotationCheck.wrapSource(this, storedKeys), storedKeys);
-  }
-
   CsvOptions getOptions() {
     return options;
   }

@@ -35,7 +35,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
    * Returns the source with which each node reads its element of {@code assignments}.
    *
    * @param storedKeys see {@link TypedColumns#checkKeyFormats}
-   * @param reportListener receives the merged reports of all nodes, once per attempt
+   * @param reportListener receives the report of each node, once per attempt
    */
   public static NodeSource createSource(
       List<FileAssignment> assignments,
@@ -45,7 +45,6 @@ public final class NodeFilesProvider implements RowSourceProvider {
     Map<String, String> arguments = new TreeMap<>(options.arguments());
     storedKeys.forEach((column, values) ->
         arguments.put(STORED_KEYS_PREFIX + column, String.join(SEPARATOR, values)));
-    ReadReport.Builder mergedReport = ReadReport.newBuilder();
     return new NodeSource(
         NAME,
         arguments,
@@ -54,14 +53,8 @@ public final class NodeFilesProvider implements RowSourceProvider {
             Map.of(
                 ASSIGNMENT,
                 Base64.getEncoder().encodeToString(assignments.get(nodeId).toByteArray())),
-        (report, nodeId) -> {
-          mergedReport.mergeFrom(addNodeId(ReportingRows.parseReport(report), nodeId));
-          // Each attempt reports all nodes in the order of their ids.
-          if (nodeId == assignments.size() - 1) {
-            reportListener.accept(mergedReport.build());
-            mergedReport.clear();
-          }
-        });
+        (report, nodeId) ->
+            reportListener.accept(addNodeId(ReportingRows.parseReport(report), nodeId)));
   }
 
   static boolean hasNodeVariable(String path) {
@@ -90,10 +83,8 @@ public final class NodeFilesProvider implements RowSourceProvider {
             _ -> listing.getFilesList().stream().map(InputPath::fromMessage).toList(),
             new CsvOptions(arguments),
             listing.getColumnTypesList());
-    return new SplitRange(
-        files.withKeyChecks(parseStoredKeys(arguments)),
-        assignment.getFirstSplit(),
-        assignment.getEndSplit());
+    new TypedColumns(files).checkKeyFormats(parseStoredKeys(arguments));
+    return new SplitRange(files, assignment.getFirstSplit(), assignment.getEndSplit());
   }
 
   private static FileAssignment parseAssignment(String text) {
@@ -109,9 +100,6 @@ public final class NodeFilesProvider implements RowSourceProvider {
     report
         .getNoticesList()
         .forEach(notice -> result.addNotices(NodeListings.prefixNode(nodeId, notice)));
-    result
-        .getUnusualKeysBuilderList()
-        .forEach(key -> key.setLocation(NodeListings.prefixNode(nodeId, key.getLocation())));
     return result.build();
   }
 

@@ -83,12 +83,24 @@ public final class BulkLoader {
                 request.table(), request.createSchema(header.getColumnNamesList()))) {
       TableDescriptor table = operation.getTable();
       LoadPlan.Builder plan = request.createPlan(Schemas.fromTable(table), header);
-      plan.getIdBuilder()
+      plan.setChecksKeys(tableExists)
+          .getIdBuilder()
           .setTableId(table.getTableId())
           .setOperationId(operation.getOperationId())
           .setLoadToken(operation.getLoadToken());
       var stager = new ShardStager(calls, controller, input, progressListener);
       Collection<FinishShardResponse> shards = stager.stageAllShards(plan.build());
+      List<String> notices =
+          tableExists
+              ? new KeySpellingCheck(
+                      calls,
+                      controller,
+                      plan.getId(),
+                      Schemas.fromTable(table),
+                      header.getLocation(),
+                      key -> stager.locateKey(plan.build(), key))
+                  .checkKeys(shards)
+              : List.of();
       long rowCount = shards.stream().mapToLong(FinishShardResponse::getRowCount).sum();
       long keyCount = shards.stream().mapToLong(FinishShardResponse::getStagedRowCount).sum();
       boolean canSkipRows = tableExists && plan.hasIfNewerColumn();
@@ -107,7 +119,12 @@ public final class BulkLoader {
         awaitCompaction(committedTable);
       }
       return new LoadResult(
-          committedTable, rowCount, rowCount - keyCount, skipped.count(), skipped.isExact());
+          committedTable,
+          rowCount,
+          rowCount - keyCount,
+          skipped.count(),
+          skipped.isExact(),
+          notices);
     }
   }
 

@@ -6,6 +6,8 @@ import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.KeyCheckRequest;
+import dev.fdrepair.client.load.proto.KeyCheckResponse;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
 import dev.fdrepair.client.load.proto.RecountRequest;
@@ -40,6 +42,13 @@ public final class LoadMethods {
           Role.WRITER,
           FinishShardRequest.parser(),
           FinishShardResponse.parser());
+  public static final Method<KeyCheckRequest, KeyCheckResponse> CHECK_KEYS =
+      Method.of(
+          "load.check_keys", Role.WRITER, KeyCheckRequest.parser(), KeyCheckResponse.parser());
+  public static final Method<KeyCheckRequest, KeyCheckResponse> READ_KEY_INDEX =
+      Method.of(
+              "load.read_key_index", Role.NODE, KeyCheckRequest.parser(), KeyCheckResponse.parser())
+          .withTrafficClass(TrafficClass.BULK);
   public static final Method<RecountRequest, RecountResponse> RECOUNT =
       Method.of("load.recount", Role.WRITER, RecountRequest.parser(), RecountResponse.parser());
   public static final Method<AwaitCompactionRequest, Empty> AWAIT_COMPACTION =

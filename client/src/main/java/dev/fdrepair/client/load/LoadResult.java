@@ -1,6 +1,7 @@
 package dev.fdrepair.client.load;
 
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import java.util.List;
 
 /**
  * A committed load.
@@ -11,10 +12,12 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
  * @param skippedRowCount the other rows that were not newer than their stored row at the commit
  * @param isSkippedRowCountExact false if a failure after the commit left some shard with its count
  *     from before the commit
+ * @param notices describes the inserted keys that are another spelling of a stored key
  */
 public record LoadResult(
     TableDescriptor table,
     long rowCount,
     long duplicateRowCount,
     long skippedRowCount,
-    boolean isSkippedRowCountExact) {}
+    boolean isSkippedRowCountExact,
+    List<String> notices) {}

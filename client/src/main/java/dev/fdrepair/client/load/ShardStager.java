@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.ComparedKey;
 import dev.fdrepair.client.load.proto.DuplicateKey;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
@@ -109,20 +110,27 @@ final class ShardStager {
     return new SkippedRows(count, isExact);
   }
 
+  /**
+   * Returns the location of the input row with {@code key}. Staged rows have no source tags, so
+   * this reads the input again. The load must not commit afterwards.
+   */
+  String locateKey(LoadPlan plan, ComparedKey key) {
+    LoadPlan search =
+        plan.toBuilder()
+            .setLocatedKey(key)
+            .setId(plan.getId().toBuilder().setAttempt(MAX_ATTEMPTS + 1))
+            .build();
+    stagedShards.remove(key.getShard());
+    FinishShardResponse response = loadShards(search, openShards(search)).getFirst();
+    return response.hasDuplicate()
+        ? input.describeRow(response.getDuplicate().getFirstSourceTag())
+        : input.describeHeader().getLocation();
+  }
+
   private void runAttempt(LoadPlan plan) {
     Map<Integer, Integer> nodeByShard = openShards(plan);
-    readRowCount.set(0);
-    IntFunction<FinishShardRequest.Builder> requests =
-        input.sendRows(plan, nodeByShard, this::addProgress);
     List<Integer> shards = List.copyOf(nodeByShard.keySet());
-    List<FinishShardResponse> responses =
-        calls.awaitAll(
-            shards.stream()
-                .map(shard ->
-                    finishShard(
-                        requireNonNull(nodeByShard.get(shard)),
-                        requests.apply(shard).setId(plan.getId()).setShard(shard).build()))
-                .toList());
+    List<FinishShardResponse> responses = loadShards(plan, nodeByShard);
     checkNoDuplicate(responses);
     for (int index = 0; index < shards.size(); index++) {
       if (responses.get(index).hasStagedRowCount()) {
@@ -136,6 +144,19 @@ final class ShardStager {
                 responses.get(index).getSkippedRowCount()));
       }
     }
+  }
+
+  private List<FinishShardResponse> loadShards(LoadPlan plan, Map<Integer, Integer> nodeByShard) {
+    readRowCount.set(0);
+    IntFunction<FinishShardRequest.Builder> requests =
+        input.sendRows(plan, nodeByShard, this::addProgress);
+    return calls.awaitAll(
+        nodeByShard.keySet().stream()
+            .map(shard ->
+                finishShard(
+                    requireNonNull(nodeByShard.get(shard)),
+                    requests.apply(shard).setId(plan.getId()).setShard(shard).build()))
+            .toList());
   }
 
   /** Opens the shards that have not staged, and returns the node that leads each. */

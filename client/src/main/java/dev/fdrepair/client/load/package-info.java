@@ -13,7 +13,8 @@
  *       Raft log.
  *   <li>If some shards failed, for example because their leader changed, the next attempt repeats
  *       steps 2 to 4 for only those shards.
- *   <li>Once every shard has staged, the client commits in the controller.
+ *   <li>Once every shard has staged, the client runs the {@link KeySpellingCheck}, and commits in
+ *       the controller.
  *   <li>It waits for a few seconds at most, until the leaders have compacted the load.
  * </ol>
  *

@@ -305,7 +305,18 @@ class FeedProcessTest {
     loadKeys(Integer::toString, "99999.0");
     CLUSTER.writeFile("feed.csv", "id\n99999\n");
 
-    expectFailure("Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv"));
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv").stderr())
+        .contains("feed.csv:2", "'99999.0'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void updatesAStoredKeyInARareNotation(String option) throws IOException {
+    loadKeys(Integer::toString, "99999.0");
+    CLUSTER.writeFile("feed.csv", "id\n99999.0\n");
+
+    assertThat(CLUSTER.runJson("load " + table + " DIR/feed.csv" + option).get("rows").asInt())
+        .isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -384,7 +395,8 @@ class FeedProcessTest {
     CLUSTER.writeFile("feed.csv", "id\n101.1\n");
     CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
 
-    expectFailure("Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv"));
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv").stderr())
+        .contains("feed.csv:2", "'101.10'");
   }
 
   @ParameterizedTest
@@ -471,7 +483,7 @@ class FeedProcessTest {
     assertThat(readDistinctPairs(table + ".parquet")).isEqualTo("1 -122.41942");
   }
 
-  /** Loads so many keys before {@code lastKey} that the sample of the stored keys lacks it. */
+  /** Loads {@code lastKey} after many keys in another notation. */
   private void loadKeys(IntFunction<String> keyFactory, String lastKey) throws IOException {
     CLUSTER.writeFile(
         "stored.csv",

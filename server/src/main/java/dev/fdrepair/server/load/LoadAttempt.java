@@ -5,6 +5,7 @@ import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.storage.TableStore;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ final class LoadAttempt {
   private final LoadContext context;
   private final AttemptId id;
   private final Map<Integer, ShardLoad> shardLoads = new TreeMap<>();
+  private final Map<Integer, ShardKeyCheck> keyChecks = new TreeMap<>();
   private final LongAdder sentRowCount = new LongAdder();
   private @Nullable RunningPart part;
 
@@ -42,6 +44,15 @@ final class LoadAttempt {
     return Optional.ofNullable(shardLoads.get(shard));
   }
 
+  synchronized ShardKeyCheck openKeyCheck(int shard, TableStore store) {
+    return keyChecks.compute(
+        shard,
+        (_, check) ->
+            check == null
+                ? new ShardKeyCheck(context, id, store, 1)
+                : check.restartIfFailed(store));
+  }
+
   /** Starts to send this node's part of the source unless that has started, and polls it. */
   synchronized CompletableFuture<SendPartResponse> sendPart(SendPartRequest request) {
     if (part == null) {
@@ -59,6 +70,8 @@ final class LoadAttempt {
   synchronized void cancel() {
     shardLoads.values().forEach(ShardLoad::cancel);
     shardLoads.clear();
+    keyChecks.values().forEach(ShardKeyCheck::cancel);
+    keyChecks.clear();
     if (part != null) {
       part.sender().cancel();
     }

@@ -13,6 +13,8 @@ import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
+import dev.fdrepair.client.load.proto.KeyCheckRequest;
+import dev.fdrepair.client.load.proto.KeyCheckResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
@@ -25,6 +27,7 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
+import dev.fdrepair.storage.TableStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
@@ -85,6 +88,8 @@ public final class LoadService {
         request ->
             getShardLoad(request.getId(), request.getShard())
                 .recountSkippedRows(request.getTableVersion()));
+    dispatcher.register(LoadMethods.CHECK_KEYS, this::checkKeys);
+    dispatcher.register(LoadMethods.READ_KEY_INDEX, this::checkKeys);
     dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
   }
 
@@ -95,6 +100,24 @@ public final class LoadService {
         .awaitLoadCompaction(
             request.getTableId(), request.getTableVersion(), LoadMethods.COMPACTION_TIMEOUT)
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<KeyCheckResponse> checkKeys(KeyCheckRequest request) {
+    return context
+        .shards()
+        .getLocalShard(request.getShard())
+        .getStoreForLoad(request.getId())
+        .thenCompose(store -> openKeyCheck(request, store).pollStep(request));
+  }
+
+  /** The check belongs to whichever attempt of its load this node has. */
+  private synchronized ShardKeyCheck openKeyCheck(KeyCheckRequest request, TableStore store) {
+    AttemptId id = request.getId();
+    LoadAttempt attempt = attemptsByTableId.get(id.getTableId());
+    if (attempt == null || attempt.getId().getOperationId() != id.getOperationId()) {
+      attempt = joinAttempt(LoadPlan.newBuilder().setId(id).build());
+    }
+    return attempt.openKeyCheck(request.getShard(), store);
   }
 
   private SourceDescription describeSource(RowSource source, DescribeSourceRequest request) {
@@ -195,7 +218,7 @@ public final class LoadService {
             });
   }
 
-  private void discardAttempt(LoadAttempt attempt) {
+  private synchronized void discardAttempt(LoadAttempt attempt) {
     attemptsByTableId.remove(attempt.getId().getTableId(), attempt);
     attempt.cancel();
   }

@@ -22,6 +22,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.table.KeySpellings;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.RowSizeLimit;
 import dev.fdrepair.storage.DuplicateKeyException;
@@ -160,12 +161,16 @@ final class ShardLoad {
             } else {
               checkRowCount(request.getExpectedRowCount());
             }
-            long skippedRowCount = openWriter.countSkippedRows(store);
+            FinishShardResponse.Builder response =
+                createProgress().setSkippedRowCount(openWriter.countSkippedRows(store));
+            if (plan.getChecksKeys()) {
+              response.addAllKeyNotationBounds(openWriter.computeKeyNotation(store).getBounds());
+            }
             StagedLoad load = openWriter.finish();
             if (plan.hasIfNewerColumn()) {
               skippedRows = new SkippedRowCounter(store, load);
             }
-            stageFiles(load, skippedRowCount);
+            stageFiles(load, response.setStagedRowCount(load.rowCount()).build());
           }));
     }
     return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build())
@@ -252,6 +257,10 @@ final class ShardLoad {
       if (outcome.isDone()) {
         throw createCancellation();
       }
+      if (plan.hasLocatedKey()) {
+        reportIfLocated(copyKey(buffer, offsets, lengths), sourceTag);
+        return;
+      }
       checkInputRowSize(lengths);
       reserveRow(openWriter, lengths);
       openWriter.addRow(buffer, offsets, lengths, sourceTag);
@@ -262,6 +271,24 @@ final class ShardLoad {
       checkRowSize(buffer, offsets, lengths);
       rowCount.incrementAndGet();
     };
+  }
+
+  private void reportIfLocated(List<Value> key, long sourceTag) {
+    if (KeySpellingJoin.encodeKey(KeySpellings.abbreviateKey(key))
+        .equals(plan.getLocatedKey().getCellsList())) {
+      outcome.complete(
+          createProgress()
+              .setDuplicate(DuplicateKey.newBuilder().setFirstSourceTag(sourceTag))
+              .build());
+    }
+  }
+
+  private List<Value> copyKey(byte[] buffer, int[] offsets, int[] lengths) {
+    return store.getFiles().getSchema().keyColumns().stream()
+        .map(plan.getColumnsList()::indexOf)
+        .map(cell ->
+            Value.wrap(Arrays.copyOfRange(buffer, offsets[cell], offsets[cell] + lengths[cell])))
+        .toList();
   }
 
   /** An export must load again, and writes can grow a row to twice their {@link RowSizeLimit}. */
@@ -285,14 +312,7 @@ final class ShardLoad {
       return;
     }
     List<Integer> columns = plan.getColumnsList();
-    Supplier<List<Value>> key =
-        () ->
-            schema.keyColumns().stream()
-                .map(columns::indexOf)
-                .map(cell ->
-                    Value.wrap(
-                        Arrays.copyOfRange(buffer, offsets[cell], offsets[cell] + lengths[cell])))
-                .toList();
+    Supplier<List<Value>> key = () -> copyKey(buffer, offsets, lengths);
     if (RowSizeLimit.isExceededByLoad(
         store, schema.getColumnCount(), key, columns, lengths, maxRowBytes)) {
       throw new FdRepairException(
@@ -355,7 +375,7 @@ final class ShardLoad {
     }
   }
 
-  private void stageFiles(StagedLoad load, long skippedRowCount) {
+  private void stageFiles(StagedLoad load, FinishShardResponse response) {
     // From here on, the shard releases the files.
     unstagedFiles.clear();
     closeWriter();
@@ -363,11 +383,7 @@ final class ShardLoad {
         shard.stageLoad(plan.getId(), load),
         (_, failure) -> {
           if (failure == null) {
-            outcome.complete(
-                createProgress()
-                    .setStagedRowCount(load.rowCount())
-                    .setSkippedRowCount(skippedRowCount)
-                    .build());
+            outcome.complete(response);
           } else {
             // Staging again is safe whatever the outcome was, and the next attempt detects an
             // abort.

@@ -1,0 +1,82 @@
+package dev.fdrepair.client.load;
+
+import dev.fdrepair.client.load.proto.KeyColumnSummary;
+import dev.fdrepair.core.SequenceValue;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.KeySpellings;
+import java.util.regex.Pattern;
+
+/** Builds and interprets the summary of the numbers in one key column of a table or a load. */
+public final class KeyColumnSummaries {
+  private static final Pattern INTEGER = Pattern.compile("-?\\d++");
+  private static final Pattern FLOATING_POINT_INTEGER = Pattern.compile("-?\\d++\\.0++");
+  private static final Pattern SMALL_FRACTION = Pattern.compile("\\d++\\.0\\d++");
+  private static final int RADIX = 10;
+
+  private KeyColumnSummaries() {}
+
+  public static void addCell(KeyColumnSummary.Builder summary, Value cell) {
+    String text = cell.toString();
+    if (!summary.hasQuotedExample()) {
+      summary.setQuotedExample(SequenceValue.quoteCell(cell));
+    }
+    summary
+        .setHasNonInteger(summary.getHasNonInteger() || !INTEGER.matcher(text).matches())
+        .setHasNonFloatingPointInteger(
+            summary.getHasNonFloatingPointInteger()
+                || !FLOATING_POINT_INTEGER.matcher(text).matches());
+    if (text.indexOf('.') < 0) {
+      return;
+    }
+    summary.setHasSmallFraction(
+        summary.getHasSmallFraction() || SMALL_FRACTION.matcher(text).matches());
+    long counter = KeySpellings.parseCounter(text);
+    if (counter > 0) {
+      int lengthBit = 1 << Long.toString(counter).length();
+      summary.setCounterLengths(summary.getCounterLengths() | lengthBit);
+      if (counter % RADIX == 0) {
+        summary.setRoundCounterLengths(summary.getRoundCounterLengths() | lengthBit);
+      } else if ((counter + 1) % RADIX == 0) {
+        summary.setMaxRoundSuccessor(Math.max(summary.getMaxRoundSuccessor(), counter + 1));
+      }
+    }
+  }
+
+  static KeyColumnSummary mergeSummaries(KeyColumnSummary first, KeyColumnSummary second) {
+    return first.toBuilder()
+        .mergeFrom(second)
+        .setCounterLengths(first.getCounterLengths() | second.getCounterLengths())
+        .setRoundCounterLengths(first.getRoundCounterLengths() | second.getRoundCounterLengths())
+        .setMaxRoundSuccessor(Math.max(first.getMaxRoundSuccessor(), second.getMaxRoundSuccessor()))
+        .build();
+  }
+
+  /** Whether all cells of {@code first} are like 1, and all of {@code second} like 1.0. */
+  static boolean addsZeroFraction(KeyColumnSummary first, KeyColumnSummary second) {
+    return !first.getHasNonInteger() && !second.getHasNonFloatingPointInteger();
+  }
+
+  /**
+   * Returns the greatest number of a line or version, such as the 10 of 7.10, that the column has
+   * counted up to, or 0 if its cells are decimals. A writer of decimals pads all fractions or none,
+   * and a counter has no leading zero.
+   *
+   * @param hasDistinctPair whether the table or the load has keys like both 7.1 and 7.10
+   */
+  static long computeCounterLimit(
+      KeyColumnSummary stored, KeyColumnSummary loaded, boolean hasDistinctPair) {
+    KeyColumnSummary all = mergeSummaries(stored, loaded);
+    if (all.getHasSmallFraction()) {
+      return 0;
+    }
+    if (hasDistinctPair || hasPartialPadding(loaded)) {
+      return Math.max(RADIX, all.getMaxRoundSuccessor());
+    }
+    return hasPartialPadding(stored) ? all.getMaxRoundSuccessor() : 0;
+  }
+
+  private static boolean hasPartialPadding(KeyColumnSummary summary) {
+    return Integer.highestOneBit(summary.getRoundCounterLengths())
+        > Integer.lowestOneBit(summary.getCounterLengths());
+  }
+}

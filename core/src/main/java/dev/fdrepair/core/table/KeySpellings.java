@@ -1,0 +1,66 @@
+package dev.fdrepair.core.table;
+
+import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.core.SequenceValue;
+import dev.fdrepair.core.Value;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Relates the texts that one number, timestamp, UUID or boolean can have in a key cell. */
+public final class KeySpellings {
+  /** Longer text is none of these types. */
+  static final int MAX_TEXT_BYTES = 100;
+
+  /** Without a point or a sign, text such as 12E3 is more likely a code. */
+  static final Pattern NUMBER =
+      Pattern.compile("(?!\\d++[eE]\\d)[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,3})?");
+
+  static final Pattern CASE_INSENSITIVE_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(?i:true|false)");
+
+  private static final Pattern DOTTED_COUNTER = Pattern.compile("\\d++\\.([1-9]\\d{0,17})");
+
+  private KeySpellings() {}
+
+  /** Returns equal results for two cells if and only if they are spellings of one value. */
+  public static Value canonicalizeCell(Value cell) {
+    if (cell.getLength() > MAX_TEXT_BYTES) {
+      return cell;
+    }
+    String text = cell.toString().trim();
+    if (NUMBER.matcher(text).matches()) {
+      return Value.of(new BigDecimal(text).stripTrailingZeros().toString());
+    }
+    if (CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
+      return Value.of(Ascii.toLowerCase(text));
+    }
+    return SequenceValue.tryParse(cell)
+        .filter(value -> value.kind() == SequenceValue.Kind.TIMESTAMP)
+        .map(value -> Value.of("\0time " + value.number().stripTrailingZeros()))
+        .orElse(cell);
+  }
+
+  /** Returns the digits after the point if they can number a line or a version, and otherwise 0. */
+  public static long parseCounter(String text) {
+    Matcher fields = DOTTED_COUNTER.matcher(text);
+    return fields.matches() ? Long.parseLong(fields.group(1)) : 0;
+  }
+
+  /** Replaces each long cell, which has only one spelling, with its start and its digest. */
+  public static List<Value> abbreviateKey(List<Value> key) {
+    return key.stream()
+        .map(cell ->
+            cell.getLength() <= MAX_TEXT_BYTES
+                ? cell
+                : Value.of(
+                    "%s (SHA-256 %s)"
+                        .formatted(
+                            Abbreviations.truncateText(cell.toString(), MAX_TEXT_BYTES / 2),
+                            Hashing.sha256().hashBytes(cell.getBytes()))))
+        .toList();
+  }
+}

@@ -1,0 +1,190 @@
+package dev.fdrepair.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.KeySpellings;
+import dev.fdrepair.storage.file.FileCache;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.SectionSlice;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/**
+ * Orders one shard's stored keys, and those that a staged load would insert, by a hash that all
+ * {@linkplain KeySpellings spellings} of a key share. The entries are in temporary mapped files, so
+ * the heap holds those of one segment at most. Confined to one thread at a time.
+ */
+public final class CanonicalKeyIndex implements AutoCloseable {
+  /** An entry is a hash followed by this many bits of a row number. */
+  private static final int ROW_BITS = 22;
+
+  /** Hashes are at least 0 and less than this. */
+  public static final long HASH_LIMIT = 1L << (Long.SIZE - 1 - ROW_BITS);
+
+  private static final long BUILD_BYTES_PER_ROW = 40;
+
+  private final TableStore store;
+  private final TableFiles files;
+  private final List<FileCache.Pin> pins = new ArrayList<>();
+  private final List<SortedRun> runs = new ArrayList<>();
+  private SegmentList loadedRows = SegmentList.EMPTY;
+  private long storedKeyCount;
+  private long insertedKeyCount;
+
+  /** An {@linkplain KeySpellings#abbreviateKey abbreviated} key of the table, the load or both. */
+  public record IndexedKey(List<Value> cells, boolean isStored, boolean isLoaded) {}
+
+  /** Receives each distinct cell of a key column of the table or of the load, at least once. */
+  @FunctionalInterface
+  public interface CellListener {
+    void addCell(boolean isLoaded, int keyIndex, Value cell);
+  }
+
+  public CanonicalKeyIndex(TableStore store) {
+    this.store = store;
+    files = store.getFiles().withEmptyCache();
+  }
+
+  /** Indexes the keys of the table and of the load of {@code operationId}. Call it once. */
+  public void addKeys(long operationId, MemoryAccount memory, CellListener listener) {
+    var _ =
+        store.readRows(() -> {
+          TableSnapshot snapshot = store.openLive();
+          pins.add(snapshot.pinFiles());
+          loadedRows = store.getStagedLoad(operationId).rows();
+          Set<String> fileNames = new HashSet<>();
+          loadedRows.collectFileNames(fileNames);
+          pins.add(store.getFiles().getCache().pinFiles(fileNames));
+          for (TableSegment loaded : loadedRows.segments()) {
+            memory.resizeTo(BUILD_BYTES_PER_ROW * loaded.getRowCount());
+            var join = new KeyJoin(loaded.segment(), loaded.getLiveRows());
+            snapshot.getSegments().forEach(join::removeMatches);
+            insertedKeyCount +=
+                addRun(loaded, join.getUnmatchedRows(), /* isLoaded= */ true, listener);
+          }
+          for (TableSegment stored : snapshot.getSegments()) {
+            memory.resizeTo(BUILD_BYTES_PER_ROW * stored.getRowCount());
+            storedKeyCount += addRun(stored, stored.getLiveRows(), /* isLoaded= */ false, listener);
+          }
+          return runs;
+        });
+  }
+
+  public long getStoredKeyCount() {
+    return storedKeyCount;
+  }
+
+  public long getInsertedKeyCount() {
+    return insertedKeyCount;
+  }
+
+  /** Returns the hash of each key from {@code firstHash} to {@code endHash}, exclusive. */
+  public List<Long> readHashes(long firstHash, long endHash) {
+    return store.readRows(() -> {
+      var hashes = new LongArrayList();
+      runs.forEach(
+          run -> run.visitEntries(firstHash, endHash, entry -> hashes.add(entry >> ROW_BITS)));
+      return hashes;
+    });
+  }
+
+  /** Returns the keys that have one of the distinct {@code hashes}. */
+  public List<IndexedKey> readKeys(List<Long> hashes) {
+    return store.readRows(() -> {
+      List<IndexedKey> keys = new ArrayList<>();
+      for (SortedRun run : runs) {
+        for (long hash : hashes) {
+          run.visitEntries(hash, hash + 1, entry -> keys.add(readKey(run, entry)));
+        }
+      }
+      return keys;
+    });
+  }
+
+  /** Lets the files be unmapped. */
+  @Override
+  public void close() {
+    pins.forEach(FileCache.Pin::close);
+    files.getCache().setReferences(Set::of);
+  }
+
+  private IndexedKey readKey(SortedRun run, long entry) {
+    PrimaryKey key = run.rows.segment().getKey((int) (entry & ((1 << ROW_BITS) - 1)));
+    return new IndexedKey(
+        KeySpellings.abbreviateKey(key.values()),
+        !run.isLoaded,
+        run.isLoaded || loadedRows.findRow(key) != null);
+  }
+
+  /** Returns the number of {@code indexedRows}. */
+  private int addRun(
+      TableSegment segment, BitSet indexedRows, boolean isLoaded, CellListener listener) {
+    checkState(
+        segment.getRowCount() <= 1 << ROW_BITS, "a segment has %s rows", segment.getRowCount());
+    int[] rows = indexedRows.stream().toArray();
+    long[] entries = new long[rows.length];
+    List<ColumnVector> columns = segment.segment().getKeyColumns();
+    for (int index = 0; index < columns.size(); index++) {
+      int keyIndex = index;
+      ColumnVector column = columns.get(keyIndex);
+      var liveCodes = new BitSet();
+      segment.getLiveRows().stream().forEach(row -> liveCodes.set(column.getCode(row)));
+      long[] hashesByCode = new long[column.getDictionarySize()];
+      column.visitDictionary((code, bytes, offset, length) -> {
+        if (liveCodes.get(code)) {
+          Value cell = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
+          listener.addCell(isLoaded, keyIndex, cell);
+          byte[] canonical = KeySpellings.canonicalizeCell(cell).getBytes();
+          hashesByCode[code] = Hashes.hashStable(canonical, 0, canonical.length);
+        }
+      });
+      Arrays.setAll(
+          entries, i -> Hashes.combineHashes(entries[i], hashesByCode[column.getCode(rows[i])]));
+    }
+    Arrays.setAll(entries, i -> ((entries[i] & (HASH_LIMIT - 1)) << ROW_BITS) + rows[i]);
+    Arrays.sort(entries);
+    if (rows.length > 0) {
+      runs.add(
+          new SortedRun(
+              segment,
+              isLoaded,
+              files.spillLongs(FileKind.KEY_HASHES, LongArrayList.wrap(entries)),
+              rows.length));
+    }
+    return rows.length;
+  }
+
+  private record SortedRun(
+      TableSegment rows, boolean isLoaded, SectionSlice entries, int entryCount) {
+    void visitEntries(long firstHash, long endHash, LongConsumer visitor) {
+      int low = 0;
+      int high = entryCount;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (readEntry(middle) >> ROW_BITS < firstHash) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      for (int index = low; index < entryCount && readEntry(index) >> ROW_BITS < endHash; index++) {
+        visitor.accept(readEntry(index));
+      }
+    }
+
+    private long readEntry(int index) {
+      return entries.readLong((long) index * Long.BYTES, entries.getReads());
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.LoadResult;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.testkit.history.ListRowSource;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the comparison of a load's keys with the stored ones, which `load` and COPY share. */
+class KeySpellingTest {
+  private static final List<String> COLUMNS = List.of("id", "note");
+
+  @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
+
+  @ParameterizedTest
+  @CsvSource({
+    "100.1 101.10, 101.1, 101.10",
+    "100.1 101.10, 100.10 101.10, 100.1",
+    "1.9 1.10 2.10, 2.1, 2.10",
+    "1.9 1.10 2.2, 2.20, 2.2",
+    "7 007 8, 8.0, 8",
+    "1 1.0 2 3, 1.0 2.0 3.0, (2 in all)",
+    "1 2, 3.0 4.0, integers like"
+  })
+  void refusesAnotherSpelling(String storedKeys, String feedKeys, String expectedMessage) {
+    var _ = loadKeys(storedKeys.split(" ", -1));
+
+    assertThatThrownBy(() -> loadKeys(feedKeys.split(" ", -1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+        .hasMessageContaining(expectedMessage);
+    assertThat(readKeys()).containsExactlyInAnyOrder(storedKeys.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7 007 8, 7 007 8, 0",
+    "7 007 8, 007 9 010, 0",
+    "7 8, 7 007, 0",
+    "7 007 8, 008, 1",
+    "1.1 1.10 2.1 3.1, 2.10 3.10, 1",
+    "1.1 1.10 2.10, 2.1, 1",
+    "1.9 1.10 2.2 2.19, 2.20, 1"
+  })
+  void acceptsKeysThatAreDistinctTexts(
+      String storedKeys, String feedKeys, int expectedNoticeCount) {
+    var _ = loadKeys(storedKeys.split(" ", -1));
+
+    assertThat(loadKeys(feedKeys.split(" ", -1)).notices()).hasSize(expectedNoticeCount);
+    assertThat(readKeys()).containsOnly((storedKeys + " " + feedKeys).split(" ", -1));
+  }
+
+  @Test
+  void comparesWithWrittenKeysButNotWithDeletedOnes() {
+    var _ = loadKeys("1", "2");
+    Table table = fixture.client.openTable(TABLE);
+    table.write(Mutation.put(Key.of("03")).set("note", "x"));
+    table.write(Mutation.delete(Key.of("2")));
+
+    assertThatThrownBy(() -> loadKeys("3")).hasMessageContaining("'03'");
+    assertThat(loadKeys("02").notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"load.check_keys, 0", "load.read_key_index, 1", "load.read_key_index, 2"})
+  void findsOneKeyAmongManyAfterANodeIsKilled(String methodName, int nodeId) {
+    var _ =
+        loadKeys(
+            IntStream.range(0, 300_000)
+                .mapToObj(id -> id == 99_999 ? "99999.0" : Integer.toString(id))
+                .toArray(String[]::new));
+    fixture.runOnNextRequest(methodName, fixture.cluster.getProcess(nodeId)::kill);
+
+    assertThatThrownBy(() -> loadKeys("1", "99999", "-1"))
+        .hasMessageContainingAll("row 2", "'99999.0'");
+    assertThat(fixture.cluster.getProcess(nodeId).isAlive()).isFalse();
+    assertThat(loadKeys("1", "99999.0", "-1").notices()).isEmpty();
+  }
+
+  private LoadResult loadKeys(String... keys) {
+    return fixture
+        .client
+        .getLoader()
+        .loadRows(
+            LoadRequest.of(TABLE, List.of("id"), List.of()),
+            new ListRowSource(COLUMNS, Stream.of(keys).map(key -> List.of(key, "x")).toList()),
+            _ -> {});
+  }
+
+  private List<String> readKeys() {
+    return fixture.client.openTable(TABLE).scan(Scan.ALL).toList().stream()
+        .map(row -> row.getText("id"))
+        .toList();
+  }
+}
