@@ -65,7 +65,35 @@ final class TableModel {
       var change = new CellChange(origin, time, Value.ofNullable(value), newValue);
       CellHistory changed = history.withChange(change);
       return createWritten(
-          newValue, position, changed.isRepeatedLoad() ? valuePosition : position, changed);
+          newValue,
+          position,
+          repeatsReplacedValue(newValue, origin) ? valuePosition : position,
+          changed);
+    }
+
+    /**
+     * Whether a write is a load of a value that passes have replaced since the last write, as far
+     * as the cell's history retains those rewrites after it.
+     */
+    boolean repeatsReplacedValue(Value newValue, CellOrigin origin) {
+      if (origin != CellOrigin.LOAD || CellHistory.isTooLong(Value.ofNullable(value))) {
+        return false;
+      }
+      if (writtenChanges != null && replacedValues.size() <= 1) {
+        return replacedValues.stream().anyMatch(replaced -> Objects.equals(replaced, newValue));
+      }
+      List<CellChange> retained =
+          history
+              .withChange(new CellChange(origin, 0, Value.ofNullable(value), newValue))
+              .changes();
+      for (int index = 1;
+          index < retained.size() && retained.get(index).origin().isMadeByPass();
+          index++) {
+        if (Objects.equals(retained.get(index).oldValue(), newValue)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     boolean isChangedAfter(long position) {
@@ -157,7 +185,7 @@ final class TableModel {
         ModelCell written = row.get(cell.column()).withWrite(cell.value(), origin, position, time);
         ModelCell previous = row.set(cell.column(), written);
         if (!Objects.equals(previous.value(), written.value())
-            && !written.history().isRepeatedLoad()) {
+            && !previous.repeatsReplacedValue(cell.value(), origin)) {
           endExceptions(row, cell.column(), position);
         }
       }
