@@ -1,12 +1,14 @@
-# Literal quotes merge rows of a comma or semicolon file (open)
+# Literal quotes merged rows of a comma or semicolon file without a message
 
 **Found by** the tester of files and loads.
 
-**Symptom.** The rows between a field that starts with a quote and one that ends with a quote become one cell, without a
-message.
+**Symptom.** The rows between a field that starts with a quote and one that ends with a quote became one cell.
 
-**Cause.** Such a file is valid RFC 4180, and equals the export of a cell that holds CSV text.
+**Cause.** Only files with tabs or bars were checked.
 
-**Fix.** None, because a refusal would also apply to valid files. `--quote none` reads the rows.
+**Fix.** Every file is checked. Such a file is valid RFC 4180, and has the same bytes as the export of a cell that holds
+CSV text, so no reader can refuse one and load the other. It is read as one cell, and a notice names the line and
+`--quote none`. The earlier expected failure demanded a refusal, and was changed for that reason. The cost is one more
+scan of each quoted field, which was not measured.
 
-**Test.** `FeedProcessTest.literalQuotesInCsvMergeNoRows`, an expected failure.
+**Test.** `FeedProcessTest.namesAQuotedCsvFieldThatCouldBeSeveralRows`.

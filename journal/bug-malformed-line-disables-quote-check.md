@@ -7,8 +7,8 @@ escaped LF.
 
 **Cause.** The CR ended a line, and the check required every merged line to be a complete row.
 
-**Fix.** Under `--escape`, a CR before an escaped LF is data. The check tolerates one malformed line per 8 complete,
-unindented rows; a simple majority would refuse cells with source code.
+**Fix.** Under `--escape`, a CR before an escaped LF is data. A field with a malformed line gets a notice. Refusing it
+up to one such line per 8 rows [refused valid files](bug-tsv-list-cell-refused.md).
 
 **Test.** `InputFilesTest`: `readsCarriageReturnBeforeEscapedLineFeedAsData`,
-`literalQuotesAroundEscapedCrLfNeedTheQuoteOption` and `literalQuotesAroundOneMalformedRowNeedTheQuoteOption`.
+`literalQuotesAroundEscapedCrLfNeedTheQuoteOption` and `namesLiteralQuotesAroundAMalformedRow`.

@@ -1,15 +1,15 @@
-# A two-column TSV file with a list in a quoted cell is refused (open)
+# A TSV file with a list in a quoted cell was refused
 
-The tester of the last file fixes loaded a note with nine lines such as `1.<TAB>step`. `06095eaa` accepts it.
+**Found by** the tester of the last file fixes.
 
-## Cause
+**Symptom.** A two-column file with a note of nine lines such as `1.<TAB>step` needed `--quote`. So did the TSV export
+of a cell that holds TSV text.
 
-`UnquotedLines.isSeveralRows` tolerates one malformed line per eight, so it takes the cell for merged rows.
+**Cause.** The check for literal quotes tolerated one malformed line per eight.
 
-## Fix
+**Fix.** A file is refused only if all lines of the field are complete rows, because only then is it valid without
+quoting. With two such lines it gets a notice. The writer quotes all values of a row that could be ambiguous, and the
+reader takes that as proof of quoting.
 
-None yet. The option that the error names loads the file.
-
-## Test
-
-`FeedProcessTest.loadsAQuotedTsvCellThatContainsAList` is an expected failure.
+**Test.** `FeedProcessTest.loadsAQuotedTsvCellThatContainsAList`; `InputFilesTest.readsAnExportOfACellWithTsvText` and
+`namesLiteralQuotesAroundAMalformedRow`.

@@ -10,31 +10,41 @@ import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that different threads can read shard by shard. */
 public record ShardedRows(List<String> columnNames, int shardCount, ShardReader reader) {
   public static ShardedRows ofView(Table table, TableView view) {
+    Schema schema = table.getSchema();
     return new ShardedRows(
-        table.getSchema().columnNames(),
+        schema.columnNames(),
         table.getShardCount(),
         (shard, consumer) -> {
           try (RowCursor cursor = view.scanShard(shard, Scan.ALL)) {
-            cursor.forEach(row -> consumer.accept(checkCells(table.getSchema(), row.values())));
+            cursor.forEach(row ->
+                consumer.accept(
+                    checkCells(schema.columnNames(), schema.keyColumns(), row.values())));
           }
         });
   }
 
   public static ShardedRows ofLog(PassLog log) {
+    List<String> columnNames = log.getColumnNames();
+    List<Integer> keyColumns =
+        IntStream.range(0, log.table().getSchema().keyColumns().size()).boxed().toList();
     return new ShardedRows(
-        log.getColumnNames(),
+        columnNames,
         log.table().getShardCount(),
         (shard, consumer) ->
-            log.readShard(shard).forEach(entry -> consumer.accept(log.toRow(entry))));
+            log.readShard(shard)
+                .forEach(entry ->
+                    consumer.accept(checkCells(columnNames, keyColumns, log.toRow(entry)))));
   }
 
   /** Earlier releases stored any bytes, which no file could restore. */
-  private static List<@Nullable Value> checkCells(Schema schema, List<@Nullable Value> cells) {
+  private static List<@Nullable Value> checkCells(
+      List<String> columnNames, List<Integer> keyColumns, List<@Nullable Value> cells) {
     for (int index = 0; index < cells.size(); index++) {
       int column = index;
       UnicodeText.checkUtf8(
@@ -42,8 +52,8 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
           () ->
               "the cell \"%s\" of the row with the key %s"
                   .formatted(
-                      schema.getColumnName(column),
-                      schema.keyColumns().stream()
+                      columnNames.get(column),
+                      keyColumns.stream()
                           .map(key -> SequenceValue.quoteCell(cells.get(key)))
                           .toList()));
     }

@@ -2,14 +2,13 @@ package dev.fdrepair.cli.file;
 
 import java.io.IOException;
 import java.io.Reader;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Translates CSV with an escape character to CSV with doubled quotes, which the CSV library parses.
  * An unquoted field with an escape sequence becomes quoted. Before a character that is not special,
  * the escape character is literal. A CR before an escaped LF is data, because MySQL escapes only
- * the LF. Line numbers are unchanged.
+ * the LF, unless all earlier lines end with only a CR.
  */
 final class CsvEscapeReader extends Reader {
   private enum State {
@@ -27,7 +26,7 @@ final class CsvEscapeReader extends Reader {
   /** An unescaped CR and possibly the escape character, which are not yet translated. */
   private final StringBuilder lookahead = new StringBuilder();
 
-  private final @Nullable QuotingCheck quotingCheck;
+  private final @Nullable EscapedLines escapedLines;
   private State state = State.FIELD_START;
   private long line = 1;
   private long recordLine = 1;
@@ -35,19 +34,13 @@ final class CsvEscapeReader extends Reader {
   private boolean followsEscape;
   private boolean needsQuotes;
   private boolean isAtEnd;
+  private boolean hasCarriageReturnLineEnd;
+  private boolean hasLineFeedLineEnd;
 
-  /**
-   * Finds the records that are also several rows with literal quotes. The translated text cannot
-   * show that, because it does not tell an escaped delimiter or line break from a quoted one.
-   *
-   * @param lineListener receives the first line of each such record
-   */
-  record QuotingCheck(UnquotedLines lines, LongConsumer lineListener) {}
-
-  CsvEscapeReader(Reader input, CsvDialect dialect, @Nullable QuotingCheck quotingCheck) {
+  CsvEscapeReader(Reader input, CsvDialect dialect, @Nullable EscapedLines escapedLines) {
     this.input = input;
     this.dialect = dialect;
-    this.quotingCheck = quotingCheck;
+    this.escapedLines = escapedLines;
     startRecord();
   }
 
@@ -88,7 +81,9 @@ final class CsvEscapeReader extends Reader {
       translateCharacter('\n');
     } else {
       flushLookahead();
-      if (character == '\r' && !followsEscape) {
+      if (character == '\r'
+          && !followsEscape
+          && (hasLineFeedLineEnd || !hasCarriageReturnLineEnd)) {
         lookahead.append(character);
       } else {
         translateCharacter(character);
@@ -104,8 +99,8 @@ final class CsvEscapeReader extends Reader {
   }
 
   private void translateCharacter(char character) throws IOException {
-    if (quotingCheck != null) {
-      countFields(character, quotingCheck.lines);
+    if (escapedLines != null) {
+      countFields(character, escapedLines);
     }
     if (!dialect.isSpecial(character)) {
       if (character == dialect.bareEscape()) {
@@ -127,13 +122,22 @@ final class CsvEscapeReader extends Reader {
     } else {
       endField();
       output.append(character);
+      hasCarriageReturnLineEnd |= character == '\r';
+      hasLineFeedLineEnd |= character == '\n';
     }
   }
 
-  private void countFields(char character, UnquotedLines lines) {
+  private void countFields(char character, EscapedLines findings) {
     boolean isLineBreak = character == '\n' || character == '\r';
-    line += isLineBreak && !(character == '\n' && previousCharacter == '\r') ? 1 : 0;
-    previousCharacter = character;
+    if (character != '\n' || previousCharacter != '\r') {
+      line += isLineBreak ? 1 : 0;
+    } else if (needsQuotes && !followsEscape) {
+      findings.recordAddedLine(line++);
+    }
+    if (followsEscape || character != dialect.escape()) {
+      previousCharacter = character;
+    }
+    UnquotedLines lines = findings.getCurrentRecord();
     if (followsEscape) {
       return;
     }
@@ -147,12 +151,8 @@ final class CsvEscapeReader extends Reader {
   }
 
   private void startRecord() {
-    if (quotingCheck != null) {
-      if (quotingCheck.lines.isSeveralRows()) {
-        quotingCheck.lineListener.accept(recordLine);
-      }
-      quotingCheck.lines.clear();
-      quotingCheck.lines.startField();
+    if (escapedLines != null) {
+      escapedLines.endRecord(recordLine);
       recordLine = line;
     }
   }

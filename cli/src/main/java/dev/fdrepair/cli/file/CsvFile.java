@@ -3,12 +3,10 @@ package dev.fdrepair.cli.file;
 import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.RowSink;
-import dev.fdrepair.core.FdRepairException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAccumulator;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
@@ -28,6 +26,7 @@ final class CsvFile implements TableFile {
   private final List<String> columnNames;
   private final LongAccumulator firstRepeatedHeaderLine =
       new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator firstAmbiguousLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -69,14 +68,6 @@ final class CsvFile implements TableFile {
   @Override
   public void readSplit(int split, RowSink sink) {
     CsvRange range = splitter.findRange(split);
-    UnquotedLines unquotedLines =
-        isQuotingUncertain()
-            ? new UnquotedLines(
-                header.delimiter(),
-                Range.closed(firstFieldIndex + columnNames.size(), header.fields().size()))
-            : null;
-    // The translation of escapes is ahead of the parser, so its finding waits for the next row.
-    var ambiguousLine = new AtomicLong();
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
@@ -85,23 +76,19 @@ final class CsvFile implements TableFile {
             new HeaderFields(
                 header.isInFile() ? header.fields() : List.of(), header.isFullyQuoted()),
             range.precedingLineCount(),
-            format.dialect().hasEscape() ? null : unquotedLines);
+            new UnquotedLines(
+                header.delimiter(),
+                Range.closed(firstFieldIndex + columnNames.size(), header.fields().size())));
     try (handler) {
       input.parseRecords(
           range,
           format.dialect(),
           MAX_FIELD_LENGTH,
           handler,
-          unquotedLines == null
-              ? null
-              : new CsvEscapeReader.QuotingCheck(
-                  unquotedLines,
-                  line -> ambiguousLine.compareAndSet(0, range.precedingLineCount() + line)),
+          handler.getEscapedLines(),
           row -> {
-            if (ambiguousLine.get() > 0) {
-              throw createQuotingError(ambiguousLine.get());
-            }
             if (handler.getLine() > header.line() && !handler.isBlank()) {
+              checkQuoting(handler);
               checkFields(handler);
               if (handler.isHeader()) {
                 firstRepeatedHeaderLine.accumulate(handler.getLine());
@@ -161,7 +148,17 @@ final class CsvFile implements TableFile {
         skipsRepeatedHeaders()
             ? ": skipped this and any later repetition of the header"
             : ": this value equals the header but is read as data; if it is a header, delete it";
-    return line == Long.MAX_VALUE ? List.of() : List.of(input.describeLine(line) + notice);
+    List<String> notices = new ArrayList<>();
+    if (line != Long.MAX_VALUE) {
+      notices.add(input.describeLine(line) + notice);
+    }
+    if (firstAmbiguousLine.get() != Long.MAX_VALUE) {
+      notices.add(
+          input.describeLine(firstAmbiguousLine.get())
+              + ": a quoted field spans lines that are also complete rows; this and any later one is read as one cell"
+              + QUOTE_HINT);
+    }
+    return notices;
   }
 
   /** In a single column, a value can well equal the name. */
@@ -170,24 +167,28 @@ final class CsvFile implements TableFile {
   }
 
   /** Files with tabs or bars are often written without quoting. */
-  private boolean isQuotingUncertain() {
-    return !input.options().hasOption(CsvOptions.QUOTE)
-        && header.delimiter() != ','
-        && header.delimiter() != ';';
+  static boolean isQuotingUncertain(char delimiter) {
+    return delimiter != ',' && delimiter != ';';
   }
 
-  private FdRepairException createQuotingError(long line) {
-    return FileErrors.createError(
-        input.describeLine(line),
-        "a quoted field spans several lines, all or most of which are also complete rows"
-            + QUOTE_HINT
-            + ", and otherwise --quote '\"'");
+  private void checkQuoting(CsvRowHandler row) {
+    UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
+    if (ambiguity == UnquotedLines.Ambiguity.NONE || input.options().hasOption(CsvOptions.QUOTE)) {
+      return;
+    }
+    if (ambiguity == UnquotedLines.Ambiguity.ALL_LINES
+        && isQuotingUncertain(header.delimiter())
+        && row.hasUnquotedValue()) {
+      throw FileErrors.createError(
+          input.describeLine(row.getLine()),
+          "a quoted field spans several lines, all of which are also complete rows"
+              + QUOTE_HINT
+              + ", and otherwise --quote '\"'");
+    }
+    firstAmbiguousLine.accumulate(row.getLine());
   }
 
   private void checkFields(CsvRowHandler row) {
-    if (row.isSeveralUnquotedRows()) {
-      throw createQuotingError(row.getLine());
-    }
     int fieldCount = row.getFieldCount();
     int minFieldCount = firstFieldIndex + columnNames.size();
     String cause;

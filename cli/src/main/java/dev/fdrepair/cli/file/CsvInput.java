@@ -81,7 +81,7 @@ record CsvInput(
       CsvDialect dialect,
       int maxFieldLength,
       CsvCallbackHandler<T> handler,
-      CsvEscapeReader.@Nullable QuotingCheck quotingCheck,
+      @Nullable EscapedLines escapedLines,
       Predicate<T> visitor) {
     try (InputStream bytes = TextFiles.openStream(path)) {
       bytes.skipNBytes(range.start());
@@ -103,7 +103,7 @@ record CsvInput(
               .maxBufferSize(maxFieldLength)
               .build(
                   handler,
-                  dialect.hasEscape() ? new CsvEscapeReader(text, dialect, quotingCheck) : text);
+                  dialect.hasEscape() ? new CsvEscapeReader(text, dialect, escapedLines) : text);
       Iterator<T> records = reader.iterator();
       while (hasNextRecord(records)) {
         if (!visitor.test(records.next())) {

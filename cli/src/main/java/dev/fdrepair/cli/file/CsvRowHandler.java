@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.file;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.RowBuilder;
@@ -26,6 +28,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final long precedingLineCount;
   private final RowBuilder row;
   private final @Nullable UnquotedLines unquotedLines;
+  private final @Nullable EscapedLines escapedLines;
   private final HeaderFields header;
   private boolean matchesHeader;
   private boolean isFullyQuoted;
@@ -33,6 +36,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private boolean hasLargeRowPermit;
   private boolean isBlank;
   private boolean hasExtraValue;
+  private boolean hasUnquotedValue;
 
   CsvRowHandler(
       int firstFieldIndex,
@@ -40,12 +44,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       CsvDialect dialect,
       HeaderFields header,
       long precedingLineCount,
-      @Nullable UnquotedLines unquotedLines) {
+      UnquotedLines unquotedLines) {
     this.firstFieldIndex = firstFieldIndex;
     this.nullValue =
         dialect.getNullText().replace(dialect.escape(), dialect.bareEscape()).toCharArray();
     this.isNullQuoted = dialect.isNullQuoted();
-    this.unquotedLines = unquotedLines;
+    this.unquotedLines = dialect.hasEscape() ? null : unquotedLines;
+    this.escapedLines = dialect.hasEscape() ? new EscapedLines(unquotedLines) : null;
     this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
     this.header = header;
@@ -54,7 +59,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
 
   /** Returns the line of the file on which the record starts. */
   long getLine() {
-    return precedingLineCount + getStartingLineNumber();
+    long line = getStartingLineNumber();
+    return precedingLineCount + (escapedLines == null ? line : escapedLines.toOriginalLine(line));
+  }
+
+  /** Returns null unless the dialect has an escape character. */
+  @Nullable EscapedLines getEscapedLines() {
+    return escapedLines;
   }
 
   @Override
@@ -78,9 +89,16 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return hasExtraValue;
   }
 
-  /** Whether the record is also valid as several rows whose quotes are ordinary characters. */
-  boolean isSeveralUnquotedRows() {
-    return unquotedLines != null && unquotedLines.isSeveralRows();
+  /** Whether a field has no quotes and differs from the text of NULL. */
+  boolean hasUnquotedValue() {
+    return hasUnquotedValue;
+  }
+
+  /** Call it once for each record. */
+  UnquotedLines.Ambiguity consumeAmbiguity() {
+    return escapedLines != null
+        ? escapedLines.removeAmbiguity(getStartingLineNumber())
+        : requireNonNull(unquotedLines).getAmbiguity();
   }
 
   @Override
@@ -94,6 +112,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     matchesHeader = true;
     isFullyQuoted = true;
     hasExtraValue = false;
+    hasUnquotedValue = false;
   }
 
   @Override
@@ -115,14 +134,15 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
           !isQuoted
               && CharMatcher.whitespace().matchesAllOf(CharBuffer.wrap(buffer, offset, length));
     }
+    boolean hasNullText =
+        Arrays.equals(buffer, offset, offset + length, nullValue, 0, nullValue.length);
+    hasUnquotedValue |= !isQuoted && !hasNullText;
     if (index < firstFieldIndex) {
       return;
     }
     if (index >= firstFieldIndex + columnCount) {
       hasExtraValue |= length > 0;
-    } else if (length == nullValue.length
-        && isQuoted == isNullQuoted
-        && Arrays.equals(buffer, offset, offset + length, nullValue, 0, length)) {
+    } else if (hasNullText && isQuoted == isNullQuoted) {
       row.addCell(null);
     } else {
       row.addCell(buffer, offset, length);

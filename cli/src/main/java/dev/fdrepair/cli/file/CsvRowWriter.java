@@ -4,11 +4,11 @@ import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
-import java.io.IOException;
 import java.io.Writer;
 import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes CSV rows, and refuses a cell that would be read back differently. */
@@ -49,28 +49,29 @@ final class CsvRowWriter implements RowWriter {
       throw createCellError(
           cells, 0, "the row would be read as a repeated header; write Parquet instead");
     }
-    formatRow(cells, equalsHeader ? cells.size() : 0);
+    formatRow(cells, _ -> equalsHeader);
+    if (CsvFile.isQuotingUncertain(dialect.delimiter()) && couldBeSeveralRows()) {
+      formatRow(cells, column -> !dialect.getNullText().equals(String.valueOf(cells.get(column))));
+    }
     if (blankCharacters.matchesAllOf(line) && cells.stream().anyMatch(Objects::nonNull)) {
       if (!hasQuotes || dialect.isNullQuoted()) {
         throw createCellError(
             cells, 0, "the row would be skipped as blank; omit --quote and --null-value");
       }
-      formatRow(cells, 1);
+      formatRow(cells, column -> column == 0);
     }
-    try {
-      writer.append(line);
-    } catch (IOException failure) {
-      throw FdRepairException.from(failure);
-    }
+    FileErrors.runUnchecked(() -> writer.append(line));
   }
 
   @Override
   public void close() {
-    try {
-      writer.close();
-    } catch (IOException failure) {
-      throw FdRepairException.from(failure);
-    }
+    FileErrors.runUnchecked(writer::close);
+  }
+
+  /** Quotes around all values of such a {@code line} show a reader that they are not literal. */
+  private boolean couldBeSeveralRows() {
+    return CharMatcher.anyOf("\r\n").countIn(line) > 1
+        && CharMatcher.is(dialect.delimiter()).countIn(line) >= columnNames.size();
   }
 
   private boolean equalsHeader(List<@Nullable Value> cells) {
@@ -82,14 +83,15 @@ final class CsvRowWriter implements RowWriter {
     return true;
   }
 
-  /** Sets {@code line}. The first {@code quotedCellCount} cells are quoted even without need. */
-  private void formatRow(List<@Nullable Value> cells, int quotedCellCount) {
+  /** Sets {@code line}. The cells of {@code quotedColumns} are quoted even without need. */
+  private void formatRow(List<@Nullable Value> cells, IntPredicate quotedColumns) {
     line.setLength(0);
     for (int column = 0; column < cells.size(); column++) {
       Value cell = cells.get(column);
       int start = line.length();
       try {
-        dialect.appendField(cell == null ? null : cell.toString(), column < quotedCellCount, line);
+        dialect.appendField(
+            cell == null ? null : cell.toString(), quotedColumns.test(column), line);
       } catch (FdRepairException failure) {
         throw createCellError(cells, column, String.valueOf(failure.getMessage()));
       }

@@ -118,6 +118,7 @@ final class CsvSplitter {
     private byte previousByte = '\n';
     private boolean isInQuotes;
     private long offsetAfterClosingQuote = -1;
+    private long carriageReturnOffset = Long.MIN_VALUE;
     private long escapedOffset = Long.MIN_VALUE;
 
     RecordScanner(long start, long minEnd) {
@@ -152,7 +153,7 @@ final class CsvSplitter {
         byte previous = index == 0 ? previousByte : buffer[index - 1];
         boolean isLiteral = offset + index == escapedOffset || lineCount < skippedLineCount;
         if (current == '\r' || current == '\n') {
-          lineCount += current == '\n' && previous == '\r' ? 0 : 1;
+          countLine(current, offset + index);
         } else if (!isLiteral && current == quote) {
           scanQuote(previous, offset + index);
         } else if (!isLiteral) {
@@ -165,6 +166,15 @@ final class CsvSplitter {
       }
       advanceOffset(buffer, length);
       return false;
+    }
+
+    /** CR and LF end one line, also if the LF is escaped. */
+    private void countLine(byte lineBreak, long breakOffset) {
+      long previousOffset = breakOffset - (breakOffset == escapedOffset ? 2 : 1);
+      lineCount += lineBreak == '\n' && previousOffset == carriageReturnOffset ? 0 : 1;
+      if (lineBreak == '\r') {
+        carriageReturnOffset = breakOffset;
+      }
     }
 
     /** A quote inside an unquoted field is data. A doubled quote closes and reopens the field. */

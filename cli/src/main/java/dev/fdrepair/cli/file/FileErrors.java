@@ -9,13 +9,28 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
-/** Creates the failures that report a bad file or path, all with the code INVALID_INPUT. */
+/** Creates the failures that report a bad file or path. */
 public final class FileErrors {
   private FileErrors() {}
 
-  /** Returns the failure {@code location: cause}. */
+  /** Returns the INVALID_INPUT failure {@code location: cause}. */
   public static FdRepairException createError(Object location, String cause) {
     return new FdRepairException(ErrorCode.INVALID_INPUT, location + ": " + cause);
+  }
+
+  /** An operation on an open file. */
+  @FunctionalInterface
+  interface IoAction {
+    void run() throws IOException;
+  }
+
+  /** Runs {@code action}, and converts its failure with {@link FdRepairException#from}. */
+  static void runUnchecked(IoAction action) {
+    try {
+      action.run();
+    } catch (IOException failure) {
+      throw FdRepairException.from(failure);
+    }
   }
 
   public static FdRepairException createAccessError(Path path, IOException failure) {

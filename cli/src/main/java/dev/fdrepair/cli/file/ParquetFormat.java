@@ -2,7 +2,6 @@ package dev.fdrepair.cli.file;
 
 import blue.strategic.parquet.ParquetReader;
 import dev.fdrepair.client.table.wire.RowLimits;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -112,20 +111,12 @@ final class ParquetFormat implements FileFormat {
       implements RowWriter {
     @Override
     public void writeRow(List<@Nullable Value> cells) {
-      try {
-        writer.write(cells);
-      } catch (IOException failure) {
-        throw FdRepairException.from(failure);
-      }
+      FileErrors.runUnchecked(() -> writer.write(cells));
     }
 
     @Override
     public void close() {
-      try {
-        writer.close();
-      } catch (IOException failure) {
-        throw FdRepairException.from(failure);
-      }
+      FileErrors.runUnchecked(writer::close);
     }
   }
 

@@ -5,16 +5,22 @@ import com.google.common.collect.Range;
 
 /** Counts the fields on each line of one CSV record as if its quotes were ordinary characters. */
 final class UnquotedLines {
-  private static final int MIN_ROWS_PER_MALFORMED_LINE = 8;
+  /** Which lines of a record with a line break would be complete rows. */
+  enum Ambiguity {
+    /** At most one. */
+    NONE,
+    SOME_LINES,
+    /** All that are not blank, so the file is also valid without quoting. */
+    ALL_LINES
+  }
 
   private final char delimiter;
   private final Range<Integer> validFieldCounts;
   private int fieldCount;
   private boolean hasLineBreak;
   private boolean hasQuotedDelimiter;
-  private int unindentedRowCount;
+  private int completeRowCount;
   private int malformedLineCount;
-  private boolean isLineIndented;
   private boolean isLineBlank;
 
   UnquotedLines(char delimiter, Range<Integer> validFieldCounts) {
@@ -27,9 +33,8 @@ final class UnquotedLines {
     isLineBlank = false;
     hasLineBreak = false;
     hasQuotedDelimiter = false;
-    unindentedRowCount = 0;
+    completeRowCount = 0;
     malformedLineCount = 0;
-    isLineIndented = false;
   }
 
   /** Adds a field with {@code quotedLength} characters between quotes. */
@@ -49,7 +54,6 @@ final class UnquotedLines {
   void addQuotedCharacter(char character) {
     if (character == delimiter) {
       hasQuotedDelimiter = true;
-      isLineIndented |= isLineBlank;
       fieldCount++;
     } else if (character != '\n' && character != '\r') {
       isLineBlank &= CharMatcher.whitespace().matches(character);
@@ -57,23 +61,22 @@ final class UnquotedLines {
       hasLineBreak = true;
       if (!isLineBlank && !validFieldCounts.contains(fieldCount)) {
         malformedLineCount++;
-      } else if (!isLineBlank && !isLineIndented) {
-        unindentedRowCount++;
+      } else if (!isLineBlank) {
+        completeRowCount++;
       }
-      isLineIndented = false;
       fieldCount = 1;
       isLineBlank = true;
     }
   }
 
-  /**
-   * Whether the record has several lines, and nearly all that are not blank have the expected
-   * fields. Indented lines do not offset a malformed one, because they are common in text.
-   */
-  boolean isSeveralRows() {
-    return hasLineBreak
-        && (hasQuotedDelimiter || validFieldCounts.contains(1))
-        && malformedLineCount <= unindentedRowCount / MIN_ROWS_PER_MALFORMED_LINE
-        && validFieldCounts.contains(fieldCount);
+  Ambiguity getAmbiguity() {
+    if (!hasLineBreak || !(hasQuotedDelimiter || validFieldCounts.contains(1))) {
+      return Ambiguity.NONE;
+    }
+    boolean endsWithRow = validFieldCounts.contains(fieldCount);
+    if (endsWithRow && malformedLineCount == 0) {
+      return Ambiguity.ALL_LINES;
+    }
+    return completeRowCount + (endsWithRow ? 1 : 0) > 1 ? Ambiguity.SOME_LINES : Ambiguity.NONE;
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -157,11 +158,48 @@ class InputFilesTest {
   }
 
   @Test
-  void literalQuotesAroundOneMalformedRowNeedTheQuoteOption() throws IOException {
-    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + "2\tb\n".repeat(7) + "3\n4\tc\"\n");
+  void namesLiteralQuotesAroundAMalformedRow() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n2\n3\tc\"\n");
+    var input = new CsvFile(file, CsvOptions.DEFAULT, CsvFile.DEFAULT_SPLIT_BYTES);
+    input.readSplit(0, (_, _, _, _) -> {});
 
-    assertThatThrownBy(() -> readRows(file))
-        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+    assertThat(input.getRowNotices())
+        .singleElement()
+        .asString()
+        .contains("items.tsv:2:", "--quote none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAnExportOfACellWithTsvText(boolean hasEscape) {
+    CsvOptions options = hasEscape ? ESCAPED : CsvOptions.DEFAULT;
+    Path file = directory.resolve("export.tsv");
+    List<List<String>> rows =
+        List.of(createRow("id", "text"), createRow("1", "a\n2\tb"), createRow("a\tb\nc", null));
+    FileRows.writeRows(file, FileFormats.chooseFormat(file, options), rows);
+
+    assertThat(readRows(new InputFiles(List.of(file), options))).isEqualTo(rows);
+  }
+
+  @Test
+  void readsAnEscapedLineFeedAfterACarriageReturnThatEndsALine() throws IOException {
+    Path file = writeFile("items.csv", "name,id\ra,1\r\\\nb,2\r");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .endsWith(createRow("a", "1"), createRow("\nb", "2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, CsvFile.DEFAULT_SPLIT_BYTES})
+  void countsAnEscapedCrLfAsOneLine(long splitBytes) throws IOException {
+    Path file = writeFile("items.csv", "id,name\n1,a\\\r\n2,b\\\r\\\nc\n3,d\r\\\ne\n4,f\n");
+    var input = new CsvFile(file, ESCAPED, splitBytes);
+    List<Long> lines = new ArrayList<>();
+    for (int split = 0; split < input.getSplitCount(); split++) {
+      input.readSplit(split, (_, _, _, line) -> lines.add(line));
+    }
+
+    assertThat(lines).containsExactly(2L, 3L, 5L, 7L);
   }
 
   @Test

@@ -146,6 +146,14 @@ class CommandsProcessTest {
 
     assertThat(CLUSTER.runCommand(2, "export latin1 --output DIR/latin1.csv").stderr())
         .contains("\"city\" of the row with the key ['1'] is not valid UTF-8");
+    CLUSTER.writeFile("zips.csv", "zip,city\nnew,Ulm\n");
+    CLUSTER.runJson("load latin1_zips DIR/zips.csv --key zip");
+    CLUSTER.runJson("put latin1 id=1 zip=new");
+    CLUSTER.writeFile("latin1.fd", "zip -> city from latin1_zips\nprotect zip");
+    CLUSTER.runJson("rules set latin1 DIR/latin1.fd");
+    CLUSTER.runJson("repair latin1");
+    assertThat(CLUSTER.runCommand(2, "log latin1 --pass 1 --output DIR/latin1.csv").stderr())
+        .contains("of the row with the key ['1'] is not valid UTF-8");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.fdrepair.distribution.cli;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -401,11 +400,13 @@ class FeedProcessTest {
 
   @ParameterizedTest
   @ValueSource(chars = {',', ';'})
-  void literalQuotesInCsvMergeNoRows(char delimiter) throws IOException {
+  void namesAQuotedCsvFieldThatCouldBeSeveralRows(char delimiter) throws IOException {
     CLUSTER.writeFile("feed.csv", "id,name\n1,\"a\n2,b\n3,c\"\n".replace(',', delimiter));
 
-    expectFailure(
-        "Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv --key id"));
+    assertThat(CLUSTER.runCommand(0, "load " + table + " DIR/feed.csv --key id").stderr())
+        .contains("feed.csv:2:", "--quote none");
+    assertThat(CLUSTER.runJson("load " + table + " DIR/feed.csv --quote none").get("rows").asInt())
+        .isEqualTo(3);
   }
 
   @Test
@@ -413,8 +414,8 @@ class FeedProcessTest {
     CLUSTER.writeFile(
         "feed.tsv", "id\tnote\n0\tplain\n1\t\"Steps:\nIn order" + "\n1.\tstep".repeat(9) + "\"\n");
 
-    expectFailure(
-        "--quote", () -> CLUSTER.runCommand(0, "load " + table + " DIR/feed.tsv --key id"));
+    assertThat(CLUSTER.runJson("load " + table + " DIR/feed.tsv --key id").get("rows").asInt())
+        .isEqualTo(2);
   }
 
   @Test
