@@ -26,6 +26,7 @@ import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.membership.InitialPlacementFile;
 import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
+import dev.fdrepair.server.raft.OnlyReplicas;
 import dev.fdrepair.server.raft.RaftOptions;
 import dev.fdrepair.server.sql.wire.SqlServer;
 import dev.fdrepair.server.warmup.WarmUp;
@@ -121,6 +122,14 @@ public final class NodeProcess implements AutoCloseable {
     lockDirectory(options.dataDirectory());
     InitialPlacementFile.checkPlacement(
         new FileSystemDisk(), options.dataDirectory(), options.config());
+    if (options.config().getNodeCount() == 1) {
+      var disk = new FileSystemDisk();
+      OnlyReplicas.prepareDirectories(
+          disk,
+          options.raft().directory(),
+          options.config().shardCount(),
+          disk.exists(DataDirectory.getIdentityFile(options)));
+    }
     Environment environment = Environment.createReal().withMemory(memory);
     resources.register(environment::close);
     // Peers must see a closed connection, and not the final errors of the interrupted tasks.
