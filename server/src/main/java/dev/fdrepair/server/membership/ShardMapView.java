@@ -33,6 +33,10 @@ public final class ShardMapView implements MembershipView {
   private final ControllerClient controller;
   private final Duration retryInterval;
   private final CompletableFuture<Void> confirmation = new CompletableFuture<>();
+
+  /** Completes with {@link #confirmation}, or once most nodes have responded. */
+  private final CompletableFuture<Void> majorityConfirmation = confirmation.copy();
+
   private final AtomicBoolean isAskingLeader = new AtomicBoolean();
   private final AtomicBoolean isAskingAllNodes = new AtomicBoolean();
 
@@ -58,7 +62,7 @@ public final class ShardMapView implements MembershipView {
 
   /** Only the controller's members ask every node. A group that includes all nodes never moves. */
   @Override
-  public CompletableFuture<?> confirmShardMap(GroupId group) {
+  public CompletableFuture<?> confirmShardMap(GroupId group, boolean isMostlyEmpty) {
     ShardMap shardMap = controller.getShardMap();
     if (shardMap.getReplicas(group.value()).size() == shardMap.getNodeCount()) {
       return CompletableFuture.allOf();
@@ -70,16 +74,21 @@ public final class ShardMapView implements MembershipView {
           () -> confirmation.complete(null));
     }
     if (group.equals(GroupId.CONTROLLER) && !isAskingAllNodes.getAndSet(true)) {
-      askAllNodes(shardMap.getNodeCount());
+      askAllNodes(shardMap.getNodeCount(), shardMap.getReplicas(group.value()).size());
     }
-    return confirmation;
+    return group.equals(GroupId.CONTROLLER) && !isMostlyEmpty ? majorityConfirmation : confirmation;
   }
 
-  private void askAllNodes(int nodeCount) {
+  private void askAllNodes(int nodeCount, int memberCount) {
+    // The members alone do not suffice, unless the controller can have left only one of them.
+    int majorityCount = Math.min(nodeCount - 1, Math.max(nodeCount / 2, memberCount) + 1);
     var responseCount = new AtomicInteger();
     Runnable responseListener =
         () -> {
-          if (responseCount.incrementAndGet() == nodeCount) {
+          int count = responseCount.incrementAndGet();
+          if (count == majorityCount) {
+            majorityConfirmation.complete(null);
+          } else if (count == nodeCount) {
             confirmation.complete(null);
           }
         };

@@ -13,8 +13,11 @@ public interface MembershipView {
    */
   int getReplacementCount(int node);
 
-  /** Completes once the controller's leader, or else every node, has supplied its shard map. */
-  default CompletableFuture<?> confirmShardMap(GroupId group) {
+  /**
+   * Completes once the controller's leader, or else most nodes, have supplied their shard maps. If
+   * {@code isMostlyEmpty}, it takes that leader or all nodes.
+   */
+  default CompletableFuture<?> confirmShardMap(GroupId group, boolean isMostlyEmpty) {
     return CompletableFuture.allOf();
   }
 

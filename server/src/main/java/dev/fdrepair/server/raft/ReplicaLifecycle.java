@@ -390,7 +390,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (!guard.confirmPlacement(this::checkReports)) {
       publishStoppedStatus(
           ReplicaState.AWAITING_REPORTS,
-          "most replicas are empty; waiting for the controller, or for all nodes to start");
+          "most replicas are empty, or all have restarted; waiting for the controller, or for all nodes to start");
     } else if (guard.canResume()) {
       runOrFail(() -> startInstance(openLog, guard));
     } else {

@@ -174,9 +174,10 @@ final class StaleDiskGuard {
   }
 
   /**
-   * Returns whether the reports are known to come from the group's current nodes. Mostly empty ones
-   * may come from the replacements of nodes that the group has left, so the shard map must confirm
-   * the placement. If that is pending, {@code listener} runs afterwards.
+   * Returns whether the reports are known to come from the group's current nodes. Reports that are
+   * mostly empty, or of which none is from a running replica, may come from nodes that the group
+   * has left, with empty or old disks. The shard map must then confirm the placement. If that is
+   * pending, {@code listener} runs afterwards.
    */
   boolean confirmPlacement(Runnable listener) {
     long emptyCount =
@@ -184,10 +185,14 @@ final class StaleDiskGuard {
             .filter(report ->
                 report.getLogEnd().getPosition() == 0 && report.getMemberListPosition() == 0)
             .count();
-    if (2 * emptyCount <= reportsByNode.size() || !getMissingNodes().isEmpty()) {
+    boolean isMostlyEmpty = 2 * emptyCount > reportsByNode.size();
+    boolean mayAllBeOld =
+        !isDiskTrusted() && reportsByNode.values().stream().noneMatch(Report::hasRunningReplica);
+    if ((!isMostlyEmpty && !mayAllBeOld) || !getMissingNodes().isEmpty()) {
       return true;
     }
-    CompletableFuture<?> confirmation = context.membership().confirmShardMap(context.group());
+    CompletableFuture<?> confirmation =
+        context.membership().confirmShardMap(context.group(), isMostlyEmpty);
     if (confirmation.isDone()) {
       context.membership().findPlacement(context.group()).ifPresent(peers::adoptPlacement);
       return true;
@@ -201,8 +206,11 @@ final class StaleDiskGuard {
 
   /** Whether the replica may start to exchange Raft messages. */
   boolean canResume() {
-    return getMissingNodes().isEmpty()
-        || (mayTrustDisk && context.hasElapsed(startNanos, TRUST_DISK_DELAY));
+    return getMissingNodes().isEmpty() || isDiskTrusted();
+  }
+
+  private boolean isDiskTrusted() {
+    return mayTrustDisk && context.hasElapsed(startNanos, TRUST_DISK_DELAY);
   }
 
   /**

@@ -1,0 +1,19 @@
+# Old disks on a group's former nodes elected a second leader
+
+**Found by** the author of the fix for [empty replacements](bug-second-controller.md), as a lead. It repeats in the simulator.
+
+**Symptom.** Nodes 0 to 2 of six were lost in turn, and their replicas rebuilt. They returned together with old copies of their disks, and elected leaders
+that lacked the later writes. So did all five initial members of the controller in a cluster of ten.
+
+**Cause.** The shard map confirmed a placement only if most reports were empty. Old disks agree with each other, as after a restart of the whole cluster.
+
+**Fix.** A replica also needs that confirmation if no report comes from a running replica. A shard gets it from the controller's leader. The controller's members
+need the shard maps of a majority of all nodes, and with five nodes or more also of one node outside the controller. `--trust-disk` overrides this wait.
+
+**Rejected.** Letting the controller wait for all nodes, as it does with empty disks. One dead node of 400 would then block every restart of the cluster.
+Old disks on a majority of all nodes, the controller's former members among them, thus still count as a restore.
+
+**Cost.** After a restart of all nodes of a cluster of over three, the shards elect their leaders after the controller, and wait while it waits.
+A restart of one node does not depend on the controller.
+
+**Test.** `EmptyReplacementTest.oldDisksOfNodesThatAllGroupsHaveLeftElectNoLeader`.
