@@ -13,4 +13,4 @@ precedes the proposal, so old logs replay unchanged.
 
 **Cost.** One more read of the shard map for each `replace-node`.
 
-**Test.** `DelayedRequestTest.delayedReplacementDoesNotRevertALaterOne`.
+**Test.** `DelayedRequestTest.delayedReplacementDoesNotRevertALaterOne`. `replacementThatAppliesAfterItsTimeoutHasAnUnknownOutcome` fails if the request is sent as an idempotent read.

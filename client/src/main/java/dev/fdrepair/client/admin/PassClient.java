@@ -129,8 +129,9 @@ public final class PassClient {
     PassClient passes = bindTable(table);
     for (Pass pass : passes.fetchPage(table, 0, true).getPassesList()) {
       if (pass.getState() == Pass.State.RUNNING) {
-        calls.changeState(
-            AdminMethods.ABORT_PASS, passes.createPassRequest(table, pass.getNumber()));
+        PassRequest.Builder request = passes.createPassRequest(table, pass.getNumber()).toBuilder();
+        calls.changeStateOnce(
+            AdminMethods.ABORT_PASS, position -> request.setKnownPosition(position).build());
         return Optional.of(
             ChangeOutcomes.readOutcome(() -> passes.pollPass(table, pass.getNumber(), _ -> {})));
       }

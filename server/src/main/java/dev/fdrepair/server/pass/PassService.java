@@ -146,6 +146,7 @@ public final class PassService {
         .readCatalog()
         .thenCompose(catalog ->
             findOpenOperation(catalog, request)
+                .filter(operation -> operation.getId() <= request.getKnownPosition())
                 .map(operation ->
                     OperationService.createAbortCommand(
                         operation.getId(), "an operator aborted the pass"))

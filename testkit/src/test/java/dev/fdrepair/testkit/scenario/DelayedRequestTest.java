@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.membership.MembershipClient;
@@ -186,6 +187,49 @@ class DelayedRequestTest {
     fixture.simulation.runFor(REQUEST_DELAY);
 
     assertThat(scheduler.await(controller.readShardMap()).getAddress(2)).isEqualTo(laterAddress);
+  }
+
+  @Test
+  void replacementThatAppliesAfterItsTimeoutHasAnUnknownOutcome() {
+    var controller = fixture.client.getControllerClient();
+    var scheduler = fixture.client.getEnvironment().scheduler();
+    var address = new NodeAddress("new", 1);
+    fixture.cluster.getProcess(2).kill();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(name ->
+            name.equals(MembershipClient.REPLACE_NODE.name()) ? REQUEST_DELAY : Duration.ZERO);
+
+    assertThatThrownBy(
+            () -> scheduler.await(new MembershipClient(controller).replaceNode(2, address)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    fixture.simulation.runFor(REQUEST_DELAY);
+
+    assertThat(scheduler.await(controller.readShardMap()).getAddress(2)).isEqualTo(address);
+  }
+
+  @Test
+  void delayedAbortDoesNotReachTheApplyOfTheSamePass() {
+    fixture.loadDirtyTable(10);
+    int pass = fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setDryRun(true).build());
+    AtomicBoolean isDelayed = delayNextRequest(AdminMethods.ABORT_PASS);
+    long arrivalNanos = fixture.simulation.getNanoTime() + REQUEST_DELAY.toNanos();
+    assertThat(fixture.passes.abortPass(TABLE).orElseThrow().getState())
+        .isEqualTo(Pass.State.DRY_RUN);
+    assertThat(isDelayed).isTrue();
+    fixture.simulation.runFor(
+        Duration.ofNanos(arrivalNanos - fixture.simulation.getNanoTime()).minusMillis(500));
+
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(
+            name -> name.equals("operation.runStep") ? Duration.ofSeconds(1) : Duration.ZERO);
+    Pass applied = fixture.passes.runPass(TABLE, passes -> passes.startApply(TABLE, pass), _ -> {});
+
+    assertThat(fixture.simulation.getNanoTime()).isGreaterThan(arrivalNanos);
+    assertThat(applied.getState()).isEqualTo(Pass.State.COMMITTED);
   }
 
   /**
