@@ -18,6 +18,12 @@ acknowledges nothing with C. The testers' reproduction requires such acknowledge
 - Holders expire a fence that its owner stops checking, and the option waits that long. Safety would depend on clocks, and a reboot
   that outlasts the lease would become an outage.
 - A refused connection counts as a dropped fence. A firewall refuses connections too.
+- The run leaves a request to drop the fence in each holder's socket, or holders drop their fences after a pause of their own. Either passes a
+  reproduction that pauses the holders, and loses the same writes if they are cut off instead.
+- C, or any other reachable node, records that the fence is void. The last start would have to hear from that node. Of four nodes the run reaches
+  only A and C, and the last start only A, B and W, so they share nothing but A's disk.
+- The fence names the disk's inode or change time, so that a copy cannot use it. A snapshot of the block device keeps both.
+- The run acknowledges only what a holder has too. That is the same wait.
 
 **Fix.** The owner stores each fence in its metadata before a holder gets it, also one that it adopts. The option asserts that the
 disk is current, so that run adopts the stored fences, and lifts them like any other. This replaces the requests to all possible holders.
