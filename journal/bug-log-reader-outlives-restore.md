@@ -9,10 +9,11 @@ pass got the same operation id, and both returned its entries.
 
 **Fix.** Like a view, they send the operation's start time, and the shard answers `VERSION_EXPIRED` if its own differs.
 
-**Open.** A shard drops that time with the pass's snapshot, so a reader that is next used after the later pass's snapshot has expired still reads that pass.
-Keeping the time for every log would grow each checkpoint with the number of passes; it belongs in the log's file, whose format would change.
+A shard drops that time with the pass's snapshot, so the first version still read a later pass whose snapshot had expired. Keeping the time for every log would
+grow each checkpoint with the number of passes. A page therefore says whether the shard has matched the time. If not, the client compares the pass with
+the controller's record before it returns the page.
 
-**Cost.** A map lookup for each page.
+**Cost.** A map lookup for each page, and one call to the controller for each page of a pass without a snapshot.
 
 **Tests.** `RestoreTest.logOfARemovedPassDoesNotReachALaterOne` and `decisionsOfARemovedPassDoNotReachALaterOne`.
-`logOfARemovedPassDoesNotReachALaterOneWithoutASnapshot` is an expected failure.
+`logOfARemovedPassDoesNotReachALaterOneWithoutASnapshot` covers both after the expiry.

@@ -131,11 +131,13 @@ public final class ReviewReader {
 
   /** Iterates over one shard's pages, and fetches one page ahead. */
   private final class PageIterator extends AbstractIterator<Iterator<DecisionRecord>> {
+    private final Pass pass;
     private final DecisionsRequest.Builder request;
     private final MemoryAccount memory = table.resultMemory().get().openChild();
     private @Nullable CompletableFuture<DecisionPage> nextPage;
 
     PageIterator(Pass pass, int shard, DecisionsRequest filter) {
+      this.pass = pass;
       request =
           filter.toBuilder()
               .setShard(shard)
@@ -153,6 +155,9 @@ public final class ReviewReader {
         return endOfData();
       }
       DecisionPage page = table.awaitPage(nextPage);
+      if (!page.getIsPassConfirmed()) {
+        table.confirmPass(pass);
+      }
       nextPage = page.hasNextBlock() ? fetchPage(page.getNextBlock()) : null;
       return page.getDecisionsList().iterator();
     }

@@ -164,6 +164,9 @@ public final class RewriteLogReader {
               memory,
               fetchPage(request.getShard(), RowMethods.READ_REWRITE_LOG, request.build()),
               PAGE_COPY_COUNT);
+      if (!page.getIsPassConfirmed()) {
+        table.confirmPass(pass);
+      }
       hasMore = page.getHasMore();
       request.setFirstIndex(page.getNextIndex());
       return decodeEntries(pass, page.getRewritesList()).iterator();

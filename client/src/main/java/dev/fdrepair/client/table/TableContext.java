@@ -150,6 +150,16 @@ record TableContext(
         .withReadTimeout(timeout);
   }
 
+  /** Throws VERSION_EXPIRED if another pass has got the number of {@code pass} after a restore. */
+  void confirmPass(Pass pass) {
+    Pass current = getPasses().getPass(descriptor.getName(), pass.getNumber());
+    if (current.getOperationId() != pass.getOperationId()
+        || current.getSnapshotTimeMillis() != pass.getSnapshotTimeMillis()) {
+      throw new FdRepairException(
+          ErrorCode.VERSION_EXPIRED, "a restore has removed pass " + pass.getNumber());
+    }
+  }
+
   /**
    * Returns the current table version if a reject can change the rewrites of {@code pass}, or 0.
    */

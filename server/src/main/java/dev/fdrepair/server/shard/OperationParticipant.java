@@ -92,6 +92,13 @@ final class OperationParticipant {
     return startTimeMillis != 0 && startTimeMillis != view.getStartTimeMillis();
   }
 
+  /** Whether the operation's start time is retained, and equals {@code startTimeMillis}. */
+  boolean hasStartTime(long operationId, long startTimeMillis) {
+    ViewSelector view = ViewSelector.newBuilder().setAfterOperationId(operationId).build();
+    return startTimeMillis != 0
+        && startTimeMillis == retained.getStartTimeMillis(view, latest.getOperation());
+  }
+
   CommandResult applyStep(OperationCommand command, long position) {
     OperationAttempt operation = command.getOperation();
     if (!command.hasFinish() && isFenced(operation)) {

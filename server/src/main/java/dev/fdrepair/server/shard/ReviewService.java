@@ -53,7 +53,14 @@ final class ReviewService {
             table -> {
               RewriteLog log =
                   table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());
-              return () -> readDecisionPage(log.getDecisionBlocks(), request);
+              boolean isPassConfirmed =
+                  table
+                      .participant()
+                      .hasStartTime(request.getOperationId(), request.getStartTimeMillis());
+              return () ->
+                  readDecisionPage(log.getDecisionBlocks(), request).toBuilder()
+                      .setIsPassConfirmed(isPassConfirmed)
+                      .build();
             });
   }
 

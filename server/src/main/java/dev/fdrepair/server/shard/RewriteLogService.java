@@ -58,7 +58,12 @@ final class RewriteLogService {
               .checkPatchUnchanged(request.getOperationId(), request.getOpenedVersion());
           RewriteLog log =
               table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());
-          return () -> readPage(log, request);
+          boolean isPassConfirmed =
+              table
+                  .participant()
+                  .hasStartTime(request.getOperationId(), request.getStartTimeMillis());
+          return () ->
+              readPage(log, request).toBuilder().setIsPassConfirmed(isPassConfirmed).build();
         });
   }
 

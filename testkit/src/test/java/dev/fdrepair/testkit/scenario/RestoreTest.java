@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -139,6 +138,7 @@ class RestoreTest {
   void logOfARemovedPassDoesNotReachALaterOneWithoutASnapshot() {
     Pass removed = runPass();
     var log = fixture.client.openTable(TABLE).getRewriteLog().readPass(removed.getNumber());
+    var decisions = fixture.client.openTable(TABLE).getReviewReader().readDecisions(removed, 1);
     restoreBackup();
     assertThat(runPass().getOperationId()).isEqualTo(removed.getOperationId());
     for (int index = 0; index < SNAPSHOT_EVICTING_PASS_COUNT; index++) {
@@ -147,9 +147,10 @@ class RestoreTest {
     }
     fixture.simulation.runFor(Duration.ofMinutes(1));
 
-    expectFailure(
-        "Expecting code to raise a throwable",
-        () -> assertIsExpired(() -> ImmutableList.copyOf(log)));
+    assertIsExpired(() -> ImmutableList.copyOf(log));
+    assertIsExpired(() -> ImmutableList.copyOf(decisions));
+    assertThat(fixture.client.openTable(TABLE).getRewriteLog().readPass(removed.getNumber()))
+        .isNotEmpty();
   }
 
   private Pass runPass() {
