@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param isNew whether a client or a load inserted the row or changed the cell after the snapshot
  *     of the last repair that committed and was not undone
  * @param exception the mark that is in force, if any
+ * @param digest null unless a long value has removed one of the changes that it describes
  */
 public record CellHistory(
     CellOrigin insertOrigin,
     long insertTime,
     List<CellChange> changes,
     boolean isNew,
-    @Nullable ExceptionMark exception) {
+    @Nullable ExceptionMark exception,
+    @Nullable RewriteDigest digest) {
   /** How many of the last changes, and of the last edits or spread edits, a history retains. */
   public static final int RETAINED_CHANGE_COUNT = 3;
 
@@ -33,6 +35,16 @@ public record CellHistory(
 
   public CellHistory {
     changes = List.copyOf(changes);
+  }
+
+  /** Creates a history without a digest. */
+  public CellHistory(
+      CellOrigin insertOrigin,
+      long insertTime,
+      List<CellChange> changes,
+      boolean isNew,
+      @Nullable ExceptionMark exception) {
+    this(insertOrigin, insertTime, changes, isNew, exception, null);
   }
 
   /** Returns the history of a cell whose row has just been inserted. */
@@ -104,11 +116,24 @@ public record CellHistory(
       }
     }
     return new CellHistory(
-        insertOrigin, insertTime, retained, isNew || !change.origin().isMadeByPass(), null);
+        insertOrigin,
+        insertTime,
+        retained,
+        isNew || !change.origin().isMadeByPass(),
+        null,
+        updateDigest(change));
+  }
+
+  /** Counts the retained changes by passes since the last edit or load that are not undone. */
+  public int countRewrites() {
+    return digest == null ? countLeadingPassChanges() : digest.replacedHashes().size();
   }
 
   /** Whether passes have replaced {@code writtenValue}, which a client or a load wrote last. */
   public boolean isRewriteOf(@Nullable Value writtenValue) {
+    if (digest != null) {
+      return digest.isRewriteOf(writtenValue);
+    }
     int index = countLeadingPassChanges() - 1;
     return index >= 0
         && isOldValueKnown(index)
@@ -117,6 +142,9 @@ public record CellHistory(
 
   /** Whether the last edit or load was a load that only repeated the value that passes replaced. */
   public boolean isRepeatedLoad() {
+    if (digest != null) {
+      return digest.isRepeatedLoad();
+    }
     int loadIndex = countLeadingPassChanges();
     if (loadIndex == changes.size() || changes.get(loadIndex).origin() != CellOrigin.LOAD) {
       return false;
@@ -133,14 +161,20 @@ public record CellHistory(
    */
   public CellHistory withUndo(
       @Nullable Value currentValue, @Nullable Value restoredValue, long time) {
+    RewriteDigest restoredDigest =
+        digest == null ? null : digest.withUndo(currentValue, restoredValue);
     for (int i = 0; i < changes.size() && changes.get(i).origin().isMadeByPass(); i++) {
       List<CellChange> older = changes.subList(i + 1, changes.size());
       if (Objects.equals(changes.get(i).oldValue(), restoredValue)
           && (older.isEmpty() || Objects.equals(older.getFirst().newValue(), restoredValue))) {
-        return new CellHistory(insertOrigin, insertTime, older, isNew, exception);
+        return new CellHistory(insertOrigin, insertTime, older, isNew, exception, restoredDigest);
       }
     }
-    return withChange(new CellChange(CellOrigin.REWRITE, time, currentValue, restoredValue));
+    CellHistory rewritten =
+        withChange(new CellChange(CellOrigin.REWRITE, time, currentValue, restoredValue));
+    return digest == null
+        ? rewritten
+        : new CellHistory(insertOrigin, insertTime, rewritten.changes, isNew, null, restoredDigest);
   }
 
   /** Returns the history after a client or a load changed {@code column} of the same row. */
@@ -155,16 +189,39 @@ public record CellHistory(
   }
 
   public CellHistory withException(@Nullable ExceptionMark mark) {
-    return new CellHistory(insertOrigin, insertTime, changes, isNew, mark);
+    return new CellHistory(insertOrigin, insertTime, changes, isNew, mark, digest);
   }
 
   public CellHistory withNew(boolean isNewValue) {
-    return new CellHistory(insertOrigin, insertTime, changes, isNewValue, exception);
+    return new CellHistory(insertOrigin, insertTime, changes, isNewValue, exception, digest);
   }
 
   /** Whether replacing {@code value} makes a history forget it and all earlier changes. */
   public static boolean isTooLong(@Nullable Value value) {
     return value != null && value.getLength() > MAX_RETAINED_VALUE_BYTES;
+  }
+
+  private @Nullable RewriteDigest updateDigest(CellChange change) {
+    if (digest == null && !isTooLong(change.oldValue())) {
+      return null;
+    }
+    if (change.origin().isMadeByPass()) {
+      return computeDigest().withRewrite(change.oldValue());
+    }
+    return change.origin() == CellOrigin.LOAD && getOrigin().isMadeByPass()
+        ? computeDigest().withLoad(change.newValue())
+        : null;
+  }
+
+  private RewriteDigest computeDigest() {
+    if (digest != null) {
+      return digest;
+    }
+    var result = new RewriteDigest(List.of(), isRepeatedLoad());
+    for (CellChange change : changes.subList(0, countLeadingPassChanges()).reversed()) {
+      result = result.withRewrite(change.oldValue());
+    }
+    return result;
   }
 
   /** Counts the changes since the last edit or load. The oldest of them has the written value. */

@@ -6,10 +6,12 @@ import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.RewriteDigest;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.proto.StoredCellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
+import dev.fdrepair.storage.proto.StoredRewriteDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -62,12 +64,17 @@ final class CellRecord {
             insertion.insertTime(),
             changes,
             insertion.isNew(),
-            exception);
+            exception,
+            stored.hasRewriteDigest() ? decodeDigest(stored.getRewriteDigest()) : null);
     changePosition = stored.getChangePosition();
     rewritePosition = stored.getRewritePosition();
     valuePositions = ValuePositions.decodePositions(stored);
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
+  }
+
+  static RewriteDigest decodeDigest(StoredRewriteDigest stored) {
+    return new RewriteDigest(stored.getReplacedHashesList(), stored.getIsRepeatedLoad());
   }
 
   static ExceptionMark decodeException(StoredCellHistory stored) {
@@ -100,13 +107,13 @@ final class CellRecord {
   }
 
   void undoRewrite(@Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
-    int changeCount = history.changes().size();
+    int rewriteCount = history.countRewrites();
     history = history.withUndo(value, restoredValue, stamp.time());
     valuePositions =
         valuePositions.withUndo(
             stamp.position(),
-            changeCount - history.changes().size(),
-            history.getOrigin().isMadeByPass(),
+            rewriteCount - history.countRewrites(),
+            history.countRewrites() > 0,
             changePosition);
     if (overrulingRewriteCount > 0 && --overrulingRewriteCount == 0) {
       List<CellChange> changes =
@@ -130,6 +137,12 @@ final class CellRecord {
             .setChangePosition(changePosition)
             .setRewritePosition(rewritePosition);
     valuePositions.encodePositions(cell);
+    RewriteDigest digest = history.digest();
+    if (digest != null) {
+      cell.getRewriteDigestBuilder()
+          .addAllReplacedHashes(digest.replacedHashes())
+          .setIsRepeatedLoad(digest.isRepeatedLoad());
+    }
     CellChange successor = null;
     for (CellChange change : history.changes()) {
       cell.addChanges(encodeChange(change, successor));

@@ -8,9 +8,11 @@ import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.RewriteDigest;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.proto.StoredCellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
+import dev.fdrepair.storage.proto.StoredRewriteDigest;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ public final class HistoryDecoder {
     int column;
     long changePosition;
     @Nullable ExceptionMark exception;
+    @Nullable RewriteDigest digest;
   }
 
   private final List<Cell> cells = new ArrayList<>(2);
@@ -88,7 +91,8 @@ public final class HistoryDecoder {
       boolean isNew = isRowNew || cell.changePosition > repairPosition;
       cellsByColumn.put(
           cell.column,
-          new CellHistory(insertOrigin, insertTime, List.of(changes), isNew, cell.exception));
+          new CellHistory(
+              insertOrigin, insertTime, List.of(changes), isNew, cell.exception, cell.digest));
     }
     return new RowHistory(
         new CellHistory(insertOrigin, insertTime, List.of(), isRowNew, null),
@@ -128,6 +132,9 @@ public final class HistoryDecoder {
             cell.changes.add(
                 readChange(
                     input, cell.changes.isEmpty() ? null : cell.changes.getLast().oldValue()));
+        case StoredCellHistory.REWRITE_DIGEST_FIELD_NUMBER ->
+            cell.digest =
+                CellRecord.decodeDigest(StoredRewriteDigest.parseFrom(input.readByteArray()));
         case StoredCellHistory.EXCEPTION_ID_FIELD_NUMBER -> {
           input.skipField(tag);
           cell.exception =

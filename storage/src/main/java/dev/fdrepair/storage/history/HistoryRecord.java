@@ -138,12 +138,12 @@ public final class HistoryRecord {
    */
   public void recordChange(int column, @Nullable Value value, CellChange change, long position) {
     CellRecord cell = decodeCell(column, value);
+    boolean followsRewrite = cell.history.countRewrites() > 0;
     if (!change.origin().isMadeByPass()) {
       cell.rewritePosition = 0;
-    } else if (!cell.history.changes().isEmpty() && !cell.history.getOrigin().isMadeByPass()) {
+    } else if (!cell.history.changes().isEmpty() && !followsRewrite) {
       cell.rewritePosition = position;
     }
-    boolean followsRewrite = cell.history.getOrigin().isMadeByPass();
     cell.addChange(change);
     boolean isNewValue =
         !cell.history.isRepeatedLoad() || (followsRewrite && change.origin().isMadeByPass());

@@ -118,13 +118,18 @@ class HistoryRecordTest {
     "Rb Ua Rb Ua Rb Ua Rb Ua Rb Ua, 0111010101"
   })
   void undoIsAChangeOnlySinceTheUndoneRewrite(String steps, String expectedFlags) {
+    assertThat(replaySteps(steps, 1)).isEqualTo(expectedFlags + "0");
+    assertThat(replaySteps(steps, 600)).isEqualTo(expectedFlags + "0");
+  }
+
+  private static String replaySteps(String steps, int valueLength) {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
     var origins = Map.of('E', CellOrigin.EDIT, 'L', CellOrigin.LOAD, 'R', CellOrigin.REWRITE);
-    Value value = Value.of("a");
+    Value value = Value.of("a".repeat(valueLength));
     int position = 0;
     for (String step : steps.split(" ", -1)) {
       position += 10;
-      Value newValue = Value.of(step.substring(1));
+      Value newValue = Value.of(step.substring(1).repeat(valueLength));
       CellOrigin origin = origins.get(step.charAt(0));
       if (origin == null) {
         history.recordUndo(ZIP, value, newValue, new WriteStamp(position, position));
@@ -140,7 +145,7 @@ class HistoryRecordTest {
     for (int marker = 5; marker < position + 10; marker += 10) {
       flags.append(history.isChangedAfter(ZIP, marker) ? 1 : 0);
     }
-    assertThat(flags).hasToString(expectedFlags + "0");
+    return flags.toString();
   }
 
   @Test

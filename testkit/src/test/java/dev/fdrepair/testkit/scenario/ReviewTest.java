@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Decisions, rejects and exceptions on a simulated cluster. */
 class ReviewTest {
   private static final int GROUP_COUNT = 12;
+  private static final String LONG_VALUE = "Long".repeat(200);
   private static final PassOptions REPAIR = PassOptions.newBuilder().setMaxRewriteShare(1).build();
   private static final PassOptions DRY_RUN = REPAIR.toBuilder().setDryRun(true).build();
 
@@ -285,6 +286,46 @@ class ReviewTest {
     assertThat(getCity("0")).isEqualTo("Salem");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void feedThatRepeatsALongDeterminantEndsNoException(boolean isCorrectionLong) {
+    fixture.admin.dropTable(TABLE);
+    String branch = isCorrectionLong ? LONG_VALUE : "North";
+    Runnable feed =
+        () -> loadBranches(isCorrectionLong ? "Nort" : LONG_VALUE, "Salm", branch, "Salem");
+    feed.run();
+    fixture.admin.setRules(TABLE, "zip -> branch\nprotect zip");
+    runPass(REPAIR);
+    fixture.admin.setRules(
+        TABLE, "zip -> branch\nbranch -> city\nprotect zip\nprefer majority for branch");
+    rejectRow(runPass(REPAIR), "0");
+
+    for (int day = 0; day < 3; day++) {
+      feed.run();
+      assertThat(runPass(REPAIR).getStatistics().getRewrites()).isOne();
+    }
+
+    assertThat(getCity("0")).isEqualTo("Salm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectRestoresACellWhoseRewriteWithALongValueWasRepeated(boolean isCorrectionLong) {
+    fixture.admin.dropTable(TABLE);
+    String oldCity = isCorrectionLong ? "Salm" : LONG_VALUE;
+    Runnable feed =
+        () -> loadBranches("North", oldCity, "North", isCorrectionLong ? LONG_VALUE : "Salem");
+    feed.run();
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip\nprefer majority for city");
+    Pass first = runPass(REPAIR);
+    feed.run();
+    assertThat(runPass(REPAIR).getStatistics().getRewrites()).isOne();
+
+    rejectRow(first, "0");
+
+    assertThat(getCity("0")).isEqualTo(oldCity);
+  }
+
   @Test
   void undoOfAnOlderPassSkipsACellWithAnException() {
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip\nprefer edits for city");
@@ -415,13 +456,17 @@ class ReviewTest {
 
   /** Loads one zip. Row 0 has {@code firstBranch} and a typo in its city. */
   private void loadBranches(String firstBranch) {
+    loadBranches(firstBranch, "Salm", "North", "Salem");
+  }
+
+  private void loadBranches(String firstBranch, String firstCity, String branch, String city) {
     fixture.loadRows(
         List.of("id", "zip", "branch", "city"),
         IntStream.range(0, 6)
             .mapToObj(row ->
                 row == 0
-                    ? List.of("0", "zip0", firstBranch, "Salm")
-                    : List.of(Integer.toString(row), "zip0", "North", "Salem"))
+                    ? List.of("0", "zip0", firstBranch, firstCity)
+                    : List.of(Integer.toString(row), "zip0", branch, city))
             .toList());
     table = fixture.client.openTable(TABLE);
   }
