@@ -148,4 +148,40 @@ class LocalEvidenceInvariantTest {
 
     assertThat(table.getRows().subList(0, 300)).allMatch(row -> row.contains("-"));
   }
+
+  /** The arguments of a format are a page, a section, a last page and the section's start. */
+  @ParameterizedTest
+  @CsvSource({
+    "%2$s/%1$d, %d/%s",
+    "%d/%S, %d/%s",
+    "(%d)%s, %d/%s",
+    "%1$d.%3$d.%2$s, %1$d-%3$d-%2$s",
+    "%d/%s, %1$d-%3$d/%2$s",
+    "%1$d/%4$s., %d/%s",
+    "p.%d/%s, %d/%s",
+    "%1$dto%3$d/%2$s, %1$d-%3$d/%2$s",
+    "%3$d.%1$d.2026, 2026-%1$d-%3$d"
+  })
+  void majorityInARareFormatThatOtherGroupsHaveWins(String rareFormat, String usualFormat) {
+    var random = new Random(1);
+    var table = new VersionedTable("book pages source", "book -> pages");
+    List<String> expected = new ArrayList<>();
+    for (int book = 0; book < 1000; book++) {
+      int page = random.nextInt(100, 900);
+      String section =
+          random.ints(10, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
+      Object[] fields = {page, section, page + 4, section.substring(0, 6)};
+      String rareRow = "B%d %s S".formatted(book, rareFormat.formatted(fields));
+      String usualRow = "B%d %s S".formatted(book, usualFormat.formatted(fields));
+      table.addRows(book < 30 ? 12 : 0, _ -> rareRow + random.nextInt(12));
+      table.addRows(book < 20 ? 3 : book < 30 ? 0 : 7, _ -> usualRow + random.nextInt(12));
+      expected.addAll(Collections.nCopies(book < 20 ? 15 : 0, rareFormat.formatted(fields)));
+    }
+
+    table.runPass();
+
+    for (int row = 0; row < expected.size(); row++) {
+      assertThat(table.getCell(row, "pages")).isEqualTo(expected.get(row));
+    }
+  }
 }
