@@ -15,4 +15,5 @@ All three use `PassKind.resolveAbortedApply`. The metric takes the repair or app
 ## Test
 
 `EndpointsProcessTest.dryRunsAndDeletionsDoNotHideAMissingRepair` for the metric, and
-`PassHistoryTest.abortedApplyIsReportedAsAborted`.
+`PassHistoryTest.abortedApplyIsReportedAsAborted`. The latter was seen to fail with `resolveAbortedApply` returning its
+argument. It covers the client, and not the call in `AbortCommand`.

@@ -12,9 +12,10 @@ Any preferred value made its key a real one, unless the key was a marker, which 
 
 An edit is dominant only among at most 32 values. Under `prefer latest`, a default phone and a product with a long history
 have the same counts, and either guess destroys the other's values. Beyond 200 values the pass therefore aborts, and names
-the key and both remedies. A smaller group follows the directive. Only a missing value is a placeholder despite a directive.
+the key and both remedies. A smaller group follows the directive. Only a missing value was a placeholder despite a directive,
+until [the next fix](bug-prefer-latest-overwrites-default-key.md).
 
 ## Test
 
-`DirectiveInvariantTest.editDoesNotOverwriteTheRowsOfAPlaceholder`, `newestValueAmongHundredsTripsAGuard` and
+`DirectiveInvariantTest.editDoesNotOverwriteTheRowsOfAPlaceholder`, `newestValueAmongHundredsOrInAnOutlierTripsAGuard` and
 `sequentialIdKeepsItsPriceHistory`.

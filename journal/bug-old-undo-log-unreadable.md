@@ -15,4 +15,5 @@ file, so it is not changed. A version that an earlier release has already delete
 
 ## Test
 
-`PassDeletionTest`.
+`PassDeletionTest`. It was seen to fail with `PassTransitions` not storing the versions, and again with `PassArchive` finding
+none. It does not cover the two calls in `PassService`.

@@ -146,9 +146,72 @@ class DirectiveInvariantTest {
     assertThat(table.getRows().subList(0, 12)).allMatch(row -> row.startsWith("11111 20.77 "));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {11111, 99999, 1234567})
+  void idThatResemblesADefaultKeepsAHistoryLikeThoseOfOtherIds(int id) {
+    var table =
+        new VersionedTable("sku price month", "sku -> price", "prefer latest month for price");
+    for (int index = 0; index < 300; index++) {
+      int sku = id - index;
+      int priceStep = index % 5 == 0 ? 7 : 0;
+      table.addRows(
+          30 - index % 13,
+          month -> "%d %d.50 %d".formatted(sku, 20 + month * priceStep, month + 1));
+    }
+
+    assertThat(listLimitBreaches(table, 0.9)).isEmpty();
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 30)).allMatch(row -> row.startsWith(id + " 223.50 "));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99999, 30", "11111, 150", "000_000_0000, 10", "(987)654-3210, 300", "Null, 30"})
+  void defaultKeyIsClearedUnderEachDirective(String phone, int rowCount) {
+    for (String directive :
+        List.of(
+            "prefer latest time for street",
+            "prefer edits for street",
+            "trust time = '3' weight 100")) {
+      VersionedTable table = createTableWithDefaultPhone(phone, rowCount, directive);
+      table.writeCells(CellOrigin.EDIT, 5, "street=Harbor12");
+      List<String> expected =
+          table.getRows().stream().map(row -> row.replace(phone + " ", "- ")).toList();
+
+      table.runPass();
+
+      assertThat(table.getRows()).as(directive).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void defaultKeyIsClearedAmongLargerGroups() {
+    var table =
+        new VersionedTable("zip city time", "zip -> city", "prefer latest time for city")
+            .addRows(30, row -> "99999 City%d %d".formatted(row, row))
+            .addRows(4000, row -> "%d Town%d 1".formatted(20_000 + row / 100, row / 100));
+
+    table.runPass();
+
+    assertThat(table.getRow(1)).isEqualTo("- City1 1");
+  }
+
+  @Test
+  void historiesOfSkewedLengthTripNoGuard() {
+    var table = new VersionedTable("sku price day", "sku -> price", "prefer latest day for price");
+    for (int rank = 1; rank <= 3000; rank++) {
+      String sku = "SKU" + rank;
+      table.addRows(
+          Math.ceilDiv(180, rank), day -> "%s %d.50 %d".formatted(sku, 20 + day, day + 1));
+    }
+
+    assertThat(listLimitBreaches(table, 0.9)).isEmpty();
+  }
+
   @Test
   void editDoesNotOverwriteTheRowsOfAPlaceholder() {
-    VersionedTable table = createTableWithDefaultPhone("prefer edits for street");
+    VersionedTable table =
+        createTableWithDefaultPhone("123-456-7890", 300, "prefer edits for street");
     table.writeCells(CellOrigin.EDIT, 5, "street=Harbor12");
 
     table.runPass();
@@ -156,18 +219,17 @@ class DirectiveInvariantTest {
     assertThat(table.getRow(1)).isEqualTo("- Elm37 1");
   }
 
-  @Test
-  void newestValueAmongHundredsTripsAGuard() {
-    RepairResult result =
-        createTableWithDefaultPhone("prefer latest time for street")
-            .runJob(context ->
-                RepairPass.runFullPass(context, new RepairOptions(RepairPolicy.GUARDED, 0.1, 1)))
-            .getFirst();
+  @ParameterizedTest
+  @CsvSource({"300, 100", "30, 0"})
+  void newestValueAmongHundredsOrInAnOutlierTripsAGuard(int valueCount, int otherGroupSize) {
+    VersionedTable table =
+        createTableWithDefaultPhone("800-555-0100", valueCount, "prefer latest time for street")
+            .addRows(10 * otherGroupSize, row -> "617-556-%d Ash%1$d 1".formatted(1000 + row % 10));
 
-    assertThat(result.limitBreaches())
+    assertThat(listLimitBreaches(table, 0.1))
         .singleElement()
         .asString()
-        .contains("300 different values", "ignore phone = '123-456-7890'");
+        .contains(valueCount + " different values", "ignore phone = '800-555-0100'");
   }
 
   /** The city follows from the zip, and can be mistaken for the source of the rows. */
@@ -193,9 +255,18 @@ class DirectiveInvariantTest {
         .noneMatch(row -> row.contains("N/A"));
   }
 
-  private static VersionedTable createTableWithDefaultPhone(String directive) {
+  private static List<String> listLimitBreaches(VersionedTable table, double maxRewriteShare) {
+    var options = new RepairOptions(RepairPolicy.GUARDED, maxRewriteShare, 1);
+    return table
+        .runJob(context -> RepairPass.runFullPass(context, options))
+        .getFirst()
+        .limitBreaches();
+  }
+
+  private static VersionedTable createTableWithDefaultPhone(
+      String phone, int rowCount, String directive) {
     return new VersionedTable("phone street time", "phone -> street", directive)
-        .addRows(300, row -> "123-456-7890 Elm%d %d".formatted(row * 37, row))
+        .addRows(rowCount, row -> "%s Elm%d %d".formatted(phone, row * 37, row))
         .addRows(4000, row -> "617-555-%d Oak%1$d 1".formatted(1000 + row / 4));
   }
 

@@ -61,6 +61,42 @@ class TerminationTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "5, 0, 'zip, city'",
+    "1, 40, 'zip, city'",
+    "1, 40, 'zip, city, county'",
+    "5, 0, 'zip, city, county'"
+  })
+  void valueOfAnotherRuleTakesProtectedRowsOutOfAnIsNullRule(
+      int valueCount, int nullCount, String protectedColumns) {
+    var table =
+        new VersionedTable(
+                "zip city county state",
+                "county -> state",
+                "zip -> city where state is null",
+                "protect " + protectedColumns)
+            .addRows("01970 Salem Essex -", "01970 Lynn Essex -")
+            .addRows(valueCount, _ -> "01915 Beverly Essex MA")
+            .addRows(nullCount, _ -> "01960 Peabody Essex -")
+            .addRows(200, row -> "Z%d City%1$d County%1$d -".formatted(row / 4));
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 2)).anyMatch(row -> row.endsWith(" MA"));
+    assertThat(table.runPass()).isEmpty();
+  }
+
+  @Test
+  void passInventsNoValueToTakeRowsOutOfAnIsNullRule() {
+    var table =
+        new VersionedTable(
+                "email name deleted", "email -> name where deleted is null", "protect email, name")
+            .addRows("a@b.org Ann -", "a@b.org Bob -", "a@b.org Cy 2026-01-01");
+
+    assertThatThrownBy(table::runPass).hasMessageContainingAll("email -> name", "(0)", "(1)");
+  }
+
+  @ParameterizedTest
   @CsvSource({"12, 8", "12, 11", "18, 17"})
   void consecutiveTyposInAChainAreCorrected(int columnCount, int typoCount) {
     var table =

@@ -14,6 +14,7 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.decision.DefaultKeyDetector;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,7 +128,7 @@ public final class ConflictLimit {
   private static boolean isProbablePlaceholder(GroupRows group, Rule rule, long tableRowCount) {
     GroupSummary summary = group.summary();
     return summary.getColumn(rule.dependent()).rowCount() > MIN_PLACEHOLDER_SHARE * tableRowCount
-        && summary.indicatesPlaceholder(group.key().values(), rule.dependent());
+        && DefaultKeyDetector.mayBePlaceholder(group, rule);
   }
 
   private static @Nullable Value findMostFrequentValue(ColumnSummary counts) {

@@ -17,6 +17,7 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.decision.DefaultKeyDetector;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import java.util.ArrayList;
@@ -54,13 +55,16 @@ public final class RuleChecker {
     var table = new WorkingTable(context.schema(), context.rules(), context.batches());
     GroupCounter counter = context.createCounter(table, CountOptions.createDefault(seed));
     List<Integer> dependents = rules.stream().map(Rule::dependent).distinct().toList();
-    Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING);
+    Violations violations =
+        counter.findViolations(dependents, RowSelection.DISSENTING_OR_DISPERSED);
+    var defaultKeys =
+        DefaultKeyDetector.sampleGroups(table, counter, exchange, violations.localGroups());
 
     List<RuleTally> tallies;
     try (MemoryAccount memory = exchange.getMemory().openChild()) {
       memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
       List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
-      tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
+      tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size(), defaultKeys));
     }
     long[] rowCounts =
         exchange.sumLongs(
@@ -95,13 +99,16 @@ public final class RuleChecker {
         group.determinant().rules().getFirst().index(), group.key().values());
   }
 
-  private static List<RuleTally> tallyGroups(List<GroupRows> groups, int ruleCount) {
+  private static List<RuleTally> tallyGroups(
+      List<GroupRows> groups, int ruleCount, DefaultKeyDetector defaultKeys) {
     List<RuleTally> tallies = new ArrayList<>(Collections.nCopies(ruleCount, RuleTally.EMPTY));
     for (GroupRows group : groups) {
       for (Rule rule : group.determinant().rules()) {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
         if (counts.isViolated()) {
-          RuleTally tally = RuleTally.ofGroup(group.key().values(), group.summary(), counts);
+          RuleTally tally =
+              RuleTally.ofGroup(
+                  group.key().values(), counts, defaultKeys.isPlaceholder(group, rule));
           tallies.set(rule.index(), tallies.get(rule.index()).addTally(tally));
         }
       }

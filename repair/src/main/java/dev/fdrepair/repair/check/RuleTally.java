@@ -7,7 +7,6 @@ import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.ColumnSummary;
-import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Comparator;
@@ -33,10 +32,9 @@ record RuleTally(
           .thenComparing(
               GroupSample::key, Comparators.lexicographical(Comparator.<Value>naturalOrder()));
 
-  static RuleTally ofGroup(List<Value> key, GroupSummary summary, ColumnSummary counts) {
+  static RuleTally ofGroup(List<Value> key, ColumnSummary counts, boolean isPlaceholder) {
     long rowCount = counts.rowCount();
     var sample = new GroupSample(key, rowCount, counts.listValueCounts());
-    boolean isPlaceholder = summary.indicatesPlaceholder(key, counts.column());
     return new RuleTally(
         1,
         rowCount,

@@ -59,11 +59,14 @@ public final class ProtectedConflicts {
 
   /**
    * Aborts if no repair exists. Setting every unprotected cell to NULL satisfies each rule that has
-   * an unprotected column, so only a rule whose columns are all protected can prevent a repair.
+   * an unprotected column, so only a rule whose columns are all protected can prevent a repair. The
+   * fallback judges a rule that rows can leave by gaining a value.
    */
   public void checkRepairExists() {
     checkRules(
-        table.getRuleSet().rules().stream().filter(protection::isRigid).toList(),
+        table.getRuleSet().rules().stream()
+            .filter(rule -> protection.isRigid(rule) && !hasFillableCondition(rule))
+            .toList(),
         "all its columns are protected or part of the primary key");
   }
 
@@ -72,6 +75,16 @@ public final class ProtectedConflicts {
     checkRules(
         rules,
         "its dependent is protected or part of the primary key, and policy merge never detaches a row");
+  }
+
+  /** Whether {@code rule} has {@code is null} on a column that another rule may fill. */
+  private boolean hasFillableCondition(Rule rule) {
+    return rule.conditions().stream()
+        .filter(
+            condition -> condition.matchesCell(null) && !protection.isProtected(condition.column()))
+        .anyMatch(condition ->
+            table.getRuleSet().rules().stream()
+                .anyMatch(other -> other.dependent() == condition.column()));
   }
 
   private void checkRules(List<Rule> rules, String reason) {

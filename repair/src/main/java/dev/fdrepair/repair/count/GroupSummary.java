@@ -139,7 +139,8 @@ public final class GroupSummary {
   /**
    * Whether {@code column} shows that {@code key}, which is this group's, identifies nothing. A
    * value that {@code prefer} or {@code trust} selects is dominant, unless the key is a missing
-   * value. A composite key does not show which of its columns holds a placeholder.
+   * value; {@code DefaultKeyDetector} judges those groups. A composite key does not show which of
+   * its columns holds a placeholder.
    */
   public boolean indicatesPlaceholder(List<Value> key, int column) {
     return key.size() == 1

@@ -7,7 +7,6 @@ import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 import java.util.Locale;
@@ -20,16 +19,22 @@ import java.util.function.Supplier;
 final class DispersedGroupLimit {
   private static final int MAX_VALUE_COUNT = 200;
 
+  /** The limit for a group that has far more values than the rule's other groups have rows. */
+  private static final int MAX_OUTLIER_VALUE_COUNT = 24;
+
   private DispersedGroupLimit() {}
 
   /** Adds the message for one such group of any worker to {@code reduction}. */
   static Supplier<List<Value>> findBreach(
-      WorkingTable table, List<GroupRows> groups, ReductionBatch reduction) {
+      WorkingTable table,
+      List<GroupRows> groups,
+      DefaultKeyDetector defaultKeys,
+      ReductionBatch reduction) {
     List<Value> message = List.of();
     if (!table.getRuleSet().preferences().isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
       for (GroupRows group : groups) {
         for (Rule rule : group.determinant().rules()) {
-          if (exceedsLimit(table, group, rule)) {
+          if (exceedsLimit(table, group, rule, defaultKeys)) {
             message =
                 SortedLists.LEAST_VALUE
                     .combiner()
@@ -41,13 +46,16 @@ final class DispersedGroupLimit {
     return reduction.addRecord(SortedLists.LEAST_VALUE, message);
   }
 
-  private static boolean exceedsLimit(WorkingTable table, GroupRows group, Rule rule) {
-    GroupSummary summary = group.summary();
-    return Placeholders.mayHavePlaceholder(rule)
-        && table.isRewritable(rule.determinant().getFirst())
-        && summary.isDispersed(rule.dependent())
-        && summary.getColumn(rule.dependent()).distinctCount() > MAX_VALUE_COUNT
-        && !summary.indicatesPlaceholder(group.key().values(), rule.dependent());
+  private static boolean exceedsLimit(
+      WorkingTable table, GroupRows group, Rule rule, DefaultKeyDetector defaultKeys) {
+    if (!Placeholders.mayHavePlaceholder(rule)
+        || !table.isRewritable(rule.determinant().getFirst())
+        || !DefaultKeyDetector.mayBeHistory(group, rule)) {
+      return false;
+    }
+    long valueCount = group.summary().getColumn(rule.dependent()).distinctCount();
+    return valueCount > MAX_VALUE_COUNT
+        || (valueCount > MAX_OUTLIER_VALUE_COUNT && defaultKeys.isOutlier(rule, valueCount));
   }
 
   private static Value describeBreach(WorkingTable table, GroupRows group, Rule rule) {

@@ -59,6 +59,7 @@ final class Placeholders {
 
   private final WorkingTable table;
   private final List<GroupRows> groups;
+  private final DefaultKeyDetector defaultKeys;
 
   /** The indexes in {@link #groups} of those that may be a placeholder's, ascending. */
   private final IntArrayList dispersedIndexes = new IntArrayList();
@@ -66,8 +67,9 @@ final class Placeholders {
   private final Map<Integer, BitSet> rowsByKeyColumn = new TreeMap<>();
 
   /** Takes the groups that {@link RowSelection#DISSENTING_OR_DISPERSED} has selected. */
-  Placeholders(WorkingTable table, List<GroupRows> groups) {
+  Placeholders(WorkingTable table, List<GroupRows> groups, DefaultKeyDetector defaultKeys) {
     this.table = table;
+    this.defaultKeys = defaultKeys;
     this.groups = groups;
     for (int index = 0; index < groups.size(); index++) {
       GroupRows group = groups.get(index);
@@ -132,21 +134,21 @@ final class Placeholders {
         mergeLists(keys, List.of()));
   }
 
-  private static boolean isNoisy(GroupRows group, TableSample sample) {
+  private boolean isNoisy(GroupRows group, TableSample sample) {
     Rule rule = listDispersedRules(group).getFirst();
     ValueModel keys = sample.getModel(rule.determinant().getFirst());
     return Math.min(keys.getMinorityCellShare(), keys.getMinorityValueShare()) >= MAX_MINORITY_SHARE
         || sample.getModel(rule.dependent()).getMinorityCellShare() >= MAX_MINORITY_SHARE;
   }
 
-  private static List<Rule> listDispersedRules(GroupRows group) {
+  private List<Rule> listDispersedRules(GroupRows group) {
     GroupSummary summary = group.summary();
     if (!summary.hasDispersedColumn()) {
       return List.of();
     }
     return group.determinant().rules().stream()
         .filter(Placeholders::mayHavePlaceholder)
-        .filter(rule -> summary.indicatesPlaceholder(group.key().values(), rule.dependent()))
+        .filter(rule -> defaultKeys.isPlaceholder(group, rule))
         .toList();
   }
 

@@ -31,7 +31,21 @@ public final class NullMarkers {
 
   private static final int MIN_DEFAULT_DIGIT_COUNT = 5;
 
+  /** A shorter run of consecutive digits is a plausible id. */
+  private static final int MIN_DIGIT_RUN_LENGTH = 7;
+
+  private static final Pattern DIGITS_AND_PUNCTUATION = Pattern.compile("[\\d\\p{Punct} ]++");
+
   private NullMarkers() {}
+
+  /** Whether {@code key} is a built-in marker, or consecutive digits such as 123-456-7890. */
+  public static boolean resemblesDefaultKey(Value key) {
+    String text = key.toString();
+    String digits = DIGITS_AND_PUNCTUATION.matcher(text).matches() ? DIGITS.retainFrom(text) : "";
+    return isBuiltInMarker(key)
+        || (digits.length() >= MIN_DIGIT_RUN_LENGTH
+            && ("01234567890".contains(digits) || "09876543210".contains(digits)));
+  }
 
   /** Whether {@code value} is a usual spelling of NULL, or an {@code ignore} directive names it. */
   public static boolean isMarker(WorkingTable table, int column, @Nullable Value value) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables on which a pass makes a wrong decision. */
+/** Tables on which a pass can easily make a wrong decision. */
 class RepairDecisionTest {
   private final ClusterFixture fixture = new ClusterFixture(2, 3);
 
@@ -35,7 +35,8 @@ class RepairDecisionTest {
     fixture.admin.setRules(
         TABLE, "zip -> state\nzip -> city where state is null\nprotect zip, city");
 
-    expectAbortOfRepairableTable("all its columns are protected");
+    assertThat(runPass().getAbortReason()).isEmpty();
+    assertThat(countMatchingCells("state", "MA")).isEqualTo(3);
   }
 
   @Test
@@ -68,10 +69,7 @@ class RepairDecisionTest {
 
     assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
 
-    long rowCount = countMatchingCells("street", "Elm" + 199 * 37);
-    expectFailure(
-        "200 rows have the newest street",
-        () -> assertThat(rowCount).as("%d rows have the newest street", rowCount).isOne());
+    assertThat(countMatchingCells("street", "Elm" + 199 * 37)).isOne();
   }
 
   @Test
@@ -93,13 +91,7 @@ class RepairDecisionTest {
 
     assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
 
-    long cellCount = countMatchingCells("pages", "[a-z]+ [0-9]+");
-    expectFailure(
-        "cells in the majority's word order",
-        () ->
-            assertThat(cellCount)
-                .as("cells in the majority's word order")
-                .isEqualTo(20 * 15 + 10 * 12));
+    assertThat(countMatchingCells("pages", "[a-z]+ [0-9]+")).isEqualTo(20 * 15 + 10 * 12);
   }
 
   private void loadRowsWithNullState() {

@@ -1,0 +1,204 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.collective.GroupIds;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.table.NullMarkers;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tells a default key from one with a long history, if a directive selects one of its many values.
+ * Both have the same counts, so the group is compared with a sample of the rule's other groups.
+ * Immutable, and equal on all workers.
+ */
+public final class DefaultKeyDetector {
+  private static final int SAMPLE_SIZE = 1024;
+
+  /** An outlier is over this many times as large as the next smaller group. */
+  private static final int OUTLIER_SIZE_RATIO = 4;
+
+  /** A size that more sampled groups reach is usual. */
+  private static final int MAX_OUTLIER_COUNT = 3;
+
+  /** One other group with many values may be that of another default key. */
+  private static final int MIN_SIMILAR_HISTORY_COUNT = 2;
+
+  private static final DefaultKeyDetector EMPTY = new DefaultKeyDetector(List.of());
+
+  private static final Reduction<List<SampledGroup>> UNION =
+      new Reduction<>(
+          new RecordCodec<SampledGroup>(
+                  (group, writer) -> {
+                    writer.writeVarint(group.ruleIndex);
+                    writer.writeFixedLong(group.keyHash);
+                    writer.writeVarint(group.rowCount);
+                    writer.writeVarint(group.valueCount);
+                  },
+                  reader ->
+                      new SampledGroup(
+                          reader.readInt(),
+                          reader.readFixedLong(),
+                          reader.readVarint(),
+                          reader.readVarint()))
+              .toListCodec(),
+          (left, right) -> Stream.concat(left.stream(), right.stream()).toList());
+
+  /** The {@code valueCount} is 0 unless the group {@linkplain #mayBeHistory may be a history}. */
+  private record SampledGroup(int ruleIndex, long keyHash, long rowCount, long valueCount) {}
+
+  /** The sampled groups whose keys resemble no default, in ascending order of their row counts. */
+  private final Map<Integer, List<SampledGroup>> samplesByRule;
+
+  private DefaultKeyDetector(List<SampledGroup> samples) {
+    samplesByRule =
+        samples.stream()
+            .distinct()
+            .sorted(Comparator.comparingLong(SampledGroup::rowCount))
+            .collect(Collectors.groupingBy(SampledGroup::ruleIndex));
+  }
+
+  /**
+   * Samples the rules under which one of {@code groups} may be a history. Collective. It takes one
+   * round if there is none, and no round without a directive.
+   *
+   * @param groups this worker's groups under {@code RowSelection.DISSENTING_OR_DISPERSED}
+   */
+  public static DefaultKeyDetector sampleGroups(
+      WorkingTable table, GroupCounter counter, Exchange exchange, List<GroupRows> groups) {
+    if (table.getRuleSet().preferences().isEmpty() && table.getRuleSet().trusts().isEmpty()) {
+      return EMPTY;
+    }
+    long[] localCounts = new long[table.getRuleSet().rules().size()];
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        localCounts[rule.index()] += mayBeHistory(group, rule) ? 1 : 0;
+      }
+    }
+    long[] groupCounts = exchange.sumLongs(localCounts);
+    if (Arrays.stream(groupCounts).sum() == 0) {
+      return EMPTY;
+    }
+    int[] rows = TableSample.selectRows(table, counter.getTableRowCount(), SAMPLE_SIZE);
+    List<GroupKey> keys = new ArrayList<>();
+    List<Rule> rules = new ArrayList<>();
+    for (Determinant determinant : counter.getDeterminants()) {
+      Grouping grouping = determinant.grouping().withValueColumns(List.of());
+      for (Rule rule : determinant.rules()) {
+        for (int i = 0; groupCounts[rule.index()] > 0 && i < rows.length; i++) {
+          List<Value> key = table.getKey(rows[i], rule);
+          if (key != null && !NullMarkers.resemblesDefaultKey(key.getFirst())) {
+            keys.add(new GroupKey(grouping, key));
+            rules.add(rule);
+          }
+        }
+      }
+    }
+    return new DefaultKeyDetector(
+        UNION.reduceAll(exchange, measureGroups(counter, keys, rules, groups)));
+  }
+
+  /** Whether only a directive keeps {@code group} from indicating a placeholder. */
+  static boolean mayBeHistory(GroupRows group, Rule rule) {
+    GroupSummary summary = group.summary();
+    return rule.determinant().size() == 1
+        && summary.isDispersed(rule.dependent())
+        && !summary.indicatesPlaceholder(group.key().values(), rule.dependent());
+  }
+
+  /** Whether {@link #isPlaceholder} holds for some sample. */
+  public static boolean mayBePlaceholder(GroupRows group, Rule rule) {
+    return EMPTY.isPlaceholder(group, rule);
+  }
+
+  /** Whether the key of {@code group} identifies nothing under {@code rule}. */
+  public boolean isPlaceholder(GroupRows group, Rule rule) {
+    List<Value> key = group.key().values();
+    return mayBeHistory(group, rule)
+        ? NullMarkers.resemblesDefaultKey(key.getFirst()) && !resemblesOtherGroups(group, rule)
+        : group.summary().indicatesPlaceholder(key, rule.dependent());
+  }
+
+  /** Whether {@code valueCount} is far above the row count of each usual group of {@code rule}. */
+  boolean isOutlier(Rule rule, long valueCount) {
+    List<SampledGroup> samples = listUsualGroups(rule);
+    return !samples.isEmpty() && valueCount > OUTLIER_SIZE_RATIO * samples.getLast().rowCount;
+  }
+
+  /** Whether other groups have half as many values, or most have exactly as many rows. */
+  private boolean resemblesOtherGroups(GroupRows group, Rule rule) {
+    List<SampledGroup> samples = listUsualGroups(rule);
+    long rowCount = group.summary().rowCount();
+    long valueCount = countValues(group, rule);
+    return samples.stream().filter(other -> 2 * other.valueCount >= valueCount).count()
+            >= MIN_SIMILAR_HISTORY_COUNT
+        || 2 * samples.stream().filter(other -> other.rowCount == rowCount).count()
+            > samples.size();
+  }
+
+  private List<SampledGroup> listUsualGroups(Rule rule) {
+    List<SampledGroup> samples = samplesByRule.getOrDefault(rule.index(), List.of());
+    int count = Math.max(Math.ceilDiv(samples.size(), 2), samples.size() - MAX_OUTLIER_COUNT);
+    while (count < samples.size()
+        && samples.get(count).rowCount <= OUTLIER_SIZE_RATIO * samples.get(count - 1).rowCount) {
+      count++;
+    }
+    return samples.subList(0, count);
+  }
+
+  /** Measures the group of each of {@code keys} under the rule with the same index. Collective. */
+  private static List<SampledGroup> measureGroups(
+      GroupCounter counter, List<GroupKey> keys, List<Rule> rules, List<GroupRows> groups) {
+    Map<Long, Long> valueCountsByHash = new HashMap<>();
+    long[] hashes = new long[keys.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = hashKey(rules.get(i), keys.get(i));
+      valueCountsByHash.put(hashes[i], 0L);
+    }
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        if (mayBeHistory(group, rule)) {
+          valueCountsByHash.replace(hashKey(rule, group.key()), countValues(group, rule));
+        }
+      }
+    }
+    List<GroupSummary> summaries = counter.lookUpGroups(keys);
+    List<SampledGroup> samples = new ArrayList<>();
+    for (int i = 0; i < hashes.length; i++) {
+      samples.add(
+          new SampledGroup(
+              rules.get(i).index(),
+              hashes[i],
+              summaries.get(i).rowCount(),
+              valueCountsByHash.getOrDefault(hashes[i], 0L)));
+    }
+    return samples;
+  }
+
+  private static long countValues(GroupRows group, Rule rule) {
+    return group.summary().decodeColumn(rule.dependent()).distinctCount();
+  }
+
+  private static long hashKey(Rule rule, GroupKey key) {
+    Value id = GroupIds.encodeGroup(rule.index(), key.values());
+    return Hashes.hashStable(id.getBytes(), 0, id.getLength());
+  }
+}
