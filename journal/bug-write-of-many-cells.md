@@ -1,17 +1,32 @@
-# Writes of many small cells ended nodes
+# Writes of many small cells ended nodes, and then were refused
 
-**Found by** the tester of limits, on nodes of 128 MiB: `writeAll` calls of 10,000 rows with 120 mostly NULL cells, and one SQL
-transaction of 10,000 rows with 70 cells.
+The tester of limits ended nodes of 128 MiB with `writeAll` calls of 10,000 rows with 120 mostly NULL cells, and with
+one SQL transaction of 10,000 rows with 70 cells.
 
-**Cause.** `RequestMemory` and `ChangeSet` charged a multiple of the encoded size, but a cell of two bytes becomes objects of over
-100. Flushing the memtable then built a second object for every cell.
+## Cause
 
-**Fix.** Both charge per cell, so the leader refuses such a write before it reaches the log. A memtable is encoded row by row.
+A cell of two bytes became objects of over 100: in the SQL transaction, in the mutations of its commit, in the leader's
+validation, in each replica's execution, in the memtable and in its flush. Only a multiple of the encoded size was
+charged.
 
-A second tester found that the first charges refused 10,000 rows of 14 cells, which had worked, and that a larger write in the log
-of an earlier release could still end a node at each start. With [encoded memtable rows](bug-upgrade-replay-out-of-memory.md) the charges
-are lower, and a replica decodes such a write one mutation at a time (`UpgradeCompactionTest.writeOfManyCellsIsNotDecodedWhole`).
+## Fix
 
-**Cost.** A node of 128 MiB accepts about 10,000 rows of 20 cells in one write, and one of 2 GiB accepts every write of 3 MiB.
+The first fix charged per cell, so that the leader refused such a write. That lowered a documented limit: 128 MiB
+accepted 10,000 rows of 13 cells, and after a second attempt of about 20. A comparison of `limits.md` with its earlier
+version showed that. The limit on a request's fields also refused 10,000 mutations with 11 comparisons each, which fit
+in the request pool.
 
-**Tests.** `SmallHeapProcessTest.writeWhoseCellsExceedTheHeapIsRefused` and `transactionWhoseCellsExceedTheHeapIsRefused`.
+No step holds an object for every cell. A transaction keeps `EncodedCells` and converts one row at a time. The leader
+validates one mutation at a time, a replica decodes a write of over 100,000 cells in the same way, and a large memtable
+has [encoded rows](bug-upgrade-replay-out-of-memory.md). The remaining objects, at most 11 MB, are charged after the
+request's admission, so they delay other requests but refuse none for good. `FieldCountLimit` counts only fields that
+allocate.
+
+The cost is one more encoding and decoding of the cells of an SQL write.
+
+## Test
+
+In `SmallHeapProcessTest`: `writesOfTheMostCellsSucceed`, `writeOfTheMostMutationsWithManyConditionsSucceeds` and
+`transactionOfTheMostRowsCommits`, up to 1.38 million cells. They replace two tests that demanded the refusal.
+`UpgradeCompactionTest.writeOfManyCellsIsNotDecodedWhole` covers the replay. The tester's two cases commit on three
+nodes of 128 MiB.

@@ -41,18 +41,25 @@ final class FieldCountLimit {
     }
   }
 
+  /** A single number is stored in its message. The parser retains a field of the wrong type. */
+  private static boolean needsAllocation(FieldDescriptor field, int wireType) {
+    return field.isRepeated()
+        || wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED
+        || wireType != field.getLiteType().getWireType();
+  }
+
   private void countFields(Descriptor type, int depth) throws IOException {
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      if (++fieldCount > MAX_FIELD_COUNT) {
-        throw new FdRepairException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "the request has more than the limit of %d keys, values and other fields; split it, or start the nodes with a larger --memory"
-                .formatted(MAX_FIELD_COUNT));
-      }
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       int wireType = WireFormat.getTagWireType(tag);
       if (field == null || wireType == WireFormat.WIRETYPE_START_GROUP) {
         throw new IOException("%s has no field with the tag %d".formatted(type.getName(), tag));
+      }
+      if (needsAllocation(field, wireType) && ++fieldCount > MAX_FIELD_COUNT) {
+        throw new FdRepairException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "the request has more than the limit of %d keys, values and other fields; split it, or start the nodes with a larger --memory"
+                .formatted(MAX_FIELD_COUNT));
       }
       if (field.getType() == FieldDescriptor.Type.MESSAGE
           && wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED

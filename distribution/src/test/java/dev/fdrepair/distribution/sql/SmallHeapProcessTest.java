@@ -41,10 +41,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests whose heap is far larger than their encoding, on one node of 128 MiB. */
 class SmallHeapProcessTest {
   private static final String TABLE = "t";
+
+  /** 10,000 such rows are just under the 3 MiB of one write. */
+  private static final int MAX_NULL_CELLS_PER_ROW = 138;
 
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -83,17 +88,37 @@ class SmallHeapProcessTest {
   }
 
   @Test
-  void writeWhoseCellsExceedTheHeapIsRefused() {
-    Table table = createTable(TABLE, 120);
-    List<Mutation> mutations = new ArrayList<>();
-    for (int row = 0; row < 10_000; row++) {
-      Mutation mutation = Mutation.put(Key.of("p", "row" + row));
-      IntStream.range(0, 120).forEach(column -> mutation.setValue("c" + column, null));
-      mutations.add(mutation);
-    }
+  void writesOfTheMostCellsSucceed() {
+    Table table = createTable(TABLE, MAX_NULL_CELLS_PER_ROW);
+    for (String partition : List.of("p", "q", "p")) {
+      List<Mutation> mutations = new ArrayList<>();
+      for (int row = 0; row < 10_000; row++) {
+        Mutation mutation = Mutation.put(Key.of(partition, "" + row));
+        IntStream.range(0, MAX_NULL_CELLS_PER_ROW)
+            .forEach(column -> mutation.setValue("c" + column, null));
+        mutations.add(mutation);
+      }
 
-    assertThatThrownBy(() -> table.writeAll(mutations)).hasMessageContaining("split it");
-    assertThat(table.writeAll(mutations.subList(0, 1_000)).isApplied()).isTrue();
+      assertThat(table.writeAll(mutations).isApplied()).isTrue();
+    }
+    assertThat(table.count(Filter.ALL)).isEqualTo(20_000);
+  }
+
+  @Test
+  void writeOfTheMostMutationsWithManyConditionsSucceeds() {
+    Table table = createTable(TABLE, 11);
+    Filter condition =
+        Filter.allOf(
+            IntStream.range(0, 11).mapToObj(column -> Filter.isNull("c" + column)).toList());
+
+    WriteResult result =
+        table.writeAll(
+            IntStream.range(0, 10_000)
+                .mapToObj(
+                    row -> Mutation.put(Key.of("p", "" + row)).set("c0", "new").onlyIf(condition))
+                .toList());
+
+    assertThat(result.isApplied()).isTrue();
   }
 
   @Test
@@ -112,39 +137,23 @@ class SmallHeapProcessTest {
     }
   }
 
-  @Test
-  void transactionOfTheMostRowsWithTwentyCellsCommits() throws SQLException {
-    Table table = createTable(TABLE, 20);
+  @ParameterizedTest
+  @CsvSource(
+      value = {"20, 'Y'", "95, 'Y'", MAX_NULL_CELLS_PER_ROW + ", NULL"},
+      quoteCharacter = '"')
+  void transactionOfTheMostRowsCommits(int cellCount, String literal) throws SQLException {
+    Table table = createTable(TABLE, cellCount);
     try (SqlClient sql = SqlClient.connect(new ClusterDirectory(directory), 0, Role.WRITER)) {
       sql.connection().setAutoCommit(false);
       for (int start = 0; start < 10_000; start += 20) {
         sql.execute(
             IntStream.range(start, start + 20)
-                .mapToObj(row -> "('p', '" + row + "'" + ", 'Y'".repeat(20) + ")")
+                .mapToObj(row -> "('p', '" + row + "'" + (", " + literal).repeat(cellCount) + ")")
                 .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
       }
       sql.connection().commit();
     }
     assertThat(table.count(Filter.ALL)).isEqualTo(10_000);
-  }
-
-  @Test
-  void transactionWhoseCellsExceedTheHeapIsRefused() throws SQLException {
-    createTable(TABLE, 70);
-    try (SqlClient sql = SqlClient.connect(new ClusterDirectory(directory), 0, Role.WRITER)) {
-      sql.connection().setAutoCommit(false);
-
-      assertThatThrownBy(
-              () -> {
-                for (int start = 0; start < 10_000; start += 100) {
-                  sql.execute(
-                      IntStream.range(start, start + 100)
-                          .mapToObj(row -> "('p', '" + row + "'" + ", 'Y'".repeat(70) + ")")
-                          .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
-                }
-              })
-          .hasMessageContaining("memory budget");
-    }
   }
 
   @Test

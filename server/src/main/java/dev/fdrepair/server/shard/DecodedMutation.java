@@ -23,10 +23,17 @@ record DecodedMutation(
     List<Cell> cells,
     @Nullable RowFilter condition,
     boolean skippable) {
-  private static final int MAX_DECODED_CELL_COUNT = 100_000;
+  /** A write of more cells is decoded one mutation at a time. */
+  static final int MAX_DECODED_CELL_COUNT = 100_000;
 
-  /** Decodes a write's mutations, or throws INVALID_INPUT or LIMIT_EXCEEDED. */
-  static List<DecodedMutation> decodeAll(WriteRequest request, Schema schema) {
+  /** Throws INVALID_INPUT or LIMIT_EXCEEDED unless all mutations of {@code request} decode. */
+  static void checkMutations(WriteRequest request, Schema schema) {
+    for (RowMutation message : request.getMutationsList()) {
+      var _ = decodeMutation(message, schema);
+    }
+  }
+
+  private static List<DecodedMutation> decodeAll(WriteRequest request, Schema schema) {
     List<DecodedMutation> mutations = new ArrayList<>(request.getMutationsCount());
     for (RowMutation message : request.getMutationsList()) {
       mutations.add(decodeMutation(message, schema));
@@ -35,8 +42,7 @@ record DecodedMutation(
   }
 
   /**
-   * Like {@link #decodeAll}, for a committed write. One of very many cells is decoded at each
-   * access.
+   * Decodes the mutations of a committed write. One of very many cells is decoded at each access.
    */
   static List<DecodedMutation> decodeCommitted(WriteRequest request, Schema schema) {
     long cellCount = 0;

@@ -29,7 +29,7 @@ record RequestMemory(MemoryBudget budget) {
 
   /**
    * The objects of one written cell, which has as few as two encoded bytes, until it is in a
-   * memtable.
+   * memtable. It also covers the column indexes of a write that is not decoded whole.
    */
   private static final long CELL_BYTES = 80;
 
@@ -42,16 +42,16 @@ record RequestMemory(MemoryBudget budget) {
   static long estimateHeapBytes(MessageLite request) {
     return REQUEST_OVERHEAD_BYTES
         + REQUEST_COPY_COUNT * request.getSerializedSize()
-        + FILTER_VALUE_BYTES * countFilterValues(request)
-        + (request instanceof WriteRequest write ? estimateMutationBytes(write) : 0);
+        + FILTER_VALUE_BYTES * countFilterValues(request);
   }
 
   private static long estimateMutationBytes(WriteRequest write) {
-    long byteCount = 0;
+    long cellCount = 0;
     for (RowMutation mutation : write.getMutationsList()) {
-      byteCount += MUTATION_BYTES + CELL_BYTES * mutation.getColumnsCount();
+      cellCount += mutation.getColumnsCount();
     }
-    return byteCount;
+    return MUTATION_BYTES * write.getMutationsCount()
+        + CELL_BYTES * Math.min(cellCount, DecodedMutation.MAX_DECODED_CELL_COUNT);
   }
 
   private static long countFilterValues(MessageLite message) {
@@ -76,6 +76,10 @@ record RequestMemory(MemoryBudget budget) {
     return request -> {
       MemoryAccount account = budget.openAccount(MemoryPool.REQUESTS);
       account.reserveBytes(estimateHeapBytes(request));
+      if (request instanceof WriteRequest write) {
+        // These objects have a fixed bound, so they delay other requests but never refuse this one.
+        account.forceReserveBytes(estimateMutationBytes(write));
+      }
       return CompletableFuture.completedFuture(request)
           .thenCompose(_ -> handler.apply(request, account))
           .whenComplete((_, _) -> account.close());

@@ -249,7 +249,7 @@ final class ShardReplica {
   }
 
   private void admitWrite(ShardTable table, WriteRequest request) {
-    var _ = DecodedMutation.decodeAll(request, table.getSchema());
+    DecodedMutation.checkMutations(request, table.getSchema());
     if (stateMachine.isMemoryExhausted() && group.getStatus().isLeader()) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the memory budget for memtables and Raft logs is exhausted");

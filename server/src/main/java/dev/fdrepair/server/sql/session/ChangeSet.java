@@ -14,11 +14,11 @@ public final class ChangeSet {
   static final String AUTOCOMMIT_ADVICE =
       "commit each write by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off";
 
-  private static final long CHANGE_OVERHEAD_BYTES = 256;
+  private static final long CHANGE_OVERHEAD_BYTES = 500;
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
 
-  /** A cell is a value and a map entry, and at the commit also an entry of its mutation. */
-  private static final long CELL_OVERHEAD_BYTES = 120;
+  /** A cell's column index, in its change and at the commit also in the request. */
+  private static final long CELL_OVERHEAD_BYTES = 10;
 
   private final OpenTable table;
   private final Schema schema;
@@ -48,7 +48,7 @@ public final class ChangeSet {
         "the size of the transaction in bytes", newByteCount, RowLimits.MAX_WRITE_BYTES);
     changes.add(change);
     byteCount = newByteCount;
-    cellCount += change.cells().size();
+    cellCount += change.cells().columns().length();
   }
 
   long estimateHeapBytes() {
@@ -68,7 +68,7 @@ public final class ChangeSet {
   RowChange removeLastChange() {
     RowChange change = changes.removeLast();
     byteCount -= change.getByteCount(schema);
-    cellCount -= change.cells().size();
+    cellCount -= change.cells().columns().length();
     return change;
   }
 }

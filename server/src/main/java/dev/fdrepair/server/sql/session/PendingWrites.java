@@ -1,6 +1,7 @@
 package dev.fdrepair.server.sql.session;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -84,8 +85,9 @@ final class PendingWrites {
       operation.run();
     } else if (changes != null) {
       Schema schema = changes.getTable().columns().getSchema();
+      // A view, so that only one mutation at a time has an object per cell.
       List<Mutation> mutations =
-          changes.getChanges().stream().map(change -> change.toMutation(schema)).toList();
+          Lists.transform(changes.getChanges(), change -> change.toMutation(schema));
       if (!writer.apply(changes.getTable(), mutations).isApplied()) {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE,

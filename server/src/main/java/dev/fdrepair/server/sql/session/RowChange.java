@@ -12,17 +12,15 @@ import dev.fdrepair.server.sql.type.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A conditional change to one row, which either a shard or a transaction evaluates.
  *
- * @param cells the new values of non-key columns, by column index
+ * @param cells the new values of non-key columns
  * @param condition what an existing row must match, or null for any row
  */
-public record RowChange(
-    Kind kind, Key key, Map<Integer, @Nullable Value> cells, @Nullable Filter condition) {
+public record RowChange(Kind kind, Key key, EncodedCells cells, @Nullable Filter condition) {
   /** Whether the row must exist, and what happens to it. */
   public enum Kind {
     PUT,
@@ -33,6 +31,14 @@ public record RowChange(
     DELETE
   }
 
+  public RowChange(
+      Kind kind,
+      Key key,
+      Map<Integer, @Nullable Value> valuesByColumn,
+      @Nullable Filter condition) {
+    this(kind, key, EncodedCells.encodeCells(valuesByColumn), condition);
+  }
+
   Mutation toMutation(Schema schema) {
     Mutation mutation =
         switch (kind) {
@@ -41,7 +47,7 @@ public record RowChange(
           case UPDATE -> Mutation.update(key);
           case DELETE -> Mutation.delete(key);
         };
-    cells.forEach((column, value) -> mutation.setValue(schema.getColumnName(column), value));
+    cells.forEachCell((column, value) -> mutation.setValue(schema.getColumnName(column), value));
     return condition == null ? mutation : mutation.onlyIf(condition);
   }
 
@@ -74,8 +80,9 @@ public record RowChange(
     for (int column = 0; column < schema.getColumnCount(); column++) {
       int keyIndex = schema.keyColumns().indexOf(column);
       Value oldValue = row == null ? null : row.get(column);
-      newRow.add(keyIndex >= 0 ? key.values().get(keyIndex) : cells.getOrDefault(column, oldValue));
+      newRow.add(keyIndex >= 0 ? key.values().get(keyIndex) : oldValue);
     }
+    cells.forEachCell(newRow::set);
     return newRow;
   }
 
@@ -87,9 +94,8 @@ public record RowChange(
   long getByteCount(Schema schema) {
     int conditionBytes = condition == null ? 0 : condition.toMessage(schema).getSerializedSize();
     return conditionBytes
-        + Stream.concat(key.values().stream(), cells.values().stream())
-            .mapToLong(value -> value == null ? 1 : 1 + value.getLength())
-            .sum();
+        + cells.values().size()
+        + key.values().stream().mapToLong(value -> 1L + value.getLength()).sum();
   }
 
   SqlException createDuplicateKeyError() {
