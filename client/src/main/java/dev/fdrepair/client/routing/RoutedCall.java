@@ -118,6 +118,9 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
                 failAtDeadline();
               }
             });
+    // An attempt that has already started has missed this timer, which would retain the response.
+    Scheduler.Timer timer = deadlineTimer;
+    Futures.onCompletion(result, (_, _) -> timer.cancel());
   }
 
   private void failAtDeadline() {

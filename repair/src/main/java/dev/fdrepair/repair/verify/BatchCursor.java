@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 
 /** Encodes one record for each of a scope's groups in a batch. */
@@ -10,12 +11,13 @@ final class BatchCursor implements RecordSource.Cursor {
   private final ByteOutput tuple = new ByteOutput();
   private final GroupRecord record = new GroupRecord();
 
-  BatchCursor(RowBatch batch, TupleLayout layout, BatchGroups workspace) {
+  BatchCursor(
+      RowBatch batch, TupleLayout layout, BatchGroups workspace, MemoryAccount senderMemory) {
     this.layout = layout;
     groups = workspace;
     groups.groupRows(batch, layout.scope());
     groups.compareDependents(batch, layout.scope());
-    encoder = new TupleEncoder(batch, layout, groups.findFirstRows());
+    encoder = new TupleEncoder(batch, layout, groups.findFirstRows(), senderMemory);
   }
 
   @Override

@@ -17,6 +17,11 @@ final class ColumnEncoder {
   /** A block ends early once its long cells have this many chunks. */
   private static final int MAX_BLOCK_CHUNK_COUNT = 1 << 17;
 
+  /**
+   * A cell is in the decoder as stored and as decoded bytes, in a tuple and in a round's buffer.
+   */
+  private static final long CELL_COPY_COUNT = 4;
+
   private final ColumnVector column;
   private final ValueDecoder decoder;
   private final CellCodec codec;
@@ -60,6 +65,12 @@ final class ColumnEncoder {
   /** Appends the cell of the block's row {@code index} to {@code tuple}. */
   void copyCell(int index, ByteOutput tuple) {
     CellCodec.writeCell(cells[index], overflow, tuple);
+  }
+
+  /** Returns the heap that grows with the length of the cells. */
+  long estimateHeapBytes() {
+    return CELL_COPY_COUNT * decoder.getBytes().length
+        + (long) Long.BYTES * overflow.elements().length;
   }
 
   /** Returns null if the entries are too long. */

@@ -15,6 +15,7 @@ final class CombiningCursor implements RecordSource.Cursor {
   private final TupleLayout layout;
   private final BatchGroups workspace;
   private final long maxHeapBytes;
+  private final MemoryAccount senderMemory;
   private final MemoryAccount memory;
   private final ByteOutput blockTuples = new ByteOutput();
   private final GroupRecord[] block = GroupTable.createBlock();
@@ -28,8 +29,9 @@ final class CombiningCursor implements RecordSource.Cursor {
       TupleLayout layout,
       BatchGroups workspace,
       long maxHeapBytes,
-      MemoryAccount memory) {
-    this.memory = memory;
+      MemoryAccount senderMemory) {
+    this.senderMemory = senderMemory;
+    memory = senderMemory.openChild();
     this.batches = batches.iterator();
     this.layout = layout;
     this.workspace = workspace;
@@ -47,7 +49,7 @@ final class CombiningCursor implements RecordSource.Cursor {
     }
     if (hasInput) {
       if (batchCursor == null) {
-        batchCursor = new BatchCursor(batches.next(), layout, workspace);
+        batchCursor = new BatchCursor(batches.next(), layout, workspace, senderMemory);
       }
       batchCursor = batchCursor.writeBlock(this::bufferRecord) ? batchCursor : null;
       mergeBlock();

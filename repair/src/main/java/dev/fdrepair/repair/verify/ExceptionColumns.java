@@ -109,6 +109,11 @@ final class ExceptionColumns {
     }
 
     @Override
+    public long getMaxCellBytes() {
+      return 0;
+    }
+
+    @Override
     public int getCode(int row) {
       return markedRows.get(row) ? NULL_CODE : NULL_CODE + 1;
     }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a worker's records on all its cores and sends them, a round at a time. One task owns an
+ * Encodes a worker's records on several threads and sends them, a round at a time. One task owns an
  * instance.
  */
 final class RecordSender {
@@ -24,12 +24,12 @@ final class RecordSender {
   private final AtomicLong encodedBytes = new AtomicLong();
   private byte @Nullable [][] nextMessages;
 
-  RecordSender(Scheduler scheduler, Exchange exchange, long roundBytes) {
+  RecordSender(Scheduler scheduler, Exchange exchange, long roundBytes, int threadCount) {
     this.scheduler = scheduler;
     this.exchange = exchange;
     this.workerCount = exchange.getWorkerCount();
     this.roundBytes = roundBytes;
-    encoders = Stream.generate(Encoder::new).limit(scheduler.getParallelism()).toList();
+    encoders = Stream.generate(Encoder::new).limit(threadCount).toList();
   }
 
   /** Discards the unsent records, and starts to read {@code sources}. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import java.util.BitSet;
 
@@ -17,13 +18,13 @@ final class RowCursor implements RecordSource.Cursor {
   private final ByteOutput tuple = new ByteOutput();
   private final GroupRecord record = new GroupRecord();
 
-  RowCursor(RowBatch batch, TupleLayout layout, BatchGroups workspace) {
+  RowCursor(RowBatch batch, TupleLayout layout, BatchGroups workspace, MemoryAccount senderMemory) {
     this.layout = layout;
     groups = workspace;
     groups.groupRows(batch, layout.scope());
     var liveRows = (BitSet) batch.getDeletedRows().clone();
     liveRows.flip(0, batch.getRowCount());
-    encoder = new TupleEncoder(batch, layout, liveRows);
+    encoder = new TupleEncoder(batch, layout, liveRows, senderMemory);
     record.rowCount = 1;
   }
 

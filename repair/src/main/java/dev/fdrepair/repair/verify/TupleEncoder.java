@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import java.util.BitSet;
@@ -17,14 +18,21 @@ final class TupleEncoder {
 
   private static final int MAX_BLOCK_CELL_COUNT = 1 << 19;
 
+  /** Short cells therefore rarely lock the account. */
+  private static final long RESERVATION_STEP_BYTES = 256 << 10;
+
+  private final MemoryAccount memory;
   private final BitSet selectedRows;
   private final ColumnEncoder[] encoders;
   private final int[] blockRows;
   private int blockRowCount;
   private int blockIndex = -1;
   private int nextBlockStartRow;
+  private long unreservedBytes;
 
-  TupleEncoder(RowBatch batch, TupleLayout layout, BitSet selectedRows) {
+  TupleEncoder(
+      RowBatch batch, TupleLayout layout, BitSet selectedRows, MemoryAccount senderMemory) {
+    memory = senderMemory.openChild();
     this.selectedRows = selectedRows;
     int rowCount = selectedRows.cardinality();
     int maxRowCount =
@@ -34,6 +42,7 @@ final class TupleEncoder {
     for (int i = 0; i < encoders.length; i++) {
       ColumnVector column = batch.getColumn(layout.columns().get(i));
       encoders[i] = new ColumnEncoder(column, layout.codecs().get(i), rowCount, blockRows.length);
+      reserveGrowth(encoders[i].estimateHeapBytes());
     }
   }
 
@@ -68,9 +77,21 @@ final class TupleEncoder {
     }
     if (blockRowCount > 0) {
       for (ColumnEncoder encoder : encoders) {
+        long oldBytes = encoder.estimateHeapBytes();
         blockRowCount = encoder.loadBlock(blockRows, blockRowCount);
+        reserveGrowth(encoder.estimateHeapBytes() - oldBytes);
       }
       nextBlockStartRow = blockRows[blockRowCount - 1] + 1;
+    } else {
+      memory.close();
+    }
+  }
+
+  private void reserveGrowth(long byteCount) {
+    unreservedBytes += byteCount;
+    if (unreservedBytes >= RESERVATION_STEP_BYTES) {
+      memory.reserveBytes(unreservedBytes);
+      unreservedBytes = 0;
     }
   }
 }

@@ -30,6 +30,9 @@ public final class Verifier {
   /** The part of that share for the senders' tables of combined scopes. */
   private static final double COMBINER_BUDGET_SHARE = 0.4;
 
+  /** The threads that encode records may together hold rows of this share of the budget. */
+  private static final double ENCODER_BUDGET_SHARE = 0.05;
+
   /** A combined scope's batches are divided among one task per this many threads. */
   private static final int THREADS_PER_COMBINER = 4;
 
@@ -62,7 +65,8 @@ public final class Verifier {
             .map(scope -> TupleLayout.create(scope, scope.getDependents(), codecsByColumn))
             .toList();
     long roundBytes = Math.min(MAX_ROUND_BYTES, getBudgetBytes(ROUND_BUDGET_SHARE));
-    sender = new RecordSender(context.scheduler(), exchange, roundBytes);
+    sender =
+        new RecordSender(context.scheduler(), exchange, roundBytes, countEncoderThreads(scopes));
     counts = new ViolationCounts(scopes);
   }
 
@@ -72,6 +76,23 @@ public final class Verifier {
     try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
       return new Verifier(ExceptionColumns.replaceMarks(context), memory).verifyRules();
     }
+  }
+
+  /** Each thread holds several copies of a row, so long rows are encoded on fewer threads. */
+  private int countEncoderThreads(List<Scope> scopes) {
+    var columns = Scope.listColumns(scopes);
+    long maxRowBytes = 1;
+    for (RowBatch batch : context.batches()) {
+      long rowBytes = 0;
+      for (int column : columns) {
+        rowBytes += batch.getColumn(column).getMaxCellBytes();
+      }
+      maxRowBytes = Math.max(maxRowBytes, rowBytes);
+    }
+    return Math.clamp(
+        getBudgetBytes(ENCODER_BUDGET_SHARE) / maxRowBytes,
+        1,
+        context.scheduler().getParallelism());
   }
 
   private List<RuleViolations> verifyRules() {
@@ -94,8 +115,8 @@ public final class Verifier {
       TupleLayout layout = layoutsByScope.get(scope.index());
       for (List<RowBatch> batches :
           Lists.partition(context.batches(), Math.max(1, batchesPerTask))) {
-        sources.add(workspace ->
-            new CombiningCursor(batches, layout, workspace, combinerBytes, memory.openChild()));
+        sources.add(
+            workspace -> new CombiningCursor(batches, layout, workspace, combinerBytes, memory));
       }
     }
     checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE - COMBINER_BUDGET_SHARE));
@@ -104,15 +125,13 @@ public final class Verifier {
   private void checkScope(Scope scope) {
     TupleLayout layout = layoutsByScope.get(scope.index());
     checkRecords(
-        createBatchSources(batch -> workspace -> new BatchCursor(batch, layout, workspace)),
+        createBatchSources(batch -> workspace -> new BatchCursor(batch, layout, workspace, memory)),
         getBudgetBytes(TABLE_BUDGET_SHARE));
   }
 
   /** Returns false, and counts nothing, if the distinct tuples exceed a worker's budget. */
   private boolean tryCheckTogether(ColocatedScopes colocation) {
     TupleLayout layout = colocation.createLayout(codecsByColumn);
-    sender.setSources(
-        createBatchSources(batch -> workspace -> new RowCursor(batch, layout, workspace)));
     long maxTupleBytes = getBudgetBytes(TUPLE_BUDGET_SHARE);
     var tuples =
         new OwnedGroups(
@@ -120,7 +139,11 @@ public final class Verifier {
             layoutsByScope,
             maxTupleBytes,
             colocation.estimateBytesPerTuple(context.scheduler().getParallelism()));
-    try (MemoryAccount tupleMemory = memory.openChild()) {
+    try (MemoryAccount senderMemory = memory.openChild();
+        MemoryAccount tupleMemory = memory.openChild()) {
+      sender.setSources(
+          createBatchSources(
+              batch -> workspace -> new RowCursor(batch, layout, workspace, senderMemory)));
       for (boolean hasMore = true; hasMore; ) {
         hasMore = exchangeRecords(tuples, tupleMemory);
         if (!tuples.getRange().equals(PartitionRange.ALL)) {

@@ -105,6 +105,11 @@ public final class HeapRowBatch implements RowBatch {
 
   /** The value with code c is at index c - 1 of {@code dictionary}. */
   private record HeapColumn(int[] codes, List<Value> dictionary) implements ColumnVector {
+    @Override
+    public long getMaxCellBytes() {
+      return dictionary.stream().mapToLong(Value::getLength).max().orElse(0);
+    }
+
     static HeapColumn encodeColumn(List<@Nullable Value[]> rows, int column) {
       var codesByValue = new Object2IntOpenHashMap<Value>();
       List<Value> dictionary = new ArrayList<>();
