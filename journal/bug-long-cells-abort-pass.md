@@ -1,19 +1,32 @@
-# A pass on many long cells aborts on memory (open)
+# A pass on many long cells aborted on memory, or ended nodes
 
-**Found by** the tester of limits. Of its cases, one group of 6,000 or 9,000 distinct values of 3 kB did not repeat: both passes
-committed on three nodes of 128 MiB. Another did: 200 violated groups of 300 kB cells among 20,000 groups abort on 128, 256 and
-512 MiB. The pass changes nothing, and no node ends.
+The tester of limits found that 200 violating groups of 300 kB cells among 20,000 groups abort a pass on 128, 256 and
+512 MiB. Another case, one group of 6,000 or 9,000 distinct values of 3 kB, did not repeat. `HeapLimitProcessTest`
+showed a worse effect of the same cause: a `merge` of the shape `LONG_VALUE_WINS_A_LARGE_GROUP` ended all three nodes,
+and a pass on `WIDE_ROWS` ended one, also at 06095eaa.
 
-**Cause.** `BatchPlan` takes the cell size from 16 rows and expects three copies, and `KeyedAggregation` plans its key ranges for
-requests of similar size.
+## Cause
 
-| Attempt, single runs | 128 MiB | 256 MiB | 512 MiB |
-|---|---|---|---|
-| Each entry's size comes from its group's summary | Aborts | Not run | Not run |
-| ... and a long request is charged 4 times its bytes, not 16 | Aborts | Aborts | Aborts |
-| ... and 12 copies of a cell are expected | Aborts | Aborts | Commits |
+Three attempts had changed the estimates of `BatchPlan` and `KeyedAggregation` without a measurement. The best committed
+on 512 MiB only, and we concluded wrongly that the votes would need values by reference. Heap dumps at the refused
+reservation showed two sites.
 
-The last attempt fails in the buffers of the exchange. None was kept: they add work for every disputed row of every pass, and move
-only the heap at which it aborts. A fix needs values by reference in the support and the votes.
+On 512 MiB, 113 MB were the messages of `ChangeSender`. It tested the size of a round only after a slice of rows, which
+it assumed to have 1 KiB each. The changes of one key are buffered without a reservation, which ended the nodes.
 
-**Test.** `SmallHeapProcessTest.passRepairsAFewHundredGroupsOfLongCells` is expected to fail.
+On 128 MiB, only 71 MB were live, half of them spillable. `KeyedAggregation` had reserved 16 bytes for each byte of a
+request, which is right only for short records.
+
+## Fix
+
+A slice of `ChangeSender` also ends when its tuples fill a round. `KeyedAggregation` charges 4 bytes for each byte
+beyond 1 KiB per record. `BatchPlan`, whose sample of 16 rows can miss the long cells, adds each group whose encoded
+summary exceeds 2 KiB.
+
+The table commits on one and on three nodes of 128 MiB. An ordinary pass pays two additions per rewritten row, one
+length per selected row, and a scan of the first few requests of each message.
+
+## Test
+
+`SmallHeapProcessTest.passRepairsAFewHundredGroupsOfLongCells` and
+`HeapLimitProcessTest.mergeThatCopiesALongValueIntoALargeGroupCommits`.

@@ -9,6 +9,8 @@ import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
@@ -137,6 +139,54 @@ class HeapLimitProcessTest {
                     "check",
                     1,
                     () -> client.getPassClient().checkTable(LimitRequests.TABLE, _ -> {}))));
+
+        assertThat(outcomes.getLast()).contains(DONE);
+      }
+    }
+  }
+
+  /** The rewrites of the one group have 100 MiB. */
+  @Test
+  void mergeThatCopiesALongValueIntoALargeGroupCommits() throws IOException {
+    LimitTable shape = LimitTable.createTable(Shape.LONG_VALUE_WINS_A_LARGE_GROUP, SEED);
+    try (LocalCluster cluster = LocalCluster.create(directory, 1, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        createTable(client, new LimitTable(100, shape.columnCount(), shape.rules(), shape.cells()));
+
+        Pass pass =
+            client
+                .getPassClient()
+                .repairTable(
+                    LimitRequests.TABLE,
+                    PassOptions.newBuilder()
+                        .setPolicy(PassOptions.Policy.MERGE)
+                        .setMaxRewriteShare(1)
+                        .build());
+
+        assertThat(pass.getAbortReason()).isEmpty();
+        assertThat(pass.getStatistics().getRewrites()).isEqualTo(99);
+      }
+    }
+  }
+
+  @Test
+  void verificationOfWideRowsOnManyCoresSucceeds() throws IOException {
+    try (LocalCluster cluster = LocalCluster.create(directory, 1, OptionalInt.empty())) {
+      cluster.start(
+          NodeOptions.TEMPORARY
+              .withHeapBytes(HEAP_BYTES)
+              .withJvmOptions(List.of("-XX:ActiveProcessorCount=16")));
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        createTable(client, LimitTable.createTable(Shape.WIDE_ROWS, SEED));
+
+        runRequests(
+            cluster,
+            List.of(
+                new Request(
+                    "verify",
+                    1,
+                    () -> client.getPassClient().verifyTable(LimitRequests.TABLE, 0, _ -> {}))));
 
         assertThat(outcomes.getLast()).contains(DONE);
       }

@@ -21,7 +21,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -242,8 +241,9 @@ class SmallHeapProcessTest {
             .getPassClient()
             .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
 
-    ExpectedFailure.expectFailure(
-        "memory budget", () -> assertThat(pass.getAbortReason()).isEmpty());
+    assertThat(pass.getAbortReason()).isEmpty();
+
+    assertThat(client.getPassClient().verifyTable(TABLE, 0, _ -> {}).getViolations()).isZero();
   }
 
   @Test

@@ -22,6 +22,14 @@ public interface GroupRows {
 
   GroupSummary summary();
 
+  /** Returns about the bytes of the values in the summary. */
+  default long countSummaryBytes() {
+    return summary().columns().stream()
+        .flatMap(column -> column.topValues().stream())
+        .mapToLong(top -> top.value().getLength())
+        .sum();
+  }
+
   /**
    * Returns working table row indexes, ascending and never empty. The caller must not change them.
    */

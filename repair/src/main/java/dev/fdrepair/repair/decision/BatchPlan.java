@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -36,10 +38,19 @@ record BatchPlan(IntList starts, LongList byteCounts) {
   /** A cell is in the row, in the summary of its group and in a side of its dispute. */
   private static final long CELL_COPY_COUNT = 3;
 
+  /**
+   * A summary's values are encoded, decoded, in its rows, in the sides of its disputes, and in
+   * requests or rewrites, whose buffers have up to twice their size.
+   */
+  private static final long SUMMARY_COPY_COUNT = 8;
+
   /** Bounds the number of batches, each of which takes its own rounds. */
   private static final long MIN_BATCH_BYTES = 1 << 20;
 
   private static final int MAX_SAMPLED_ROW_COUNT = 16;
+
+  /** The sample can miss the few groups with a longer summary, so they are measured. */
+  private static final int MAX_UNMEASURED_SUMMARY_BYTES = 2 << 10;
 
   /** Plans the entries below {@code entryCount}, each of which has one dispute and no vote. */
   static BatchPlan planBatches(
@@ -88,9 +99,15 @@ record BatchPlan(IntList starts, LongList byteCounts) {
     var plan = new BatchPlan(IntArrayList.of(0), new LongArrayList());
     for (int end = 0; end < entryCount; ) {
       long batchBytes = 0;
+      Set<GroupRows> measuredGroups = new HashSet<>();
       while (end < entryCount
           && (batchBytes < maxBatchBytes
               || rowsByEntry.applyAsInt(end) == rowsByEntry.applyAsInt(end - 1))) {
+        GroupRows group = groupsByEntry.apply(end);
+        long summaryBytes = group.countSummaryBytes();
+        if (summaryBytes > MAX_UNMEASURED_SUMMARY_BYTES && measuredGroups.add(group)) {
+          batchBytes += SUMMARY_COPY_COUNT * summaryBytes;
+        }
         int extraCount =
             Math.max(0, disputeCountsByEntry.applyAsInt(end++) - INCLUDED_DISPUTE_COUNT);
         batchBytes +=

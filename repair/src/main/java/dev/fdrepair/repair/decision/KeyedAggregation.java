@@ -46,6 +46,12 @@ final class KeyedAggregation<T> implements AutoCloseable {
   /** The heap that an owner needs for each byte of a request. */
   private static final int HEAP_BYTES_PER_REQUEST_BYTE = 16;
 
+  /** The bytes of a record beyond this length are in few objects. */
+  private static final long MAX_SHORT_RECORD_BYTES = 1 << 10;
+
+  /** Each such byte is in the message, in a record, and in the growing buffer of the reply. */
+  private static final int HEAP_BYTES_PER_LONG_RECORD_BYTE = 4;
+
   private static final long MIN_RANGE_BYTES = 1 << 20;
 
   private static final Reduction<Route> GATHER =
@@ -272,7 +278,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
       receivedRequests = null;
       for (int sender = 0; sender < messages.length; sender++) {
         ByteSlice message = messages[sender].readRemainingBytes();
-        memory.reserveBytes((long) HEAP_BYTES_PER_REQUEST_BYTE * message.getLength());
+        memory.reserveBytes(estimateOwnerBytes(message));
         for (MessageReader reader = message.openReader(); reader.hasRemaining(); ) {
           receivedKeys.add(readRequest(reader, keys));
           senders.add(sender);
@@ -304,6 +310,18 @@ final class KeyedAggregation<T> implements AutoCloseable {
     return worker == GroupRows.NO_WORKER
         ? context.exchange().getOwner(keyHashes.get(request))
         : worker;
+  }
+
+  private static long estimateOwnerBytes(ByteSlice message) {
+    long recordCount = 0;
+    MessageReader reader = message.openReader();
+    while (reader.hasRemaining() && MAX_SHORT_RECORD_BYTES * recordCount < message.getLength()) {
+      reader.skipValues(1);
+      recordCount += 1L + reader.readSlice().openReader().readInt();
+    }
+    long shortBytes = Math.min(message.getLength(), MAX_SHORT_RECORD_BYTES * recordCount);
+    return HEAP_BYTES_PER_REQUEST_BYTE * shortBytes
+        + HEAP_BYTES_PER_LONG_RECORD_BYTE * (message.getLength() - shortBytes);
   }
 
   private static OwnedKey readRequest(MessageReader reader, Map<Value, OwnedKey> keys) {

@@ -54,7 +54,7 @@ public final class SpillableStringList {
   /** Returns bytes that are valid until the list is cleared. */
   public ByteSlice getString(int index) {
     long end = ends.get(index);
-    int start = (int) Math.max(end & (-1L << Integer.SIZE), index == 0 ? 0 : ends.get(index - 1));
+    int start = getStart(index, end);
     Chunk chunk = chunks.get((int) (end >>> Integer.SIZE));
     if (chunk.array != null) {
       return new ByteSlice(chunk.array, start, (int) end);
@@ -62,6 +62,11 @@ public final class SpillableStringList {
     byte[] copy = new byte[(int) end - start];
     chunk.buffer.getBytes().get(start, copy);
     return ByteSlice.of(copy);
+  }
+
+  public int getLength(int index) {
+    long end = ends.get(index);
+    return (int) end - getStart(index, end);
   }
 
   /** Removes all strings, and reuses the last chunk. */
@@ -77,6 +82,10 @@ public final class SpillableStringList {
   public void releaseMemory() {
     ends.releaseMemory();
     chunks.forEach(this::releaseChunk);
+  }
+
+  private int getStart(int index, long end) {
+    return (int) Math.max(end & (-1L << Integer.SIZE), index == 0 ? 0 : ends.get(index - 1));
   }
 
   private void releaseChunk(Chunk chunk) {

@@ -180,15 +180,16 @@ final class ChangeSender {
   private void sendBacklog() {
     int sliceSize = Math.clamp(channel.getMaxRoundBytes() / BYTES_PER_ROW, 1, 1 << 16);
     while (sentRowCount < rewrittenRows.length) {
-      int start = sentRowCount;
-      sentRowCount = Math.min(rewrittenRows.length, start + sliceSize);
-      moveRows(
-          Arrays.copyOfRange(rewrittenRows, start, sentRowCount),
-          countedVersion,
-          key -> {
-            keyListener.accept(key);
-            return true;
-          });
+      int end = Math.min(rewrittenRows.length, sentRowCount + sliceSize);
+      sentRowCount +=
+          moveFirstRows(
+              Arrays.copyOfRange(rewrittenRows, sentRowCount, end),
+              channel.getMaxRoundBytes(),
+              countedVersion,
+              key -> {
+                keyListener.accept(key);
+                return true;
+              });
       if (sentRowCount < rewrittenRows.length && channel.isFull()) {
         var _ = channel.startBroadcast(MessageType.MORE_CHANGES);
         return;
@@ -202,12 +203,22 @@ final class ChangeSender {
    * one, where the key passes {@code filter}.
    */
   void moveRows(int[] rows, int oldVersion, Predicate<ByteSlice> filter) {
+    var _ = moveFirstRows(rows, Long.MAX_VALUE, oldVersion, filter);
+  }
+
+  /**
+   * Like {@link #moveRows}, but stops once the tuples have {@code maxTupleBytes}, and returns the
+   * number of moved rows.
+   */
+  private int moveFirstRows(
+      int[] rows, long maxTupleBytes, int oldVersion, Predicate<ByteSlice> filter) {
     WorkingTable table = channel.getContext().table();
     ChangeLog log = table.getChangeLog();
     TallyFormat format = channel.getTallyFormat();
     long[] rowTally = new long[format.getWidth()];
     TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
-    while (cursor.advanceRow()) {
+    int rowCount = 0;
+    for (long tupleBytes = 0; tupleBytes < maxTupleBytes && cursor.advanceRow(); rowCount++) {
       int latestChange = cursor.findLatestChange();
       long weight = format.measureRow(format.getWeightMeasure(), table, cursor.getRow());
       long address = locator == null ? NO_ADDRESS : locator.getRewrittenAddress(latestChange);
@@ -216,14 +227,17 @@ final class ChangeSender {
         rowTally[TallyFormat.ROW_COUNT] = -1;
         rowTally[format.getWeightMeasure()] = -weight;
         addChange(cursor.getKey(), cursor.getValues(), rowTally, NO_ADDRESS);
+        tupleBytes += (long) cursor.getKey().getLength() + cursor.getValues().getLength();
       }
       if (cursor.encodeTuple(latestChange) && filter.test(cursor.getKey())) {
         rowTally[TallyFormat.ROW_COUNT] = 1;
         rowTally[format.getWeightMeasure()] = weight;
         addChange(cursor.getKey(), cursor.getValues(), rowTally, address);
+        tupleBytes += (long) cursor.getKey().getLength() + cursor.getValues().getLength();
       }
     }
     sendChanges();
+    return rowCount;
   }
 
   /** Sends the queued changes, and releases their memory. */

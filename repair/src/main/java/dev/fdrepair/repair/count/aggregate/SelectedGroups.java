@@ -56,6 +56,11 @@ final class SelectedGroups {
     }
 
     @Override
+    public long countSummaryBytes() {
+      return groups.summaries.getLength(index);
+    }
+
+    @Override
     public int[] rows() {
       return groups.listRows(index);
     }
