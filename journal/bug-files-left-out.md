@@ -13,4 +13,4 @@ file. Only the extension selected files, and `Files.isRegularFile` is false afte
 has Parquet's magic number; `_metadata` and `a.parquet.tmp` have that number too and stay skipped.
 
 **Test.** `FeedProcessTest.printsTheNoticesOfTheNodesOnce`; `InputFilesTest.readsParquetPartsWithoutAnExtension`,
-`refusesAFileNameThatTheLocaleCannotDecode` and `refusesADanglingLinkToAPart`.
+`refusesAFileNameThatTheLocaleCannotDecode` and `refusesADanglingLinkToAPart`; `LauncherProcessTest.nonAsciiArgumentWorksIfTheLocaleIsNotInstalled`.

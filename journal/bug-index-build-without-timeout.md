@@ -15,4 +15,4 @@ after the usual delay.
 
 ## Test
 
-`WorkerRestartTest.indexBuildIsRepeated`.
+`WorkerRestartTest.indexBuildIsRepeated` and `IndexJobTimeoutTest`.

@@ -14,4 +14,4 @@ also absent if only the input is redirected, so the command calls `isatty`.
 The tester of the fix found that the final line feed took a text of the maximum length over the limit. It is
 omitted there.
 
-**Test.** `CommandsProcessTest.redirectedRulesAreExact`.
+**Test.** `CommandsProcessTest.redirectedRulesAreExact` and `LauncherProcessTest.rulesOnATerminalHaveEscapedControlCharacters`.

@@ -60,6 +60,22 @@ class ClientProgramsProcessTest {
         .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("input.csv")));
   }
 
+  @Test
+  void psqlGetsATableOidOf32Bits() throws Exception {
+    requireProgram("psql --version");
+    CLUSTER.createDirtyTable("numbered");
+    String query =
+        """
+        SELECT c.oid, n.nspname, c.relname FROM pg_catalog.pg_class c
+        LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+        WHERE c.relname OPERATOR(pg_catalog.~) '^(numbered)$' COLLATE pg_catalog.default;
+        """;
+
+    String row = runProgram("psql", "-XAt", "-c", query, getUrl());
+
+    assertThat(Long.parseLong(row.substring(0, row.indexOf('|')))).isBetween(16_384L, 0xFFFF_FFFFL);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"simple", "extended", "prepared"})
   void pgbenchRunsAScript(String mode) throws Exception {
