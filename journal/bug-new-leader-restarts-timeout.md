@@ -9,8 +9,8 @@ The deadline was a timer of the leader, because wall clocks can differ.
 
 ## Fix
 
-The leader subtracts the wall time since the pass's start, within zero and the whole timeout. After a change of the
-leader, the deadline is therefore off by the difference of the two clocks. An early abort changes no cell.
+The leader subtracts the pass's age. The first version took it from the wall clock, which
+[clock skew falsified](bug-clock-skew-moves-deadline.md).
 
 ## Test
 

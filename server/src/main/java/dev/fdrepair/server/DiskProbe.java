@@ -3,6 +3,7 @@ package dev.fdrepair.server;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Fsyncs a file of one byte periodically, because idle replicas do not notice that their disk
@@ -22,6 +24,8 @@ final class DiskProbe {
   private final Scheduler scheduler;
   private final Disk disk;
   private final Path identityFile;
+  private final BooleanSupplier hasStoppedReplica;
+  private final Duration rebuildDelay;
   private final Executor executor;
   private volatile long resultNanos;
   private volatile long successNanos;
@@ -30,13 +34,23 @@ final class DiskProbe {
   private volatile String failureMessage = "";
 
   /** Probes the directory of {@code identityFile} until the scheduler is closed. */
-  static DiskProbe start(Environment environment, Path identityFile) {
-    var probe = new DiskProbe(environment, identityFile);
+  static DiskProbe start(
+      Environment environment,
+      Path identityFile,
+      BooleanSupplier hasStoppedReplica,
+      Duration rebuildDelay) {
+    var probe = new DiskProbe(environment, identityFile, hasStoppedReplica, rebuildDelay);
     probe.executor.execute(probe::probeDisk);
     return probe;
   }
 
-  private DiskProbe(Environment environment, Path identityFile) {
+  private DiskProbe(
+      Environment environment,
+      Path identityFile,
+      BooleanSupplier hasStoppedReplica,
+      Duration rebuildDelay) {
+    this.hasStoppedReplica = hasStoppedReplica;
+    this.rebuildDelay = rebuildDelay;
     this.scheduler = environment.scheduler();
     this.disk = environment.disk();
     this.identityFile = identityFile;
@@ -70,12 +84,23 @@ final class DiskProbe {
     return scheduler.getNanoTime() - resultNanos > MAX_RESULT_AGE.plus(delay).toNanos();
   }
 
+  /** The probe's byte fits on a full disk too, in the block that its truncation has freed. */
+  private String describeDirectoryFailure() {
+    if (!disk.exists(identityFile)) {
+      return identityFile + " has been deleted; restart the node";
+    }
+    // Replicas that have been rebuilt must not move back before there is space.
+    boolean isLost = scheduler.getNanoTime() - successNanos > rebuildDelay.toNanos();
+    return (isLost || hasStoppedReplica.getAsBoolean()) && DiskReserve.isFull(disk, identityFile)
+        ? "the disk is full"
+        : "";
+  }
+
   private void probeDisk() {
     try (Disk.OutputFile file = disk.openForAppend(identityFile.resolveSibling("disk-probe"), 0)) {
       file.append(ByteBuffer.allocate(1));
       file.sync();
-      failureMessage =
-          disk.exists(identityFile) ? "" : identityFile + " has been deleted; restart the node";
+      failureMessage = describeDirectoryFailure();
     } catch (UncheckedIOException failure) {
       failureMessage = "cannot write to the data directory: " + failure.getMessage();
     }

@@ -159,7 +159,11 @@ public final class Node implements AutoCloseable {
     node.registerShardServices(dispatcher);
     node.startReplicas(dispatcher);
     new HeartbeatSender(
-            environment.scheduler(), node.transport, node.controllerClient, node::getStatus)
+            environment.scheduler(),
+            node.transport,
+            node.controllerClient,
+            node.controller.getPassClock(),
+            node::getStatus)
         .start(dispatcher);
     return node;
   }
@@ -204,7 +208,14 @@ public final class Node implements AutoCloseable {
    * directory.
    */
   void startDiskProbe() {
-    DiskProbe probe = DiskProbe.start(environment, DataDirectory.getIdentityFile(options));
+    DiskProbe probe =
+        DiskProbe.start(
+            environment,
+            DataDirectory.getIdentityFile(options),
+            () ->
+                raft.getStatuses().values().stream()
+                    .anyMatch(status -> status.state() == ReplicaState.FAILED),
+            options.rebuildDelay());
     diskCheck = probe::applyResult;
     raft.setDiskHangDetector(() -> probe.isOverdueBy(Duration.ZERO));
     workers.setDiskHangDetector(() -> probe.isOverdueBy(HANDOVER_TIME));

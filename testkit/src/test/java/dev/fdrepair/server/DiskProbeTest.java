@@ -10,6 +10,7 @@ import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +38,9 @@ class DiskProbeTest {
       disk.mount().createDirectories(DIRECTORY);
       disk.mount().writeFileAtomically(IDENTITY_FILE, new byte[1]);
       SimulatedProcess process = simulation.startProcess(0, disk);
-      DiskProbe probe = DiskProbe.start(process.getEnvironment(), IDENTITY_FILE);
+      DiskProbe probe =
+          DiskProbe.start(
+              process.getEnvironment(), IDENTITY_FILE, () -> false, Duration.ofMinutes(1));
       simulation.runFor(Duration.ofSeconds(15));
       assertThat(probe.applyResult(UP)).isEqualTo(UP);
 
@@ -70,6 +73,55 @@ class DiskProbeTest {
       simulation.runFor(Duration.ofSeconds(40));
       assertThat(cluster.getStatus().getReady()).isTrue();
       assertThat(countActiveReplicas(cluster, 3)).isLessThan(replicaCount);
+    }
+  }
+
+  @Test
+  void replicasThatStopOnAFullDiskAreRebuiltAlthoughTheProbeFits() {
+    try (var simulation = new Simulation(1)) {
+      var cluster = new SimulatedCluster(simulation, 4, 10);
+      cluster.awaitReady();
+      long replicaCount = countActiveReplicas(cluster, 4);
+      cluster.getProcess(3).kill();
+      cluster.startNode(3);
+      cluster.getNode(3).startDiskProbe();
+
+      SimulatedDisk disk = cluster.getDisk(3);
+      disk.setCapacityBytes(disk.getUsedBytes() + 8);
+      simulation.runFor(Duration.ofSeconds(90));
+
+      assertThat(countActiveReplicas(cluster, 3)).isEqualTo(replicaCount);
+      disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      simulation.runFor(Duration.ofSeconds(40));
+      assertThat(cluster.getStatus().getReady()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, UP", "70, RECOVERING"})
+  void onlyALostNodeWaitsForSpaceAfterItsReplicasRestart(
+      int stoppedSeconds, NodeStatus.State expectedState) {
+    try (var simulation = new Simulation(1)) {
+      SimulatedDisk disk = simulation.createDisk();
+      disk.mount().createDirectories(DIRECTORY);
+      disk.mount().writeFileAtomically(IDENTITY_FILE, new byte[1]);
+      disk.setCapacityBytes(1 << 20);
+      var hasStoppedReplica = new AtomicBoolean(true);
+      DiskProbe probe =
+          DiskProbe.start(
+              simulation.startProcess(0, disk).getEnvironment(),
+              IDENTITY_FILE,
+              hasStoppedReplica::get,
+              Duration.ofMinutes(1));
+      simulation.runFor(Duration.ofSeconds(stoppedSeconds));
+
+      hasStoppedReplica.set(false);
+      simulation.runFor(Duration.ofSeconds(5));
+
+      assertThat(probe.applyResult(UP).getState()).isEqualTo(expectedState);
+      disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      simulation.runFor(Duration.ofSeconds(5));
+      assertThat(probe.applyResult(UP)).isEqualTo(UP);
     }
   }
 

@@ -29,6 +29,11 @@ public final class DiskReserve {
     }
   }
 
+  /** Whether the free space is less than the reserve. */
+  public static boolean isFull(Disk disk, Path directory) {
+    return disk.getUsableBytes(directory) < RESERVED_BYTES;
+  }
+
   /** Whether the free space is less than twice the reserve. */
   public static boolean isNearlyFull(Disk disk, Path directory) {
     return disk.getUsableBytes(directory) < 2 * RESERVED_BYTES;

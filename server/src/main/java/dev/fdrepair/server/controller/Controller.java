@@ -43,6 +43,7 @@ public final class Controller {
   private final Disk disk;
   private final GrowthLimits growthLimits;
   private final CatalogWatch watch;
+  private final PassClock passClock;
   private final Map<String, Consumer<Leadership>> leaderTasks = new LinkedHashMap<>();
   private volatile ShardMap shardMap;
   private volatile @Nullable RaftGroup<ControllerStateMachine.Result> group;
@@ -52,6 +53,7 @@ public final class Controller {
     this.scheduler = environment.scheduler();
     this.disk = environment.disk();
     this.growthLimits = CatalogLimits.computeLimits(environment.memory().getHeapBytes());
+    this.passClock = new PassClock(scheduler);
     this.clock = clock;
     this.watch = new CatalogWatch(scheduler);
     this.shardMap = initialShardMap;
@@ -87,6 +89,10 @@ public final class Controller {
   public void confirmLeadership(Leadership expected) {
     var _ = expected.getCancellation().await(readCatalog());
     expected.getCancellation().throwIfCancelled();
+  }
+
+  public PassClock getPassClock() {
+    return passClock;
   }
 
   /** Returns the local replica's catalog, which may be outdated. */

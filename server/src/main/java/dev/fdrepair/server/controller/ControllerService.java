@@ -29,6 +29,7 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.Heartbeat;
+import dev.fdrepair.server.controller.proto.HeartbeatResponse;
 import dev.fdrepair.server.controller.proto.RulesChange;
 import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
@@ -80,12 +81,16 @@ public final class ControllerService {
     return controller.readCatalog().thenApply(query);
   }
 
-  private CompletableFuture<ShardMapChanges> recordHeartbeat(Heartbeat heartbeat) {
+  private CompletableFuture<HeartbeatResponse> recordHeartbeat(Heartbeat heartbeat) {
     controller.getLeadership().getLiveness().receiveHeartbeat(transport, heartbeat.getStatus());
-    ShardMapChanges changes = controller.getLocalCatalog().state().getShardMap();
+    Catalog catalog = controller.getLocalCatalog();
+    ShardMapChanges changes = catalog.state().getShardMap();
     boolean isNewer = changes.getEpoch() > heartbeat.getShardMapEpoch();
     return CompletableFuture.completedFuture(
-        isNewer ? changes : ShardMapChanges.getDefaultInstance());
+        HeartbeatResponse.newBuilder()
+            .setShardMap(isNewer ? changes : ShardMapChanges.getDefaultInstance())
+            .setPassAges(controller.getPassClock().computeAges(catalog))
+            .build());
   }
 
   private CompletableFuture<ClusterStatus> getClusterStatus() {

@@ -7,7 +7,6 @@ import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
-import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -16,6 +15,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.proto.Heartbeat;
+import dev.fdrepair.server.controller.proto.HeartbeatResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -31,9 +31,8 @@ import java.util.function.Supplier;
  * nodes would overload a leader that is merely slow.
  */
 public final class HeartbeatSender {
-  /** Responds with the shard map if it is newer than the sender's, and otherwise with epoch 0. */
-  static final Method<Heartbeat, ShardMapChanges> HEARTBEAT =
-      Method.of("controller.heartbeat", Role.NODE, Heartbeat.parser(), ShardMapChanges.parser())
+  static final Method<Heartbeat, HeartbeatResponse> HEARTBEAT =
+      Method.of("controller.heartbeat", Role.NODE, Heartbeat.parser(), HeartbeatResponse.parser())
           .withTrafficClass(TrafficClass.BULK);
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
@@ -47,6 +46,7 @@ public final class HeartbeatSender {
   private final Scheduler scheduler;
   private final Transport transport;
   private final ControllerClient controller;
+  private final PassClock passClock;
   private final Supplier<NodeStatus> statusSupplier;
   private final Duration retryInterval;
   private final Duration idleInterval;
@@ -60,10 +60,12 @@ public final class HeartbeatSender {
       Scheduler scheduler,
       Transport transport,
       ControllerClient controller,
+      PassClock passClock,
       Supplier<NodeStatus> statusSupplier) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.controller = controller;
+    this.passClock = passClock;
     this.statusSupplier = statusSupplier;
     this.retryInterval = getRetryInterval(controller.getShardMap().getNodeCount());
     this.idleInterval = Comparators.max(MIN_IDLE_INTERVAL, retryInterval);
@@ -114,9 +116,14 @@ public final class HeartbeatSender {
             .map(node ->
                 transport
                     .call(node, HEARTBEAT, heartbeat, idleInterval)
-                    .thenAccept(controller::updateShardMap)
+                    .thenAccept(this::recordResponse)
                     .thenApply(_ -> node))
             .toList());
+  }
+
+  private void recordResponse(HeartbeatResponse response) {
+    controller.updateShardMap(response.getShardMap());
+    passClock.recordAges(response.getPassAges());
   }
 
   private void recordResult(NodeStatus status, Optional<Integer> newLeader) {

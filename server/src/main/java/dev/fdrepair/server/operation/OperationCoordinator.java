@@ -113,10 +113,9 @@ public final class OperationCoordinator {
       TableRecord table = catalog.getTable(operation.getTable().getName());
       Pass pass = new PassHistory(table).getPass(operation.getPassNumber());
       long timeoutMillis = pass.getOptions().getTimeoutMillis();
-      // A new leader's clock may differ from the one that gave the start time.
-      long elapsedMillis = scheduler.getCurrentTimeMillis() - pass.getStartTimeMillis();
+      long elapsedMillis = controller.getPassClock().getAgeMillis(catalog, operation);
       driver.setDeadline(
-          Duration.ofMillis(Math.clamp(timeoutMillis - elapsedMillis, 0, timeoutMillis)),
+          Duration.ofMillis(Math.max(0, timeoutMillis - elapsedMillis)),
           "the pass reached its timeout of " + timeoutMillis / 1e3 + " s");
     } else if (operation.getKind() == OperationKind.LOAD
         && operation.getAttempt() > 0

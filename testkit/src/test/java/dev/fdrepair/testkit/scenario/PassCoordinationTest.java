@@ -154,6 +154,32 @@ class PassCoordinationTest {
     assertThat(pass.getSeconds()).isBetween(39.9, 45.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 600})
+  void passDeadlineIgnoresTheClockOfANewControllerLeader(int skewSeconds) {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int leader = fixture.cluster.getStatus().getControllerLeader();
+    SimulatedScheduler firstLeader = fixture.cluster.getProcess(leader).getScheduler();
+    firstLeader.setClockSkew(Duration.ofSeconds(skewSeconds));
+    long startNanos = firstLeader.getNanoTime();
+    int number =
+        startPassAndKillNode(
+            PassOptions.newBuilder().setRequireAllNodes(true).setTimeoutMillis(40_000).build(),
+            WORKER_ONLY_NODE);
+    fixture.simulation.runFor(Duration.ofSeconds(20));
+    firstLeader.pause();
+    fixture.simulation.schedule(Duration.ofSeconds(30), firstLeader::resume);
+
+    Pass pass = fixture.passes.getPass(TABLE, number);
+    while (pass.getAbortReason().isEmpty()) {
+      fixture.simulation.runFor(Duration.ofMillis(100));
+      pass = fixture.passes.getPass(TABLE, number);
+    }
+
+    assertThat(pass.getAbortReason()).contains("timeout of 40.0 s");
+    assertThat((firstLeader.getNanoTime() - startNanos) / 1e9).isBetween(39.9, 45.0);
+  }
+
   @Test
   void waitingPassSurvivesManyControllerLeaderChanges() {
     fixture.loadDirtyTable(GROUP_COUNT);
