@@ -12,10 +12,13 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -27,7 +30,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The directory that holds a cluster's addresses and credentials. Every file has mode 0600.
+ * The directory that holds a cluster's addresses and credentials. Every file is created with mode
+ * 0600.
  *
  * <ul>
  *   <li>{@code cluster.properties}: the format version and the {@link ClusterConfig}
@@ -242,10 +246,26 @@ public record ClusterDirectory(Path path) {
               null,
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
+      if (DISK.exists(file)) {
+        copyAccessRights(file, temporaryFile);
+      }
       DISK.renameFile(temporaryFile, file);
       DISK.syncDirectory(path);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** A file that root rewrites must stay readable for the user that runs the node. */
+  private static void copyAccessRights(Path source, Path target) throws IOException {
+    PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+    PosixFileAttributeView view = Files.getFileAttributeView(target, PosixFileAttributeView.class);
+    view.setPermissions(attributes.permissions());
+    try {
+      view.setGroup(attributes.group());
+      view.setOwner(attributes.owner());
+    } catch (FileSystemException _) {
+      // Only root may give a file away. Any other user shares it by its group and mode.
     }
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,26 @@ class ClusterDirectoryTest {
     cluster =
         ClusterDirectory.create(path, List.of(new NodeConfig(NodeAddress.parse("db1:7400"), "")));
     pgpassFile = path.resolve("pgpass");
+  }
+
+  @Test
+  void rewrittenFilesKeepTheirOwnerGroupAndMode() throws IOException {
+    List<Path> files = List.of(cluster.path().resolve("cluster.properties"), pgpassFile);
+    boolean isRoot = Files.getAttribute(pgpassFile, "unix:uid").equals(0);
+    for (Path file : files) {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+      if (isRoot) {
+        Files.setAttribute(file, "unix:uid", 1);
+        Files.setAttribute(file, "unix:gid", 1);
+      }
+    }
+    var expectedAttributes = Files.readAttributes(files.getFirst(), "unix:uid,gid,mode");
+
+    cluster.writeConfig(cluster.readConfig());
+
+    for (Path file : files) {
+      assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(expectedAttributes);
+    }
   }
 
   @Test
