@@ -1,6 +1,7 @@
 # Old disks on a group's former nodes elected a second leader
 
-**Found by** the author of the fix for [empty replacements](bug-second-controller.md), as a lead. It repeats in the simulator.
+**Found by** the author of the fix for [empty replacements](bug-second-controller.md), as a lead. The tester of the operator's tools showed it
+with processes: 11 of 60 reads returned a value from before an acknowledged update.
 
 **Symptom.** Nodes 0 to 2 of six were lost in turn, and their replicas rebuilt. They returned together with old copies of their disks, and elected leaders
 that lacked the later writes. So did all five initial members of the controller in a cluster of ten.

@@ -141,7 +141,7 @@ public final class NodeProcess implements AutoCloseable {
     identity.startSaving(environment.scheduler());
     Node node = Node.start(environment, transport, dispatcher, options, rowHashSecret);
     resources.register(node::close);
-    identity.setShardMapSupplier(node.getControllerClient()::getShardMap);
+    identity.setControllerClient(node.getControllerClient());
     node.startDiskProbe();
     replacementError = node.getReplacementError();
     resources.register(HeapMonitor.start(node.getWorkers())::close);

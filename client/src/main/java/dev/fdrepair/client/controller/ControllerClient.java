@@ -87,6 +87,20 @@ public final class ControllerClient {
         .handle((_, _) -> shardMap);
   }
 
+  /** Asks node {@code nodeId} for a newer shard map at an address that the cached map lacks. */
+  public CompletableFuture<Void> fetchShardMapAt(int nodeId, NodeAddress address) {
+    transport.setAddress(nodeId, address);
+    return transport
+        .call(
+            nodeId, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), SHARD_MAP_TIMEOUT)
+        .thenAccept(this::updateShardMap)
+        .whenComplete((_, _) -> resetAddress(nodeId));
+  }
+
+  private synchronized void resetAddress(int nodeId) {
+    transport.setAddress(nodeId, shardMap.getAddress(nodeId));
+  }
+
   /** Caches and yields a map that includes every change acknowledged before the call. */
   public CompletableFuture<ShardMap> readShardMap() {
     ShardMap cachedMap = shardMap;

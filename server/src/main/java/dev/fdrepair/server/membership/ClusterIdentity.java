@@ -1,13 +1,17 @@
 package dev.fdrepair.server.membership;
 
+import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.membership.proto.StoredAddress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.PeerCheck;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.proto.AddressList;
 import dev.fdrepair.rpc.proto.Challenge;
 import dev.fdrepair.rpc.proto.ClusterOrigin;
@@ -24,7 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +53,9 @@ public final class ClusterIdentity implements PeerCheck {
   /** The hash of each called node's address in that node's own cluster directory. */
   private final Map<Integer, Integer> declaredHashesByNode = new ConcurrentHashMap<>();
 
-  private volatile Supplier<ShardMap> shardMapSupplier;
+  private final ShardMap storedMap;
+  private final AtomicBoolean isFetchingShardMap = new AtomicBoolean();
+  private volatile @Nullable ControllerClient controller;
   private volatile StoredAddress state;
   private Optional<StoredAddress> savedState;
 
@@ -58,9 +65,8 @@ public final class ClusterIdentity implements PeerCheck {
     this.localNodeId = raft.nodeId();
     this.configuredHashes =
         config.nodes().stream().map(node -> node.address().computeHash()).toList();
-    ShardMap storedMap =
+    this.storedMap =
         ShardMap.createInitial(config).withChanges(ShardMapFile.readChanges(disk, dataDirectory));
-    this.shardMapSupplier = () -> storedMap;
     this.savedState =
         file.readRecoverableMessage(StoredAddress.parser())
             .filter(saved -> saved.getAddressHashesCount() == config.getNodeCount());
@@ -94,8 +100,8 @@ public final class ClusterIdentity implements PeerCheck {
   }
 
   /** Replaces the stored shard map with the one that the running node keeps current. */
-  public void setShardMapSupplier(Supplier<ShardMap> supplier) {
-    shardMapSupplier = supplier;
+  public void setControllerClient(ControllerClient client) {
+    controller = client;
   }
 
   @Override
@@ -105,10 +111,16 @@ public final class ClusterIdentity implements PeerCheck {
 
   @Override
   public void checkCaller(Hello hello) {
-    ShardMap shardMap = shardMapSupplier.get();
+    ControllerClient client = controller;
+    ShardMap shardMap = client == null ? storedMap : client.getShardMap();
     AddressList addresses = hello.getAddresses();
     if (addresses.getAddressHashesCount() != shardMap.getNodeCount()) {
       throw createRefusal("node_count=" + shardMap.getNodeCount());
+    }
+    if (client != null
+        && declaredHashesByNode.isEmpty()
+        && hello.getRole().equals(Role.NODE.name())) {
+      fetchMovesFromCaller(client, hello);
     }
     StoredAddress current = state;
     boolean isRestored =
@@ -151,6 +163,26 @@ public final class ClusterIdentity implements PeerCheck {
     int originValue = Math.max(ClusterOrigin.CREATED_VALUE, peerOrigin.getNumber());
     if (originValue > state.getOrigin()) {
       state = state.toBuilder().setOrigin(originValue).build();
+    }
+  }
+
+  /**
+   * A node that has reached no other one may know only addresses that they have left. The caller
+   * checks this node's addresses in turn, so it gives a copy no map. Earlier releases wrote no
+   * counts.
+   */
+  private void fetchMovesFromCaller(ControllerClient client, Hello hello) {
+    ShardMap shardMap = client.getShardMap();
+    int nodeId = hello.getCaller().getNodeId();
+    NodeAddress address = NodeAddress.parse(hello.getCaller().getAddress());
+    boolean mayHaveMoved =
+        hello.getCaller().getReplacementCount() > shardMap.getReplacementCount(nodeId)
+            || hello.getOrigin() == ClusterOrigin.UPGRADED;
+    if (mayHaveMoved
+        && !address.equals(shardMap.getAddress(nodeId))
+        && !isFetchingShardMap.getAndSet(true)) {
+      Futures.onCompletion(
+          client.fetchShardMapAt(nodeId, address), (_, _) -> isFetchingShardMap.set(false));
     }
   }
 
