@@ -47,7 +47,7 @@ public final class ReviewPatches {
         CellRewrite rewrite = log.getEntry(index).rewrite();
         MergedRow row = snapshot.findRowWithHistory(rewrite.key());
         long markerPosition = log.getMarkerPosition();
-        if (row == null || hasChangedDeterminant(row, rewrite.column(), markerPosition)) {
+        if (row == null || hasChangedDeterminant(row, rewrite, log)) {
           skippedCount++;
         } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
           sizeCheck.recordRestoration(row, rewrite);
@@ -112,9 +112,18 @@ public final class ReviewPatches {
         .toArray();
   }
 
-  private boolean hasChangedDeterminant(MergedRow row, int column, long markerPosition) {
-    return determinants.apply(column).stream()
-        .anyMatch(determinant -> row.getHistory().isChangedAfter(determinant, markerPosition));
+  /** A pass that has corrected a determinant itself has judged the row with both its values. */
+  private boolean hasChangedDeterminant(MergedRow row, CellRewrite rewrite, RewriteLog log) {
+    long markerPosition = log.getMarkerPosition();
+    for (int column : determinants.apply(rewrite.column())) {
+      if (row.getHistory().isChangedAfter(column, markerPosition)
+          || (row.getHistory().differsByRepeatedLoad(column, row.getValue(column), markerPosition)
+              && log.findEntries(rewrite.key()).stream()
+                  .noneMatch(entry -> entry.rewrite().column() == column))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */

@@ -72,28 +72,13 @@ final class TableModel {
     }
 
     /**
-     * Whether a write is a load of a value that passes have replaced since the last write, as far
-     * as the cell's history retains those rewrites after it.
+     * Whether a write is a load of the first or one of the last three values that passes replaced.
      */
     boolean repeatsReplacedValue(Value newValue, CellOrigin origin) {
-      if (origin != CellOrigin.LOAD || CellHistory.isTooLong(Value.ofNullable(value))) {
-        return false;
-      }
-      if (writtenChanges != null && replacedValues.size() <= 1) {
-        return replacedValues.stream().anyMatch(replaced -> Objects.equals(replaced, newValue));
-      }
-      List<CellChange> retained =
-          history
-              .withChange(new CellChange(origin, 0, Value.ofNullable(value), newValue))
-              .changes();
-      for (int index = 1;
-          index < retained.size() && retained.get(index).origin().isMadeByPass();
-          index++) {
-        if (Objects.equals(retained.get(index).oldValue(), newValue)) {
-          return true;
-        }
-      }
-      return false;
+      return origin == CellOrigin.LOAD
+          && IntStream.range(0, replacedValues.size())
+              .filter(index -> index == 0 || index >= replacedValues.size() - 3)
+              .anyMatch(index -> Objects.equals(replacedValues.get(index), newValue));
     }
 
     boolean isChangedAfter(long position) {
@@ -139,8 +124,10 @@ final class TableModel {
       boolean isUndo = rewrite.reason() == RewriteReason.UNDO;
       List<Value> stack = new ArrayList<>(replacedValues);
       boolean isReversible = !CellHistory.isTooLong(oldValue);
-      if (isUndo) {
-        isReversible &= !stack.isEmpty() && Objects.equals(stack.removeLast(), rewrite.newValue());
+      int restoredIndex = isUndo ? stack.lastIndexOf(rewrite.newValue()) : -1;
+      isReversible &= !isUndo || (restoredIndex >= 0 && restoredIndex == stack.size() - 1);
+      if (restoredIndex >= 0) {
+        stack.subList(restoredIndex, stack.size()).clear();
       } else {
         stack.add(oldValue);
       }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isNew whether a client or a load inserted the row or changed the cell after the snapshot
  *     of the last repair that committed and was not undone
  * @param exception the mark that is in force, if any
- * @param digest null unless a long value has removed one of the changes that it describes
+ * @param digest null unless a long value or a load has evicted a change that it describes
  */
 public record CellHistory(
     CellOrigin insertOrigin,
@@ -202,7 +202,9 @@ public record CellHistory(
   }
 
   private @Nullable RewriteDigest updateDigest(CellChange change) {
-    if (digest == null && !isTooLong(change.oldValue())) {
+    boolean mayEvictRewrite =
+        change.origin() == CellOrigin.LOAD && countLeadingPassChanges() >= RETAINED_CHANGE_COUNT;
+    if (digest == null && !isTooLong(change.oldValue()) && !mayEvictRewrite) {
       return null;
     }
     if (change.origin().isMadeByPass()) {

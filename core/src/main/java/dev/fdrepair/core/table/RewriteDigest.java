@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link CellHistory} keeps of the rewrites since the last edit or load, when a long value
- * makes it forget those changes. Immutable.
+ * What a {@link CellHistory} keeps of the rewrites since the last edit or load, when it cannot
+ * retain those changes. Immutable.
  *
  * @param replacedHashes the hash of the written value if a pass has replaced it, and then those of
  *     the last replaced values of passes

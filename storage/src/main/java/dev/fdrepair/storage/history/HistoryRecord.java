@@ -141,7 +141,8 @@ public final class HistoryRecord {
     boolean followsRewrite = cell.history.countRewrites() > 0;
     if (!change.origin().isMadeByPass()) {
       cell.rewritePosition = 0;
-    } else if (!cell.history.changes().isEmpty() && !followsRewrite) {
+    } else if (!followsRewrite
+        && (!cell.history.changes().isEmpty() || isWrittenAfter(column, insertPosition))) {
       cell.rewritePosition = position;
     }
     cell.addChange(change);
@@ -191,9 +192,16 @@ public final class HistoryRecord {
         mark != null
             && mark.determinantColumns().stream()
                 .anyMatch(determinant -> isChangedAfter(determinant, markerPosition));
+    ExceptionMark current = cell.history.exception();
+    // An applied dry run repeats the mark of a reject, which may have changed columns by then.
+    boolean isSetSinceMarker =
+        mark != null
+            && current != null
+            && current.id() == mark.id()
+            && cell.changePosition > markerPosition;
     if (hasLapsed) {
       recordSupersededRewrite(column, markerPosition);
-    } else if (!Objects.equals(mark, cell.history.exception())) {
+    } else if (!isSetSinceMarker && !Objects.equals(mark, current)) {
       cell.history = cell.history.withException(mark);
       storeCell(column, cell, markerPosition);
     }
@@ -207,6 +215,22 @@ public final class HistoryRecord {
   public boolean isChangedAfter(int column, long position) {
     CellRecord cell = decodeCell(column, null);
     return insertPosition > position || cell.valuePositions.isChangedAfter(position);
+  }
+
+  /**
+   * Whether a repeated load or its correction, but not both, came after {@code position}. The cell
+   * then had another value than {@code value}, its current one.
+   */
+  public boolean differsByRepeatedLoad(int column, @Nullable Value value, long position) {
+    CellRecord cell = decodeCell(column, value);
+    // An update of the cell's own mark also advances its change position.
+    if (!cell.history.isRepeatedLoad() || cell.history.exception() != null) {
+      return false;
+    }
+    boolean isLoadedAfter = cell.changePosition > position;
+    return cell.history.countRewrites() == 0
+        ? isLoadedAfter
+        : !isLoadedAfter && cell.rewritePosition > position;
   }
 
   /** Whether a pass has replaced an edit or a load of the cell, and nobody has written it since. */

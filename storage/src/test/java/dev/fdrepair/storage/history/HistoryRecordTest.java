@@ -148,6 +148,24 @@ class HistoryRecordTest {
     return flags.toString();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2", "3", "9"})
+  void repeatedLoadEndsNoExceptionAfterAnyNumberOfRewrites(int rewriteCount) {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    history.setException(CITY, MARK, 2);
+    Value value = AUSTIN;
+    for (int position = 3; position < 3 + rewriteCount; position++) {
+      Value newValue = Value.of("zip" + position);
+      history.recordChange(
+          ZIP, value, new CellChange(CellOrigin.REWRITE, position, value, newValue), position);
+      value = newValue;
+    }
+
+    history.recordChange(ZIP, value, new CellChange(CellOrigin.LOAD, 20, value, AUSTIN), 20);
+
+    assertThat(readCity(history).exception()).isEqualTo(MARK);
+  }
+
   @Test
   void undoOfAPassIsNoChangeAfterThatPass() {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));

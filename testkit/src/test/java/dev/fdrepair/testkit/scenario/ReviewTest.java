@@ -327,6 +327,52 @@ class ReviewTest {
   }
 
   @Test
+  void applyKeepsTheColumnsThatChangedSinceAReject() {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("North");
+    fixture.admin.setRules(TABLE, "zip -> city");
+    Pass dryRun = runPass(DRY_RUN);
+    rejectRow(dryRun, "0");
+    table.put(Key.of("0"), Map.of("branch", "South"));
+    table.put(Key.of("1"), Map.of("branch", "South"));
+
+    fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun.getNumber()));
+
+    fixture.admin.setRules(TABLE, "branch -> city");
+    assertThat(fixture.countViolations()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedDeterminantIsAChangeUnlessTheRejectedPassCorrectedIt(boolean isSamePass) {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nort");
+    if (!isSamePass) {
+      fixture.admin.setRules(TABLE, "zip -> branch");
+      runPass(REPAIR);
+    }
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city");
+    Pass pass = runPass(REPAIR);
+    fixture.loadRows(List.of("id", "branch"), List.of(List.of("0", "Nort")));
+
+    rejectRow(pass, "0");
+
+    assertThat(getCity("0")).isEqualTo(isSamePass ? "Salm" : "Salem");
+  }
+
+  @Test
+  void rejectRestoresARewriteThatWasUndoneAndRepeatedAfterAFeed() {
+    Pass first = runPass(REPAIR);
+    fixture.awaitPass(fixture.passes.startUndo(TABLE, first.getNumber()));
+    fixture.loadDirtyTable(GROUP_COUNT);
+    runPass(REPAIR);
+
+    rejectRow(first, "0");
+
+    assertThat(getCity("0")).isEqualTo("wrong");
+  }
+
+  @Test
   void undoOfAnOlderPassSkipsACellWithAnException() {
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip\nprefer edits for city");
     Pass first = runPass(REPAIR);
