@@ -36,7 +36,9 @@ public final class ViolationJson {
         report.getViolations(),
         report.getRows(),
         report.getSeconds(),
-        report.getRulesList().stream().map(ViolationJson::toRuleJson).toList(),
+        report.getRulesList().stream()
+            .map(rule -> toRuleJson(rule, report.getOmitsSamples()))
+            .toList(),
         List.copyOf(report.getSuggestionsList()),
         report.getApproximateViolations(),
         report.getExceptions(),
@@ -44,19 +46,19 @@ public final class ViolationJson {
         report.getOmitsSamples());
   }
 
-  private static RuleJson toRuleJson(RuleViolations rule) {
+  private static RuleJson toRuleJson(RuleViolations rule, boolean omitsSamples) {
     return new RuleJson(
         rule.getRule(),
         rule.getViolatingGroups(),
-        rule.getApplicableRows(),
+        omitsSamples ? null : rule.getApplicableRows(),
         rule.getRowsInViolatingGroups(),
-        rule.getMinorityCells(),
+        omitsSamples ? null : rule.getMinorityCells(),
         rule.getSuspectedFalse(),
         List.copyOf(rule.getAbortReasonsList()),
         rule.getApproximate(),
         rule.getReferenceMismatches(),
-        rule.getWhereMatchesNoRow(),
-        rule.getReferenceMatchesNoRow(),
+        omitsSamples ? null : rule.getWhereMatchesNoRow(),
+        omitsSamples ? null : rule.getReferenceMatchesNoRow(),
         rule.getSamplesList().stream().map(ViolationJson::toGroupJson).toList());
   }
 
@@ -93,15 +95,15 @@ public final class ViolationJson {
   record RuleJson(
       String rule,
       long violations,
-      long applicableRows,
+      @Nullable Long applicableRows,
       long rowsInViolatingGroups,
-      long minorityCells,
+      @Nullable Long minorityCells,
       boolean suspectedFalse,
       List<String> abortReasons,
       boolean approximate,
       long referenceMismatches,
-      boolean whereMatchesNoRow,
-      boolean referenceMatchesNoRow,
+      @Nullable Boolean whereMatchesNoRow,
+      @Nullable Boolean referenceMatchesNoRow,
       List<GroupJson> samples) {}
 
   record GroupJson(

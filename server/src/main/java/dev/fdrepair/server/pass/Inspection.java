@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.RulesVersion;
@@ -146,8 +147,11 @@ final class Inspection {
     } else {
       view.setAfterOperationId(history.getRetainedPass(pass).getOperationId())
           .setOpenedVersion(table.getVersion());
-      input.setReferenceFingerprint(
-          history.getPass(pass).getStatistics().getReferenceFingerprint());
+      // No other kind of pass reads the reference tables.
+      if (PassKind.of(history.getPass(pass)) == PassKind.REPAIR) {
+        input.setReferenceFingerprint(
+            history.getPass(pass).getStatistics().getReferenceFingerprint());
+      }
     }
     return input
         .setView(view)

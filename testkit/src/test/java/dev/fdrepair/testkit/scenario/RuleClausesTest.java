@@ -60,6 +60,17 @@ class RuleClausesTest {
   }
 
   @Test
+  void snapshotOfAnUndoIsVerifiedAgainstTheCurrentReferenceTable() {
+    createReferencedTable();
+    Pass repair = fixture.passes.repairTable(TABLE, DEFAULTS);
+    Pass undo = fixture.awaitPass(fixture.passes.startUndo(TABLE, repair.getNumber()));
+
+    assertThat(fixture.passes.verifyTable(TABLE, undo.getNumber(), _ -> {}))
+        .extracting(ViolationReport::getViolations, ViolationReport::getReferencesChanged)
+        .containsExactly(2L, false);
+  }
+
+  @Test
   void updateThatMakesAWrongGroupUnanimousLeavesItsViolation() {
     createReferencedTable();
     fixture.loadRows(
