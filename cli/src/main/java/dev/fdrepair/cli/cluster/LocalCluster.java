@@ -8,6 +8,7 @@ import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -63,7 +64,28 @@ public final class LocalCluster implements AutoCloseable {
             : Ports.findFreeAddresses(nodeCount);
     List<NodeConfig> nodes =
         addresses.stream().map(address -> new NodeConfig(address, "")).toList();
-    return open(ClusterDirectory.create(path, nodes).path());
+    return open(createDirectory(path, nodes).path());
+  }
+
+  /** Like {@link ClusterDirectory#create}, and only one of several concurrent calls succeeds. */
+  public static ClusterDirectory createDirectory(Path path, List<NodeConfig> nodes) {
+    var directory = new ClusterDirectory(path);
+    var disk = new FileSystemDisk();
+    Path lockFile = directory.path().resolve("creation.lock");
+    disk.createDirectories(directory.path());
+    try {
+      FileLocks.runWithLock(
+          lockFile,
+          () -> {
+            var _ = ClusterDirectory.create(path, nodes);
+          });
+    } finally {
+      // Every later call fails, with or without the lock.
+      if (directory.exists()) {
+        var _ = lockFile.toFile().delete();
+      }
+    }
+    return directory;
   }
 
   /** Creates a cluster on free ports, whose nodes are killed when {@code directory} is closed. */

@@ -8,11 +8,9 @@ import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,19 +66,13 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
 
   /** Of concurrent calls, in any processes, only one starts the node. */
   void startUnlessRunning(ClusterConfig config, NodeOptions options) {
-    // A file lock belongs to the whole JVM, so it does not exclude other threads.
-    synchronized (LocalNode.class) {
-      try (var channel =
-              FileChannel.open(
-                  getPath(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-          var _ = channel.lock()) {
-        if (!isRunning()) {
-          start(config, options);
-        }
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
-    }
+    FileLocks.runWithLock(
+        getPath(".lock"),
+        () -> {
+          if (!isRunning()) {
+            start(config, options);
+          }
+        });
   }
 
   private void start(ClusterConfig config, NodeOptions options) {

@@ -40,7 +40,9 @@ public record NodeOptionsFile(ClusterDirectory directory) {
 
   public void writeHeapBytes(long heapBytes) {
     String text = "format_version=" + FORMAT_VERSION + "\nheap_bytes=" + heapBytes + "\n";
-    new FileSystemDisk().writeFileAtomically(getPath(), text.getBytes(UTF_8));
+    FileLocks.runWithLock(
+        directory.path().resolve("node-options.lock"),
+        () -> new FileSystemDisk().writeFileAtomically(getPath(), text.getBytes(UTF_8)));
   }
 
   private Path getPath() {

@@ -2,6 +2,7 @@ package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.HostsFile;
+import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.result.ClusterView;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -28,7 +29,7 @@ final class ClusterInitCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     ClusterDirectory directory =
-        ClusterDirectory.create(cluster.getDirectory().path(), HostsFile.readNodes(hostsFile));
+        LocalCluster.createDirectory(cluster.getDirectory().path(), HostsFile.readNodes(hostsFile));
     terminal.printResult(
         ClusterView.ofStoppedCluster(directory).toJson(),
         "Created %s. Copy it to each machine, and run there:\n  fdrepair node --cluster DIR --id K --data-dir DATA_DIR"

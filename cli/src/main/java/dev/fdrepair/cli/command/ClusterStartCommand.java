@@ -72,10 +72,18 @@ final class ClusterStartCommand implements Callable<Integer> {
   }
 
   private LocalCluster createCluster(ClusterDirectory directory) {
-    return LocalCluster.create(
-        directory.path(),
-        Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT),
-        basePort == null ? OptionalInt.empty() : OptionalInt.of(basePort));
+    try {
+      return LocalCluster.create(
+          directory.path(),
+          Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT),
+          basePort == null ? OptionalInt.empty() : OptionalInt.of(basePort));
+    } catch (FdRepairException failure) {
+      if (!directory.exists()) {
+        throw failure;
+      }
+      // A concurrent command has created the cluster.
+      return openCluster(directory);
+    }
   }
 
   private LocalCluster openCluster(ClusterDirectory directory) {
