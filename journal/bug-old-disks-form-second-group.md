@@ -17,4 +17,7 @@ Old disks on a majority of all nodes, the controller's former members among them
 **Cost.** After a restart of all nodes of a cluster of over three, the shards elect their leaders after the controller, and wait while it waits.
 A restart of one node does not depend on the controller.
 
+**The tester's reproduction** has no stale read with the fix. Its last step empties nodes 0 to 2 to remove the second controller. By then the replicas have moved
+back, so that step destroys all three copies of the catalog, and the controller starts empty. Without that deletion, no acknowledged update is missing.
+
 **Test.** `EmptyReplacementTest.oldDisksOfNodesThatAllGroupsHaveLeftElectNoLeader`.
