@@ -204,10 +204,11 @@ final class MergedRow {
     changedByteCount += cell.getByteCount();
   }
 
+  /** A write of the value that a reject restores is no change, because it follows the reject. */
   private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {
     return effect.exception() != null
         && Objects.equals(getValue(effect.column()), effect.newValue())
-        && !getHistory().isChangedAfter(effect.column(), markerPosition);
+        && (effect.isUndo() || !getHistory().isChangedAfter(effect.column(), markerPosition));
   }
 
   private void restoreCell(Cell cell, WriteStamp stamp) {

@@ -215,7 +215,7 @@ final class TableModel {
     boolean marksUnchangedCell =
         rewrite.exception() != null
             && Objects.equals(Value.ofNullable(cell.value()), rewrite.newValue())
-            && !cell.isChangedAfter(markerPosition);
+            && (rewrite.reason() == RewriteReason.UNDO || !cell.isChangedAfter(markerPosition));
     if (cell.writePosition() > markerPosition && !marksUnchangedCell) {
       return cell.withChangePosition(markerPosition + 1);
     }

@@ -182,15 +182,16 @@ class ReviewTest {
     assertNextPassRewrites(0);
   }
 
-  @Test
-  void upsertOfTheStoredValuesDuringARejectKeepsTheException() {
-    Pass dryRun = runPass(DRY_RUN);
-    long decisionId = findDecisionIds(dryRun, "0").getFirst();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void upsertOfTheStoredValuesDuringARejectKeepsTheException(boolean isDryRun) {
+    Pass pass = runPass(isDryRun ? DRY_RUN : REPAIR);
+    long decisionId = findDecisionIds(pass, "0").getFirst();
     fixture
         .simulation
         .getNetwork()
         .setRequestDelays(method -> Duration.ofMillis(method.equals("shard.stageUndo") ? 500 : 0));
-    int number = fixture.passes.startReject(TABLE, dryRun.getNumber(), List.of(decisionId));
+    int number = fixture.passes.startReject(TABLE, pass.getNumber(), List.of(decisionId));
     fixture.simulation.runFor(Duration.ofMillis(200));
 
     table.put(Key.of("0"), Map.of("zip", "zip0", "city", "wrong"));
