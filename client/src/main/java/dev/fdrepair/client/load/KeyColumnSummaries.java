@@ -21,6 +21,11 @@ public final class KeyColumnSummaries {
       summary.setQuotedExample(SequenceValue.quoteCell(cell));
     }
     summary
+        .setHasNonIsoDate(
+            summary.getHasNonIsoDate() || !KeySpellings.TIMESTAMP.matcher(text).matches())
+        .setHasNonSpreadsheetDate(
+            summary.getHasNonSpreadsheetDate()
+                || !KeySpellings.SPREADSHEET_DATE.matcher(text).matches())
         .setHasNonInteger(summary.getHasNonInteger() || !INTEGER.matcher(text).matches())
         .setHasNonFloatingPointInteger(
             summary.getHasNonFloatingPointInteger()
@@ -54,6 +59,14 @@ public final class KeyColumnSummaries {
   /** Whether all cells of {@code first} are like 1, and all of {@code second} like 1.0. */
   static boolean addsZeroFraction(KeyColumnSummary first, KeyColumnSummary second) {
     return !first.getHasNonInteger() && !second.getHasNonFloatingPointInteger();
+  }
+
+  /**
+   * Whether all cells of {@code first} are like 2026-01-31, and all of {@code second} like
+   * 1/31/2026.
+   */
+  static boolean reformatsIsoDates(KeyColumnSummary first, KeyColumnSummary second) {
+    return !first.getHasNonIsoDate() && !second.getHasNonSpreadsheetDate();
   }
 
   /**

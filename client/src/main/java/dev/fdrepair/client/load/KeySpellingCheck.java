@@ -84,7 +84,7 @@ public record KeySpellingCheck(
       }
     }
     for (int keyIndex = 0; keyIndex < stored.size(); keyIndex++) {
-      checkIntegers(keyIndex, stored.get(keyIndex), loaded.get(keyIndex));
+      checkColumnFormat(keyIndex, stored.get(keyIndex), loaded.get(keyIndex));
     }
     return notices;
   }
@@ -111,15 +111,20 @@ public record KeySpellingCheck(
     }
   }
 
-  private void checkIntegers(int keyIndex, KeyColumnSummary stored, KeyColumnSummary loaded) {
-    if (KeyColumnSummaries.addsZeroFraction(stored, loaded)
+  private void checkColumnFormat(int keyIndex, KeyColumnSummary stored, KeyColumnSummary loaded) {
+    boolean hasDates =
+        KeyColumnSummaries.reformatsIsoDates(stored, loaded)
+            || KeyColumnSummaries.reformatsIsoDates(loaded, stored);
+    if (hasDates
+        || KeyColumnSummaries.addsZeroFraction(stored, loaded)
         || KeyColumnSummaries.addsZeroFraction(loaded, stored)) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
-          ("%s: the table has integers like %s in the key column \"%s\", but this input writes them"
+          ("%s: the table has %s like %s in the key column \"%s\", but this input writes them"
                   + " like %s, which makes them other keys; write them as the table does")
               .formatted(
                   headerLocation,
+                  hasDates ? "dates" : "integers",
                   stored.getQuotedExample(),
                   getKeyColumnName(keyIndex),
                   loaded.getQuotedExample()));

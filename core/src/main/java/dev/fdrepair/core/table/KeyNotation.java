@@ -30,9 +30,7 @@ public final class KeyNotation {
   private static final int PARAMETER_COUNT = Parameter.values().length;
   private static final Pattern PLAIN_NUMBER =
       Pattern.compile("(?!-[0.]++$)-?(\\d++)(?:\\.(\\d++))?");
-  private static final Pattern TIMESTAMP =
-      Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d(?:([Tt ])\\d\\d:\\d\\d(?:(:)\\d\\d(?:\\.(\\d++))?)?(.*))?");
+  private static final long NON_ISO_LAYOUT = -1;
 
   /** For each column and parameter, the minimum and the negated maximum. */
   private final long[] bounds;
@@ -56,6 +54,7 @@ public final class KeyNotation {
     if (digitCount == length) {
       addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, length, bytes[offset] == '0');
       addFraction(keyIndex, Parameter.MIN_FRACTION_DIGITS, "");
+      addNonIsoLayout(keyIndex);
     } else if (canStartTypedText(bytes[offset])) {
       addText(keyIndex, new String(bytes, offset, length, UTF_8));
     }
@@ -92,7 +91,8 @@ public final class KeyNotation {
       return;
     }
     String text = cell.trim();
-    Matcher timestamp = TIMESTAMP.matcher(text);
+    Matcher timestamp = KeySpellings.TIMESTAMP.matcher(text);
+    Matcher date = KeySpellings.SLASHED_DATE.matcher(text);
     boolean hasKnownFormat = text.equals(cell);
     if (timestamp.matches()) {
       byte[] layout =
@@ -104,12 +104,24 @@ public final class KeyNotation {
           keyIndex, Parameter.MIN_SUBSECOND_DIGITS, Strings.nullToEmpty(timestamp.group(3)));
     } else if (KeySpellings.CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
       addLetterCase(keyIndex, text);
+    } else if (date.matches()) {
+      addNonIsoLayout(keyIndex);
+      for (String digits : List.of(date.group(1), date.group(2))) {
+        addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, digits.length(), digits.startsWith("0"));
+      }
+    } else if (KeySpellings.SPREADSHEET_DATE.matcher(cell).matches()) {
+      addNonIsoLayout(keyIndex);
     } else {
       hasKnownFormat = !KeySpellings.NUMBER.matcher(text).matches();
     }
     if (!hasKnownFormat) {
       restrictRange(keyIndex, Parameter.MIN_INTEGER_DIGITS, 1, 0);
     }
+  }
+
+  /** A date of a spreadsheet has no format in common with one of ISO 8601. */
+  private void addNonIsoLayout(int keyIndex) {
+    restrictRange(keyIndex, Parameter.TIMESTAMP_LAYOUT, NON_ISO_LAYOUT, NON_ISO_LAYOUT);
   }
 
   /** Lower case is 0, upper case 1, and an initial capital 2. */

@@ -17,7 +17,25 @@ public final class KeySpellings {
 
   /** Without a point or a sign, text such as 12E3 is more likely a code. */
   static final Pattern NUMBER =
-      Pattern.compile("(?!\\d++[eE]\\d)[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,3})?");
+      Pattern.compile(
+          "(?!\\d++[eE]\\d)[+-]?(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,3})?"
+              + "|-?[1-9]\\d{0,2}(?:,\\d{3})++(?:\\.\\d++)?");
+
+  /**
+   * A date as a spreadsheet writes it, such as 31.01.2026, 31-Jan-26, 20260131 or the serial number
+   * 46053. Its value is ambiguous.
+   */
+  public static final Pattern SPREADSHEET_DATE =
+      Pattern.compile(
+          "(?!\\d{4}-\\d\\d-\\d\\d)\\d{1,4}([-/. ])(?:\\d\\d?|\\p{Alpha}{3})\\1\\d{1,4}(?: \\d\\d?:.*)?|\\d{5}|\\d{8}");
+
+  /** Its groups are the separator, the colon before the seconds, the fraction and the zone. */
+  public static final Pattern TIMESTAMP =
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d(?:([Tt ])\\d\\d:\\d\\d(?:(:)\\d\\d(?:\\.(\\d++))?)?(.*))?");
+
+  /** Its groups are the day and the month, in either order, and the year. */
+  static final Pattern SLASHED_DATE = Pattern.compile("(\\d\\d?)/(\\d\\d?)/(\\d{4})");
 
   static final Pattern CASE_INSENSITIVE_TEXT =
       Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(?i:true|false)");
@@ -33,10 +51,19 @@ public final class KeySpellings {
     }
     String text = cell.toString().trim();
     if (NUMBER.matcher(text).matches()) {
-      return Value.of(new BigDecimal(text).stripTrailingZeros().toString());
+      return Value.of(new BigDecimal(text.replace(",", "")).stripTrailingZeros().toString());
     }
     if (CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
       return Value.of(Ascii.toLowerCase(text));
+    }
+    Matcher date = SLASHED_DATE.matcher(text);
+    if (date.matches()) {
+      return Value.of(
+          Integer.parseInt(date.group(1))
+              + "/"
+              + Integer.parseInt(date.group(2))
+              + "/"
+              + date.group(3));
     }
     return SequenceValue.tryParse(cell)
         .filter(value -> value.kind() == SequenceValue.Kind.TIMESTAMP)
