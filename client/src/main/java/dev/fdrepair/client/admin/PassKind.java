@@ -17,6 +17,15 @@ public enum PassKind {
         : pass;
   }
 
+  /**
+   * Reports a dry run that is being applied as a dry run. No other running pass has an end time.
+   */
+  public static Pass resolveRunningApply(Pass pass) {
+    return pass.getState() == Pass.State.RUNNING && pass.getEndTimeMillis() != 0
+        ? pass.toBuilder().setState(Pass.State.DRY_RUN).build()
+        : pass;
+  }
+
   public static PassKind of(Pass pass) {
     if (pass.getKind() != OperationKind.UNDO) {
       return REPAIR;

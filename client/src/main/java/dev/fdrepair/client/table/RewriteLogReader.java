@@ -7,6 +7,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.table.proto.LoggedRewrite;
 import dev.fdrepair.client.table.proto.RewriteLogRequest;
@@ -108,6 +109,7 @@ public final class RewriteLogReader {
         .getPasses()
         .findPasses(table.descriptor().getName(), rewritesByOperation.keySet())
         .stream()
+        .map(PassKind::resolveRunningApply)
         .filter(RewriteLogReader::hasResult)
         .map(pass ->
             new RowRewrites(

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the leaves of JSqlParser's tree: names, literals, parameters and casts. */
 final class ValueTranslator {
+  private static final List<String> EXCLUDED_QUALIFIER = List.of("excluded");
   private static final Set<String> TEXT_TYPES = Template.splitWords("text varchar");
   private static final Set<String> INTEGER_TYPES =
       Template.splitWords("smallint int integer bigint int2 int4 int8");
@@ -71,7 +72,7 @@ final class ValueTranslator {
   /** Returns the column's name if {@code expression} is {@code EXCLUDED.column}. */
   Optional<String> findExcludedColumn(Expression expression) {
     return removeParentheses(expression) instanceof Column column
-            && resolveQualifier(column.getTable()).equals(List.of("excluded"))
+            && resolveQualifier(column.getTable()).equals(EXCLUDED_QUALIFIER)
         ? Optional.of(getColumnName(column))
         : Optional.empty();
   }
@@ -79,6 +80,11 @@ final class ValueTranslator {
   void checkQualifier(@Nullable Table qualifier) {
     List<String> parts = resolveQualifier(qualifier);
     if (!parts.isEmpty() && !refersToSource(parts)) {
+      if (parts.equals(EXCLUDED_QUALIFIER)) {
+        throw SqlException.ofUnsupported(
+            "EXCLUDED outside a value of ON CONFLICT DO UPDATE SET",
+            "repeat the inserted literal or parameter");
+      }
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
           "missing FROM-clause entry for table \"%s\"",

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.client.DecisionLine;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Filter;
@@ -54,8 +55,9 @@ final class DecisionsView extends PerTableView {
   Iterable<List<@Nullable Value>> listRows(TableDescriptor descriptor, Filter filter) {
     Table table = client.openTable(descriptor).withResultMemory(() -> memory);
     return listPasses(descriptor, filter)
+        .transform(PassKind::resolveRunningApply)
         .filter(DecisionsView::hasDecisions)
-        .transform(pass -> PassLog.openLog(client, table, pass.getNumber()))
+        .transform(PassLog.createOpener(client, table)::apply)
         .transformAndConcat(log ->
             Iterables.transform(log.readDecisions(1), decision -> formatDecision(log, decision)));
   }

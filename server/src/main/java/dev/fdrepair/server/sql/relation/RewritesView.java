@@ -10,6 +10,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Filter;
@@ -78,6 +79,7 @@ final class RewritesView extends PerTableView {
                   entry -> formatEntry(logOpener.apply(rewrites.pass()), entry)));
     }
     return listPasses(descriptor, filter)
+        .transform(PassKind::resolveRunningApply)
         .filter(pass ->
             RewriteLogReader.hasResult(pass)
                 && (pass.getCountsPending() || pass.getStatistics().getRewrites() > 0))

@@ -117,6 +117,8 @@ class SqlParserTest {
         "INSERT INTO t VALUES (1), (2) LIMIT 1",
         "INSERT INTO t VALUES (now())",
         "INSERT INTO t VALUES (1) ON CONFLICT (id) WHERE a = 1 DO NOTHING",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET a = 1 WHERE t.a < excluded.a",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET a = 1 WHERE excluded.a IS NOT NULL",
         "UPDATE t SET a = b WHERE id = 1",
         "UPDATE t SET a = 1 FROM u WHERE id = 1",
         "UPDATE t SET a = 1 WHERE id = 1 LIMIT 0",
