@@ -11,3 +11,4 @@
 some rows, is not detected.
 
 **Test.** `KeySpellingTest.refusesAnotherSpelling`, `KeyNotationTest`.
+`FeedProcessTest.storedKeyInAnotherLocalDateFormatIsNotDuplicated` is an expected failure.

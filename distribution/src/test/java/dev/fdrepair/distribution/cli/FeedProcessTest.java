@@ -1,5 +1,6 @@
 package dev.fdrepair.distribution.cli;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -407,6 +408,26 @@ class FeedProcessTest {
         .contains("feed.csv:2:", "--quote none");
     assertThat(CLUSTER.runJson("load " + table + " DIR/feed.csv --quote none").get("rows").asInt())
         .isEqualTo(3);
+  }
+
+  @Test
+  void storedKeyInAnotherLocalDateFormatIsNotDuplicated() throws IOException {
+    CLUSTER.writeFile("stored.csv", "id\n31.01.2026\n");
+    CLUSTER.writeFile("feed.csv", "id\n1/31/2026\n");
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+
+    expectFailure("Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv"));
+  }
+
+  @Test
+  void runNamesAReferenceThatMatchesNoRow() throws IOException {
+    CLUSTER.writeFile("in.csv", "zip,city\n01907,Salm\n");
+    CLUSTER.writeFile("codes.csv", "zip,city\n1907,Salem\n");
+    CLUSTER.writeFile("rules.fd", "zip -> city from codes");
+    String notices =
+        runRepair(0, "--input DIR/in.csv --reference codes=DIR/codes.csv --output DIR/out.csv");
+
+    expectFailure("to contain", () -> assertThat(notices).contains("codes"));
   }
 
   @Test
