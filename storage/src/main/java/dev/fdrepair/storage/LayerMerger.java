@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LayerMerger {
   private final TableFiles files;
+  private final BuilderPermit permit;
   private final long maxHeapBytes;
   private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
   private final Map<BaseSegment, BitSet> pendingDeletions = new LinkedHashMap<>();
@@ -47,7 +48,8 @@ final class LayerMerger {
   /** The output stays in memory, which works on a full disk, until this is negative. */
   private long inMemoryCapacity;
 
-  private LayerMerger(TableFiles files, SegmentList input) {
+  private LayerMerger(TableFiles files, SegmentList input, BuilderPermit permit) {
+    this.permit = permit;
     this.files = files;
     temporaryFileNames = new TreeSet<>(input.temporaryFileNames());
     maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
@@ -61,13 +63,15 @@ final class LayerMerger {
   }
 
   static SegmentList mergeOverlay(TableFiles files, SegmentList input, Overlay overlay) {
-    var merger = new LayerMerger(files, input);
-    if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
-      merger.inMemoryCapacity = Long.MAX_VALUE;
+    try (var permit = new BuilderPermit(files.getLimits())) {
+      var merger = new LayerMerger(files, input, permit);
+      if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
+        merger.inMemoryCapacity = Long.MAX_VALUE;
+      }
+      overlay.mergeInto(merger);
+      merger.joinTransientSegments();
+      return merger.getSegments();
     }
-    overlay.mergeInto(merger);
-    merger.joinTransientSegments();
-    return merger.getSegments();
   }
 
   /** Returns the segments with all changes so far. */
@@ -95,6 +99,8 @@ final class LayerMerger {
    * must arrive consecutively, in ascending order.
    */
   void addRow(MergedRow row) {
+    permit.awaitGrowth(
+        deltaBuilder.estimateByteCount() + (rowWriter == null ? 0 : rowWriter.estimateHeapBytes()));
     RowLocation source = row.getSource();
     if (source != null) {
       selectDeltaTarget(source.segment().base());

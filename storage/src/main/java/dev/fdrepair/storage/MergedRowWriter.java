@@ -81,6 +81,10 @@ final class MergedRowWriter {
         .forEach(row -> addRow(MergedRow.forMerge(new RowLocation(segment, row))));
   }
 
+  long estimateHeapBytes() {
+    return builder.estimateHeapBytes();
+  }
+
   boolean isEmpty() {
     return builder.getRowCount() + group.size() == 0;
   }

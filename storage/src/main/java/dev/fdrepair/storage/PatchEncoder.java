@@ -112,6 +112,10 @@ public final class PatchEncoder {
     }
   }
 
+  long estimateHeapBytes() {
+    return builder.estimateHeapBytes();
+  }
+
   /** Passes the buffered rewrites, if there are any, to the output. */
   public void flush() {
     if (builder.getRowCount() > 0) {

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.file.FileKind;
@@ -23,6 +24,7 @@ public final class PatchWriter implements AutoCloseable {
 
   private final TableFiles files;
   private final PatchEncoder encoder;
+  private final BuilderPermit permit;
 
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
@@ -31,6 +33,7 @@ public final class PatchWriter implements AutoCloseable {
   public PatchWriter(TableFiles files) {
     this.files = files;
     encoder = new PatchEncoder(files, this::addSegment);
+    permit = new BuilderPermit(files.getLimits());
   }
 
   /** Returns the files of the patch for which {@link #finish} returned {@code name}. */
@@ -69,6 +72,7 @@ public final class PatchWriter implements AutoCloseable {
 
   @Override
   public void close() {
+    permit.close();
     if (createdFile != null) {
       createdFile.close();
     }
@@ -76,7 +80,15 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds one rewrite. The rewrites of one key must be added consecutively. */
   void addRewrite(CellRewrite rewrite) {
+    permit.awaitGrowth(
+        encoder.estimateHeapBytes()
+            + countValueBytes(rewrite.oldValue())
+            + countValueBytes(rewrite.newValue()));
     encoder.addRewrite(rewrite);
+  }
+
+  private static long countValueBytes(@Nullable Value value) {
+    return value == null ? 0 : value.getLength();
   }
 
   private FramedFile.Writer getOrCreateFile() {
