@@ -6,6 +6,7 @@ import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FileFormats;
 import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.cli.file.TemporaryDirectory;
 import dev.fdrepair.cli.report.HtmlReport;
 import dev.fdrepair.cli.result.PassJson;
 import dev.fdrepair.cli.result.PassText;
@@ -20,6 +21,7 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchDirectory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,10 +120,17 @@ final class RunCommand implements Callable<Integer> {
             passes.startRepair(table, options),
             running -> terminal.printProgress(PassText.formatProgress(running)));
     if (pass.getState() != Pass.State.ABORTED) {
-      writeOutputs(
-          client.getEnvironment().scheduler(),
-          input,
-          PassLog.openLog(client, client.openTable(table), pass.getNumber()));
+      try (var directory = new TemporaryDirectory();
+          var scratchSpace =
+              new ScratchDirectory(
+                      client.getEnvironment().disk(), directory.getPath().resolve("scratch"))
+                  .openSpace()) {
+        writeOutputs(
+            client.getEnvironment().scheduler(),
+            input,
+            PassLog.openLog(client, client.openTable(table), pass.getNumber()),
+            scratchSpace);
+      }
     }
     return pass;
   }
@@ -130,8 +139,9 @@ final class RunCommand implements Callable<Integer> {
    * The repaired rows are written first, so that a cell that they cannot hold leaves all outputs
    * unchanged, and committed last, so that they never exist without their log.
    */
-  private void writeOutputs(Scheduler scheduler, KeyedInput input, PassLog log) {
-    var repaired = new RepairedFiles(scheduler, input, log);
+  private void writeOutputs(
+      Scheduler scheduler, KeyedInput input, PassLog log, ScratchDirectory.Space scratchSpace) {
+    var repaired = new RepairedFiles(scheduler, input, log, scratchSpace);
     Runnable logWriter =
         () -> {
           if (logPath != null) {

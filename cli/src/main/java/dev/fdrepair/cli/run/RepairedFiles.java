@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.cli.file.BareEscapes;
 import dev.fdrepair.cli.file.FileFormat;
@@ -24,6 +23,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -39,18 +39,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The input's rows with one pass's rewrites applied. It holds the rewrite log in memory. */
+/** The input's rows with one pass's rewrites applied. */
 public final class RepairedFiles {
   private final Scheduler scheduler;
   private final KeyedInput input;
   private final PassLog log;
   private final List<Integer> keyColumns;
-  private final Map<Key, List<RewriteEntry>> rewritesByKey = new ConcurrentHashMap<>();
+  private final RewriteIndex rewrites;
   private final Set<Integer> rewrittenColumns;
   private final Map<Integer, Boolean> fitsFloatsByColumn = new ConcurrentHashMap<>();
   private final LongAdder writtenRowCount = new LongAdder();
@@ -64,7 +63,8 @@ public final class RepairedFiles {
   /** How the input writes the new values that contain the escape character. */
   private final Map<Value, Value> markedNewValues = new ConcurrentHashMap<>();
 
-  public RepairedFiles(Scheduler scheduler, KeyedInput input, PassLog log) {
+  public RepairedFiles(
+      Scheduler scheduler, KeyedInput input, PassLog log, ScratchDirectory.Space scratchSpace) {
     this.scheduler = scheduler;
     this.input = input;
     this.log = log;
@@ -73,18 +73,10 @@ public final class RepairedFiles {
         Suppliers.memoize(
             () -> escapes.isEnabled() ? input.createRows(escapes.openMarkedFiles()) : input.rows());
     this.keyColumns = input.getSchema().keyColumns();
-    // All entries of a key are in one shard, so only one thread modifies each list.
+    rewrites = new RewriteIndex(scratchSpace);
     scheduler.runInParallel(
-        log.table().getShardCount(),
-        shard ->
-            log.readShard(shard)
-                .forEach(entry ->
-                    rewritesByKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>()).add(entry)));
-    rewrittenColumns =
-        rewritesByKey.values().stream()
-            .flatMap(List::stream)
-            .map(RewriteEntry::column)
-            .collect(Collectors.toSet());
+        log.table().getShardCount(), shard -> log.readShard(shard).forEach(rewrites::addEntry));
+    rewrittenColumns = rewrites.getColumns();
   }
 
   /** Returns what the user should know about the written cells. */
@@ -166,11 +158,9 @@ public final class RepairedFiles {
               format.createWriter(output.getPath(), log.getColumnNames()),
               format,
               log.getColumnNames())) {
-        rewritesByKey.values().stream()
-            .flatMap(List::stream)
-            .sorted(PassLog.ENTRY_ORDER)
-            .forEach(entry -> writer.writeRow(log.toRow(entry)));
+        rewrites.streamSortedEntries().forEach(entry -> writer.writeRow(log.toRow(entry)));
       }
+      rewrites.verifyChecksum();
       output.commit();
     }
   }
@@ -180,8 +170,8 @@ public final class RepairedFiles {
     return fitsFloatsByColumn.computeIfAbsent(
         column,
         _ ->
-            rewritesByKey.values().stream()
-                .flatMap(List::stream)
+            rewrites
+                .streamEntries()
                 .filter(entry -> entry.column() == column)
                 .flatMap(entry -> Stream.ofNullable(entry.newValue()))
                 .allMatch(ParquetRewrite::fitsFloat));
@@ -210,12 +200,11 @@ public final class RepairedFiles {
 
   private void collectMarkedNewValues() {
     RowSource rows = markedRows.get();
-    for (RewriteEntry entry : Iterables.concat(rewritesByKey.values())) {
-      Value value = entry.newValue();
-      if (value != null && escapes.hasEscape(value)) {
-        markedNewValues.put(value, value);
-      }
-    }
+    rewrites
+        .streamEntries()
+        .flatMap(entry -> Stream.ofNullable(entry.newValue()))
+        .filter(escapes::hasEscape)
+        .forEach(value -> markedNewValues.put(value, value));
     if (!markedNewValues.isEmpty()) {
       scheduler.runInParallel(
           rows.getSplitCount(),
@@ -244,6 +233,7 @@ public final class RepairedFiles {
   private void writeSplits(IntConsumer splitWriter) {
     collectMarkedNewValues();
     scheduler.runInParallel(input.files().getSplitCount(), splitWriter);
+    rewrites.verifyChecksum();
     input.files().checkUnmodified();
     PassStatistics statistics = log.pass().getStatistics();
     if (writtenRowCount.sumThenReset() != statistics.getRows()
@@ -275,7 +265,7 @@ public final class RepairedFiles {
   private void applyRewrites(List<@Nullable Value> markedCells, List<Integer> partitionColumns) {
     List<@Nullable Value> cells = escapes.removeMarks(markedCells);
     var key = new Key(Lists.transform(keyColumns, column -> requireNonNull(cells.get(column))));
-    for (RewriteEntry entry : rewritesByKey.getOrDefault(key, List.of())) {
+    for (RewriteEntry entry : rewrites.findEntries(key)) {
       if (partitionColumns.contains(entry.column())) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
