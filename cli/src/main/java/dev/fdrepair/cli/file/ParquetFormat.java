@@ -69,6 +69,9 @@ final class ParquetFormat implements FileFormat {
           new WriterBuilder(file, new MessageType(SCHEMA_NAME, columnTypes))
               .withCompressionCodec(CompressionCodecName.SNAPPY)
               .withRowGroupSize(rowGroupBytes)
+              // Statistics retain two whole cells per column and row group until the file is
+              // closed.
+              .withStatisticsEnabled(maxBufferBytes == Long.MAX_VALUE)
               .withDictionaryPageSize(
                   Math.clamp(maxDictionaryBytes, 1, ParquetProperties.DEFAULT_DICTIONARY_PAGE_SIZE))
               // By default, 100 to 10,000 rows of any size are buffered between two checks.
