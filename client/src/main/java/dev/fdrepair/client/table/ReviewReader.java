@@ -3,6 +3,7 @@ package dev.fdrepair.client.table;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.admin.proto.ColumnList;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -88,6 +89,15 @@ public final class ReviewReader {
 
   /** Returns the exceptions that are in force, in order of id. */
   public List<ExceptionRecord> listExceptions() {
+    return collectExceptions(List.of());
+  }
+
+  /** Returns those of {@code ids}, which must not be empty, whose exceptions are in force. */
+  public List<Long> findExceptionIds(Collection<Long> ids) {
+    return Lists.transform(collectExceptions(ids), ExceptionRecord::getId);
+  }
+
+  private List<ExceptionRecord> collectExceptions(Collection<Long> ids) {
     Map<Long, ExceptionRecord> exceptionsById = new TreeMap<>(Long::compareUnsigned);
     try (TableView view = new Table(table).pinVersion()) {
       Map<Integer, ColumnList> determinants = ReviewMessages.encodeDeterminants(fetchRules());
@@ -98,6 +108,7 @@ public final class ReviewReader {
                       ExceptionsRequest.newBuilder()
                           .setShard(shard)
                           .setView(view.getSelector())
+                          .addAllIds(ids)
                           .putAllDeterminants(determinants)))
               .toList();
       for (CompletableFuture<ExceptionPage> shard : shards) {

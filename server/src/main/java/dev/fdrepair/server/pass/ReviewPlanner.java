@@ -11,7 +11,6 @@ import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
-import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
@@ -54,7 +53,7 @@ final class ReviewPlanner {
     if (requested.getPass() == 0) {
       checkIdsExist(
           ids,
-          Lists.transform(table.getReviewReader().listExceptions(), ExceptionRecord::getId),
+          table.getReviewReader().findExceptionIds(ids),
           "table \"" + tableName + "\" has no exception");
       return review.build();
     }

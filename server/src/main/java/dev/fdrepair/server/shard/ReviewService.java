@@ -101,12 +101,21 @@ final class ReviewService {
       TableSnapshot snapshot, Schema schema, ExceptionsRequest request) {
     var exceptionsById = new TreeMap<Long, ExceptionRecord>();
     ExceptionPage.Builder page = ExceptionPage.newBuilder();
+    Set<Long> ids = Set.copyOf(request.getIdsList());
     Determinants determinants = ReviewMessages.decodeDeterminants(request.getDeterminantsMap());
     MarkedCell.findCells(snapshot.getBatches(determinants))
         .filter(cell -> !request.hasAfterId() || cell.exceptionId() > request.getAfterId())
+        .filter(cell -> ids.isEmpty() || ids.contains(cell.exceptionId()))
         .forEach(cell -> {
+          if (page.getHasMore() && cell.exceptionId() > exceptionsById.lastKey()) {
+            return;
+          }
+          var exception = ExceptionRecord.newBuilder().setId(cell.exceptionId()).setCellCount(1);
+          if (ids.isEmpty()) {
+            exception.addCells(encodeCell(cell, schema));
+          }
           exceptionsById.merge(
-              cell.exceptionId(), encodeException(cell, schema), ReviewMessages::mergeExceptions);
+              cell.exceptionId(), exception.build(), ReviewMessages::mergeExceptions);
           if (exceptionsById.size() > MAX_EXCEPTIONS_PER_PAGE) {
             exceptionsById.pollLastEntry();
             page.setHasMore(true);
@@ -115,14 +124,10 @@ final class ReviewService {
     return page.addAllExceptions(exceptionsById.values()).build();
   }
 
-  private static ExceptionRecord encodeException(MarkedCell cell, Schema schema) {
-    return ExceptionRecord.newBuilder()
-        .setId(cell.exceptionId())
-        .setCellCount(1)
-        .addCells(
-            ExemptCell.newBuilder()
-                .addAllKey(ReviewMessages.encodeKey(cell.getKey(schema)))
-                .setCell(ReviewMessages.encodeCell(cell.column(), cell.getValue())))
+  private static ExemptCell encodeCell(MarkedCell cell, Schema schema) {
+    return ExemptCell.newBuilder()
+        .addAllKey(ReviewMessages.encodeKey(cell.getKey(schema)))
+        .setCell(ReviewMessages.encodeCell(cell.column(), cell.getValue()))
         .build();
   }
 }
