@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -187,6 +188,30 @@ class HeapLimitProcessTest {
                     "verify",
                     1,
                     () -> client.getPassClient().verifyTable(LimitRequests.TABLE, 0, _ -> {}))));
+
+        assertThat(outcomes.getLast()).contains(DONE);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"check, 3, 50", "files on nodes, 1, 110"})
+  void requestOnWideRowsSucceeds(String requestName, int nodeCount, int rowCount)
+      throws IOException {
+    LimitTable shape = LimitTable.createTable(Shape.WIDE_ROWS, SEED);
+    var data = new LimitTable(rowCount, shape.columnCount(), shape.rules(), shape.cells());
+    Path clusterPath = directory.resolve("cluster");
+    try (LocalCluster cluster = LocalCluster.create(clusterPath, nodeCount, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(clusterPath, Role.ADMIN)) {
+        createTable(client, data);
+        var requests = new LimitRequests(directory, client, data, new Random(SEED));
+
+        runRequests(
+            cluster,
+            requests.listOtherRequests().stream()
+                .filter(request -> request.name().equals(requestName))
+                .toList());
 
         assertThat(outcomes.getLast()).contains(DONE);
       }

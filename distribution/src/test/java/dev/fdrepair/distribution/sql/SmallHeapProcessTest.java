@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -298,6 +299,97 @@ class SmallHeapProcessTest {
             .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
 
     assertThat(pass.getAbortReason()).contains("memory budget");
+  }
+
+  @Test
+  void deletionOfAnExceptionDoesNotReadTheOthers() {
+    int groupCount = 900;
+    loadRows(
+        "codes",
+        IntStream.range(0, groupCount)
+            .mapToObj(group -> List.of("" + group, "zip" + group, "City " + group))
+            .toList());
+    loadRows(
+        TABLE,
+        IntStream.range(0, 10 * groupCount)
+            .mapToObj(
+                row -> List.of(row + "x".repeat(12_000), "zip" + row / 10, "Town " + row / 10))
+            .toList());
+    client.getAdminClient().setRules(TABLE, "zip -> city from codes");
+    PassClient passes = client.getPassClient();
+    Pass repair = passes.repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+    List<Long> ids = new ArrayList<>();
+    client
+        .openTable(TABLE)
+        .getReviewReader()
+        .readDecisions(repair, 2)
+        .forEach(decision -> ids.add(decision.getId()));
+    assertThat(
+            passes
+                .awaitPass(TABLE, passes.startReject(TABLE, repair.getNumber(), ids), _ -> {})
+                .getState())
+        .isEqualTo(Pass.State.COMMITTED);
+
+    int number = passes.startExceptionDeletion(TABLE, ids.subList(0, 1));
+
+    assertThat(passes.awaitPass(TABLE, number, _ -> {}).getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThatThrownBy(() -> passes.startExceptionDeletion(TABLE, ids))
+        .hasMessageContaining("has no exception");
+  }
+
+  @Test
+  void concurrentScansMayEachMergeAnUpsert() {
+    List<String> names = IntStream.range(0, 12).mapToObj(index -> TABLE + index).toList();
+    for (String padding : List.of("", "x".repeat(4_000))) {
+      List<List<String>> rows =
+          IntStream.range(0, 4_000)
+              .mapToObj(row -> List.of("" + row, "02134", row + padding))
+              .toList();
+      names.forEach(name -> loadRows(name, rows));
+    }
+
+    List<CompletableFuture<Long>> counts =
+        names.stream()
+            .map(client::openTable)
+            .map(table ->
+                CompletableFuture.supplyAsync(
+                    () -> table.count(Filter.ALL), Thread::startVirtualThread))
+            .toList();
+
+    assertThat(counts).map(CompletableFuture::join).containsOnly(4_000L);
+  }
+
+  @Test
+  void manyTablesMayUndoAtOnce() {
+    List<String> names = IntStream.range(0, 24).mapToObj(index -> TABLE + index).toList();
+    List<List<String>> rows =
+        IntStream.range(0, 1_200)
+            .mapToObj(row ->
+                List.of(
+                    "" + row,
+                    "" + row / 4,
+                    row / 4 + (row % 4 == 0 ? "x".repeat(20_000) : " City")))
+            .toList();
+    PassClient passes = client.getPassClient();
+    for (String name : names) {
+      loadRows(name, rows);
+      client.getAdminClient().setRules(name, "zip -> city");
+      assertThat(
+              passes
+                  .repairTable(name, PassOptions.newBuilder().setMaxRewriteShare(1).build())
+                  .getAbortReason())
+          .isEmpty();
+    }
+
+    List<CompletableFuture<Pass>> undos =
+        names.stream()
+            .map(name ->
+                CompletableFuture.supplyAsync(
+                    () -> passes.awaitPass(name, passes.startUndo(name, 1), _ -> {}),
+                    Thread::startVirtualThread))
+            .toList();
+
+    assertThat(undos).map(undo -> undo.join().getState()).containsOnly(Pass.State.COMMITTED);
   }
 
   private void loadRows(String table, List<List<String>> rows) {

@@ -45,6 +45,9 @@ public final class RuleChecker {
   /** A group's summary, its key and its entries in a reduction. */
   private static final long HEAP_BYTES_PER_GROUP = 600;
 
+  /** A sample is encoded, sent, decoded beside that of another worker, and encoded again. */
+  private static final long SAMPLE_COPY_COUNT = 8;
+
   private RuleChecker() {}
 
   /** Returns one report per rule, in rule order, equal on all workers. */
@@ -64,7 +67,8 @@ public final class RuleChecker {
     try (MemoryAccount memory = exchange.getMemory().openChild()) {
       memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
       List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
-      tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size(), defaultKeys));
+      tallies =
+          TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size(), defaultKeys, memory));
     }
     long[] rowCounts =
         exchange.sumLongs(
@@ -100,17 +104,24 @@ public final class RuleChecker {
   }
 
   private static List<RuleTally> tallyGroups(
-      List<GroupRows> groups, int ruleCount, DefaultKeyDetector defaultKeys) {
+      List<GroupRows> groups, int ruleCount, DefaultKeyDetector defaultKeys, MemoryAccount memory) {
     List<RuleTally> tallies = new ArrayList<>(Collections.nCopies(ruleCount, RuleTally.EMPTY));
     for (GroupRows group : groups) {
+      long growthBytes = 0;
       for (Rule rule : group.determinant().rules()) {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
         if (counts.isViolated()) {
           RuleTally tally =
               RuleTally.ofGroup(
                   group.key().values(), counts, defaultKeys.isPlaceholder(group, rule));
-          tallies.set(rule.index(), tallies.get(rule.index()).addTally(tally));
+          RuleTally oldSum = tallies.get(rule.index());
+          RuleTally newSum = oldSum.addTally(tally);
+          tallies.set(rule.index(), newSum);
+          growthBytes += newSum.countSampleBytes() - oldSum.countSampleBytes();
         }
+      }
+      if (growthBytes != 0) {
+        memory.reserveBytes(SAMPLE_COPY_COUNT * growthBytes);
       }
     }
     return tallies;

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.check;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.RepairOptions;
@@ -41,6 +42,20 @@ record RuleTally(
         countMinorityRows(sample),
         List.of(sample),
         isPlaceholder ? List.of(sample) : List.of());
+  }
+
+  /** Returns the total length of the cells in the samples and placeholders. */
+  long countSampleBytes() {
+    long byteCount = 0;
+    for (GroupSample sample : Iterables.concat(samples, placeholders)) {
+      for (Value cell : sample.key()) {
+        byteCount += cell.getLength();
+      }
+      for (ValueCount top : sample.topValues()) {
+        byteCount += top.value() == null ? 0 : top.value().getLength();
+      }
+    }
+    return byteCount;
   }
 
   RuleTally addTally(RuleTally other) {
