@@ -19,9 +19,12 @@ request, which is right only for short records.
 
 ## Fix
 
-A slice of `ChangeSender` also ends when its tuples fill a round. `KeyedAggregation` charges 4 bytes for each byte
+A slice of `ChangeSender` also ends when its tuples fill a round. `KeyedAggregation` charges 3 bytes for each byte
 beyond 1 KiB per record. `BatchPlan`, whose sample of 16 rows can miss the long cells, adds each group whose encoded
 summary exceeds 2 KiB.
+
+The test then still failed in about one run of ten. The last batch stayed loaded during the aggregation, and a key range
+with four long groups left as little as 0.2 MiB. A worker with several batches releases it first, which left 12 MiB.
 
 The table commits on one and on three nodes of 128 MiB. An ordinary pass pays two additions per rewritten row, one
 length per selected row, and a scan of the first few requests of each message.

@@ -49,8 +49,8 @@ final class KeyedAggregation<T> implements AutoCloseable {
   /** The bytes of a record beyond this length are in few objects. */
   private static final long MAX_SHORT_RECORD_BYTES = 1 << 10;
 
-  /** Each such byte is in the message, in a record, and in the growing buffer of the reply. */
-  private static final int HEAP_BYTES_PER_LONG_RECORD_BYTE = 4;
+  /** Each such byte is in the message and in the growing buffer of the reply. */
+  private static final int HEAP_BYTES_PER_LONG_RECORD_BYTE = 3;
 
   private static final long MIN_RANGE_BYTES = 1 << 20;
 

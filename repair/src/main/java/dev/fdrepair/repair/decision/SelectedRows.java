@@ -88,6 +88,14 @@ final class SelectedRows implements AutoCloseable {
     return loadedDisputes;
   }
 
+  /** Releases the loaded batch before an aggregation, unless it is the only one. */
+  void releaseBatch() {
+    if (getBatchCount() > 1) {
+      loadedDisputes = null;
+      memory.resizeTo(0);
+    }
+  }
+
   @Override
   public void close() {
     loadedDisputes = null;

@@ -175,6 +175,7 @@ final class VotingIteration implements AutoCloseable {
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
       endPhase("search");
+      rows.releaseBatch();
       votes.countVotes(supports.getAggregation().isGathered());
       boolean defersColumns = iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
@@ -215,6 +216,7 @@ final class VotingIteration implements AutoCloseable {
       for (int batch = 0; batch < status.batchCount; batch++) {
         constraints.addBatch(loadBatch(batch), fallback::isConstraint);
       }
+      rows.releaseBatch();
       constraints.shareConstraints(supports.getAggregation().isGathered());
       for (int batch = 0; batch < status.batchCount; batch++) {
         fallback.detachMinorities(
@@ -250,6 +252,7 @@ final class VotingIteration implements AutoCloseable {
               context.rules(), context.rewrites(), status.editFilter, consumer));
       aggregation.sendRequests(new ReductionBatch(), aggregation.isGathered());
     }
+    rows.releaseBatch();
     aggregation.receiveReplies(reduction);
   }
 
