@@ -32,6 +32,9 @@ final class ParquetFormat implements FileFormat {
   /** A dictionary entry of a few bytes takes about a hundred on the heap. */
   private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 24;
 
+  /** The library allocates 16 KiB for the first codes of each dictionary. */
+  private static final long MIN_HEAP_BYTES_PER_DICTIONARY = 64 << 10;
+
   private final long maxBufferBytes;
 
   ParquetFormat(long maxBufferBytes) {
@@ -69,6 +72,8 @@ final class ParquetFormat implements FileFormat {
           new WriterBuilder(file, new MessageType(SCHEMA_NAME, columnTypes))
               .withCompressionCodec(CompressionCodecName.SNAPPY)
               .withRowGroupSize(rowGroupBytes)
+              .withDictionaryEncoding(
+                  maxBufferBytes / columnTypes.size() >= MIN_HEAP_BYTES_PER_DICTIONARY)
               // Statistics retain two whole cells per column and row group until the file is
               // closed.
               .withStatisticsEnabled(maxBufferBytes == Long.MAX_VALUE)

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadScope {
   private static final ThreadLocal<@Nullable ReadScope> CURRENT = new ThreadLocal<>();
 
-  private final Map<Section, SectionReads> readsBySection = new LinkedHashMap<>();
+  private Map<Section, SectionReads> readsBySection = new LinkedHashMap<>();
 
   /** What one scope has read of one section. */
   record SectionReads(ReadScope scope, ReadBlocks blocks) {}
@@ -73,8 +73,8 @@ public final class ReadScope {
     try {
       readsBySection.forEach((section, reads) -> section.verifyBlocks(reads.blocks(), buffer));
     } finally {
-      // A section still refers to its latest scope, which must not retain the others.
-      readsBySection.clear();
+      // A section still refers to its latest scope, which must not retain its hash table.
+      readsBySection = Map.of();
     }
     UnreadablePageException.checkPastReads();
   }
