@@ -51,6 +51,7 @@ class UndoRowSizeTest {
       table.put(KEY, Map.of(columns.get(count - 1), LARGE_CELL));
       if (count % CELLS_PER_STEP == 0 && count <= RULE_COLUMN_COUNT) {
         Pass pass = fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
+        assertThat(pass.getAbortReason()).isEmpty();
         assertThat(pass.getStatistics().getRewrites()).isEqualTo(CELLS_PER_STEP);
       }
     }
