@@ -7,8 +7,14 @@
 **Cause.** The key check knew only ISO 8601 dates, and numbers without separators.
 
 **Fix.** The value of such a date is ambiguous, so a load is refused if a whole key column changes from or to ISO 8601.
-`1,001` is a spelling of `1001`, and `1/2/2024` of `01/02/2024`. A change between two other date formats, or in only
-some rows, is not detected.
+`1,001` is a spelling of `1001`, and `1/2/2024` of `01/02/2024`.
+
+That missed a change between two other formats, or in only some rows. `KeyDate` lists the dates that a cell can denote,
+and the index hashes what they share: the year without its century, the day and the month in either order, and the time.
+Two cells of one format are read in one order, so `1/2/2026` never matches `2/1/2026`. A match that depends on a guess
+refuses the load only if the input brings a format that the column lacks, and is a notice otherwise. Refusing every
+possible match was rejected: a table with both formats could not take a new day. Month names are English only, and dates
+with points have the day first.
 
 **Test.** `KeySpellingTest.refusesAnotherSpelling`, `KeyNotationTest`.
-`FeedProcessTest.storedKeyInAnotherLocalDateFormatIsNotDuplicated` is an expected failure.
+`FeedProcessTest.storedKeyInAnotherLocalDateFormatIsNotDuplicated`.

@@ -17,13 +17,15 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * Orders one shard's stored keys, and those that a staged load would insert, by a hash that all
  * {@linkplain KeySpellings spellings} of a key share. The entries are in temporary mapped files, so
- * the heap holds those of one segment at most. Confined to one thread at a time.
+ * the heap holds those of one sorted run at most. Confined to one thread at a time.
  */
 public final class CanonicalKeyIndex implements AutoCloseable {
   /** An entry is a hash followed by this many bits of a row number. */
@@ -32,7 +34,8 @@ public final class CanonicalKeyIndex implements AutoCloseable {
   /** Hashes are at least 0 and less than this. */
   public static final long HASH_LIMIT = 1L << (Long.SIZE - 1 - ROW_BITS);
 
-  private static final long BUILD_BYTES_PER_ROW = 40;
+  private static final int MAX_ROWS_PER_RUN = 1 << 17;
+  private static final long BUILD_BYTES_PER_ROW = 64;
 
   private final TableStore store;
   private final TableFiles files;
@@ -67,15 +70,22 @@ public final class CanonicalKeyIndex implements AutoCloseable {
           loadedRows.collectFileNames(fileNames);
           pins.add(store.getFiles().getCache().pinFiles(fileNames));
           for (TableSegment loaded : loadedRows.segments()) {
-            memory.resizeTo(BUILD_BYTES_PER_ROW * loaded.getRowCount());
-            var join = new KeyJoin(loaded.segment(), loaded.getLiveRows());
-            snapshot.getSegments().forEach(join::removeMatches);
-            insertedKeyCount +=
-                addRun(loaded, join.getUnmatchedRows(), /* isLoaded= */ true, listener);
+            visitRowRanges(
+                loaded,
+                memory,
+                rows -> {
+                  var join = new KeyJoin(loaded.segment(), rows);
+                  snapshot.getSegments().forEach(join::removeMatches);
+                  insertedKeyCount +=
+                      addRun(loaded, rows, join.getUnmatchedRows(), /* isLoaded= */ true, listener);
+                });
           }
           for (TableSegment stored : snapshot.getSegments()) {
-            memory.resizeTo(BUILD_BYTES_PER_ROW * stored.getRowCount());
-            storedKeyCount += addRun(stored, stored.getLiveRows(), /* isLoaded= */ false, listener);
+            visitRowRanges(
+                stored,
+                memory,
+                rows ->
+                    storedKeyCount += addRun(stored, rows, rows, /* isLoaded= */ false, listener));
           }
           return runs;
         });
@@ -89,12 +99,18 @@ public final class CanonicalKeyIndex implements AutoCloseable {
     return insertedKeyCount;
   }
 
-  /** Returns the hash of each key from {@code firstHash} to {@code endHash}, exclusive. */
-  public List<Long> readHashes(long firstHash, long endHash) {
+  /**
+   * Returns the hash of each inserted or each stored key from {@code firstHash} to {@code endHash},
+   * exclusive.
+   */
+  public List<Long> readHashes(long firstHash, long endHash, boolean isInserted) {
     return store.readRows(() -> {
       var hashes = new LongArrayList();
-      runs.forEach(
-          run -> run.visitEntries(firstHash, endHash, entry -> hashes.add(entry >> ROW_BITS)));
+      for (SortedRun run : runs) {
+        if (run.isLoaded == isInserted) {
+          run.visitEntries(firstHash, endHash, entry -> hashes.add(entry >> ROW_BITS));
+        }
+      }
       return hashes;
     });
   }
@@ -127,42 +143,67 @@ public final class CanonicalKeyIndex implements AutoCloseable {
         run.isLoaded || loadedRows.findRow(key) != null);
   }
 
-  /** Returns the number of {@code indexedRows}. */
-  private int addRun(
-      TableSegment segment, BitSet indexedRows, boolean isLoaded, CellListener listener) {
-    checkState(
-        segment.getRowCount() <= 1 << ROW_BITS, "a segment has %s rows", segment.getRowCount());
-    int[] rows = indexedRows.stream().toArray();
-    long[] entries = new long[rows.length];
-    List<ColumnVector> columns = segment.segment().getKeyColumns();
-    for (int index = 0; index < columns.size(); index++) {
-      int keyIndex = index;
-      ColumnVector column = columns.get(keyIndex);
-      var liveCodes = new BitSet();
-      segment.getLiveRows().stream().forEach(row -> liveCodes.set(column.getCode(row)));
-      long[] hashesByCode = new long[column.getDictionarySize()];
-      column.visitDictionary((code, bytes, offset, length) -> {
-        if (liveCodes.get(code)) {
-          Value cell = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
-          listener.addCell(isLoaded, keyIndex, cell);
-          byte[] canonical = KeySpellings.canonicalizeCell(cell).getBytes();
-          hashesByCode[code] = Hashes.hashStable(canonical, 0, canonical.length);
-        }
-      });
-      Arrays.setAll(
-          entries, i -> Hashes.combineHashes(entries[i], hashesByCode[column.getCode(rows[i])]));
+  /** Passes the live rows of {@code segment} in sets that each fit one run. */
+  private static void visitRowRanges(
+      TableSegment segment, MemoryAccount memory, Consumer<BitSet> visitor) {
+    int rowCount = segment.getRowCount();
+    checkState(rowCount <= 1 << ROW_BITS, "a segment has %s rows", rowCount);
+    // A reservation that shrank could be refused later, which would restart the index.
+    memory.resizeTo(
+        Math.max(
+            memory.getReservedBytes(), BUILD_BYTES_PER_ROW * Math.min(rowCount, MAX_ROWS_PER_RUN)));
+    BitSet liveRows = segment.getLiveRows();
+    for (int firstRow = 0; firstRow < rowCount; firstRow += MAX_ROWS_PER_RUN) {
+      var rows = new BitSet();
+      rows.set(firstRow, Math.min(rowCount, firstRow + MAX_ROWS_PER_RUN));
+      rows.and(liveRows);
+      visitor.accept(rows);
     }
-    Arrays.setAll(entries, i -> ((entries[i] & (HASH_LIMIT - 1)) << ROW_BITS) + rows[i]);
-    Arrays.sort(entries);
-    if (rows.length > 0) {
+  }
+
+  /**
+   * Reports the cells of {@code liveRows}, and returns the size of their subset {@code
+   * indexedRows}.
+   */
+  private int addRun(
+      TableSegment segment,
+      BitSet liveRows,
+      BitSet indexedRows,
+      boolean isLoaded,
+      CellListener listener) {
+    int[] rows = liveRows.stream().toArray();
+    long[] hashes = new long[rows.length];
+    long[] codesAndIndexes = new long[rows.length];
+    List<ColumnVector> columns = segment.segment().getKeyColumns();
+    for (int keyIndex = 0; keyIndex < columns.size(); keyIndex++) {
+      ColumnVector column = columns.get(keyIndex);
+      Arrays.setAll(codesAndIndexes, i -> ((long) column.getCode(rows[i]) << Integer.SIZE) + i);
+      Arrays.sort(codesAndIndexes);
+      long cellHash = 0;
+      for (int i = 0; i < rows.length; i++) {
+        int code = (int) (codesAndIndexes[i] >> Integer.SIZE);
+        if (i == 0 || code != codesAndIndexes[i - 1] >> Integer.SIZE) {
+          Value cell = Objects.requireNonNull(column.decodeValue(code));
+          listener.addCell(isLoaded, keyIndex, cell);
+          cellHash = KeySpellings.hashCell(cell);
+        }
+        int index = (int) codesAndIndexes[i];
+        hashes[index] = Hashes.combineHashes(hashes[index], cellHash);
+      }
+    }
+    var entries = new LongArrayList(indexedRows.cardinality());
+    for (int i = 0; i < rows.length; i++) {
+      if (indexedRows.get(rows[i])) {
+        entries.add(((hashes[i] & (HASH_LIMIT - 1)) << ROW_BITS) + rows[i]);
+      }
+    }
+    Arrays.sort(entries.elements(), 0, entries.size());
+    if (!entries.isEmpty()) {
       runs.add(
           new SortedRun(
-              segment,
-              isLoaded,
-              files.spillLongs(FileKind.KEY_HASHES, LongArrayList.wrap(entries)),
-              rows.length));
+              segment, isLoaded, files.spillLongs(FileKind.KEY_HASHES, entries), entries.size()));
     }
-    return rows.length;
+    return entries.size();
   }
 
   private record SortedRun(

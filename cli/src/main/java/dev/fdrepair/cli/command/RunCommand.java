@@ -10,6 +10,7 @@ import dev.fdrepair.cli.file.TemporaryDirectory;
 import dev.fdrepair.cli.report.HtmlReport;
 import dev.fdrepair.cli.result.PassJson;
 import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.cli.result.ViolationText;
 import dev.fdrepair.cli.run.KeyedInput;
 import dev.fdrepair.cli.run.RepairedFiles;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -18,6 +19,7 @@ import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
@@ -132,7 +134,26 @@ final class RunCommand implements Callable<Integer> {
             scratchSpace);
       }
     }
+    if (!temporaryTable.referencePaths.isEmpty()) {
+      reportUnmatchedReferences(passes, table);
+    }
     return pass;
+  }
+
+  /** The outputs are complete, so a failure of the check does not fail the command. */
+  private void reportUnmatchedReferences(PassClient passes, String table) {
+    try {
+      passes
+          .checkTable(table, _ -> terminal.printProgress("checking the references"))
+          .getRulesList()
+          .stream()
+          .filter(RuleViolations::getReferenceMatchesNoRow)
+          .map(rule -> String.join(" ", ViolationText.describeUnmatchedReference(rule)))
+          .forEach(terminal::printNotice);
+    } catch (FdRepairException e) {
+      terminal.printNotice(
+          "could not check that each --reference matches a row: " + e.getMessage());
+    }
   }
 
   /**

@@ -42,11 +42,8 @@ public final class ViolationText {
         rule.getAbortReasonsList().forEach(reason -> lines.add("  " + reason));
       }
       if (rule.getReferenceMatchesNoRow()) {
-        Collections.addAll(
-            lines,
-            "",
-            "The reference table of rule `%s` matches no row.".formatted(rule.getRule()),
-            "Keys are compared as exact text, and `where` also filters the reference table.");
+        lines.add("");
+        lines.addAll(describeUnmatchedReference(rule));
       }
       if (rule.getWhereMatchesNoRow()) {
         Collections.addAll(
@@ -62,6 +59,12 @@ public final class ViolationText {
     }
     lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
     return TerminalText.joinLines(lines);
+  }
+
+  public static List<String> describeUnmatchedReference(RuleViolations rule) {
+    return List.of(
+        "The reference table of rule `%s` matches no row.".formatted(rule.getRule()),
+        "Keys are compared as exact text, and `where` also filters the reference table.");
   }
 
   private static List<String> describeRule(RuleViolations rule) {

@@ -3,6 +3,7 @@ package dev.fdrepair.client.load;
 import dev.fdrepair.client.load.proto.KeyColumnSummary;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.KeyDate;
 import dev.fdrepair.core.table.KeySpellings;
 import java.util.regex.Pattern;
 
@@ -30,6 +31,12 @@ public final class KeyColumnSummaries {
         .setHasNonFloatingPointInteger(
             summary.getHasNonFloatingPointInteger()
                 || !FLOATING_POINT_INTEGER.matcher(text).matches());
+    KeyDate date = KeyDate.parseCell(cell);
+    if (date != null) {
+      summary
+          .setDateLayouts(summary.getDateLayouts() | (1L << date.layout()))
+          .setDateFieldOrders(summary.getDateFieldOrders() | date.fieldOrder());
+    }
     if (text.indexOf('.') < 0) {
       return;
     }
@@ -50,6 +57,8 @@ public final class KeyColumnSummaries {
   static KeyColumnSummary mergeSummaries(KeyColumnSummary first, KeyColumnSummary second) {
     return first.toBuilder()
         .mergeFrom(second)
+        .setDateLayouts(first.getDateLayouts() | second.getDateLayouts())
+        .setDateFieldOrders(first.getDateFieldOrders() | second.getDateFieldOrders())
         .setCounterLengths(first.getCounterLengths() | second.getCounterLengths())
         .setRoundCounterLengths(first.getRoundCounterLengths() | second.getRoundCounterLengths())
         .setMaxRoundSuccessor(Math.max(first.getMaxRoundSuccessor(), second.getMaxRoundSuccessor()))
@@ -67,6 +76,13 @@ public final class KeyColumnSummaries {
    */
   static boolean reformatsIsoDates(KeyColumnSummary first, KeyColumnSummary second) {
     return !first.getHasNonIsoDate() && !second.getHasNonSpreadsheetDate();
+  }
+
+  /** Whether the load has a date in a format that no stored date can have. */
+  static boolean addsDateFormat(KeyColumnSummary stored, KeyColumnSummary loaded) {
+    return (loaded.getDateLayouts() & ~stored.getDateLayouts()) != 0
+        || (stored.getDateFieldOrders() != 0
+            && (loaded.getDateFieldOrders() & ~stored.getDateFieldOrders()) != 0);
   }
 
   /**
@@ -88,7 +104,8 @@ public final class KeyColumnSummaries {
     return hasPartialPadding(stored) ? all.getMaxRoundSuccessor() : 0;
   }
 
-  private static boolean hasPartialPadding(KeyColumnSummary summary) {
+  /** Whether the column has a cell like 7.10 and a shorter counter, as in 8.9. */
+  static boolean hasPartialPadding(KeyColumnSummary summary) {
     return Integer.highestOneBit(summary.getRoundCounterLengths())
         > Integer.lowestOneBit(summary.getCounterLengths());
   }

@@ -40,6 +40,12 @@ public record KeySpellingCheck(
     Function<ComparedKey, String> keyLocator) {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
 
+  /**
+   * Applies if the table and the load each have a pair of spellings. Two random parts of one table
+   * have on average at most as many pairs between them as within them.
+   */
+  private static final int MAX_CONFLICTS_PER_PAIR = 4;
+
   /** Polls the leader of the request's shard until the step is done. */
   public static CompletableFuture<KeyCheckResponse> runStep(
       ControllerClient controller,
@@ -67,19 +73,29 @@ public record KeySpellingCheck(
     List<KeyColumnSummary> stored = mergeColumns(summaries, KeyCheckResponse::getStoredColumnsList);
     List<KeyColumnSummary> loaded = mergeColumns(summaries, KeyCheckResponse::getLoadedColumnsList);
     var differences = new SpellingDifferences();
-    runOnAllShards(KeyCheckRequest.newBuilder().setJoinedKeyCount(storedCount + insertedCount))
-        .forEach(shard -> shard.getDifferencesList().forEach(differences::addDifference));
+    KeyCheckRequest.Builder join =
+        KeyCheckRequest.newBuilder().setJoinedKeyCount(storedCount + insertedCount);
+    runJoin(join, differences);
+    if (differences.toList().stream()
+        .anyMatch(difference -> isRefused(difference, stored, loaded))) {
+      // Pairs of stored keys can only justify conflicts.
+      runJoin(join.setJoinsStoredKeys(true), differences);
+    }
     List<String> notices = new ArrayList<>();
     for (SpellingDifference difference : differences.toList()) {
+      if (isRefused(difference, stored, loaded)) {
+        throw createRefusal(difference);
+      }
       if (difference.getConflictCount() > 0) {
-        checkConflicts(
-            difference, stored.get(difference.getKeyIndex()), loaded.get(difference.getKeyIndex()));
         notices.add(
-            "inserted '%s' beside the stored '%s', because the key column \"%s\" distinguishes such texts (%d in all)"
+            "inserted '%s' beside the stored '%s', because the key column \"%s\" %s (%d in all)"
                 .formatted(
                     formatKey(difference.getInsertedKey()),
                     formatKey(difference.getStoredKey()),
                     getKeyColumnName(difference.getKeyIndex()),
+                    difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
+                        ? "has both formats, but they could be one date"
+                        : "distinguishes such texts",
                     difference.getConflictCount()));
       }
     }
@@ -89,26 +105,55 @@ public record KeySpellingCheck(
     return notices;
   }
 
+  private void runJoin(KeyCheckRequest.Builder request, SpellingDifferences differences) {
+    runOnAllShards(request)
+        .forEach(shard -> shard.getDifferencesList().forEach(differences::addDifference));
+  }
+
   /** A few accidental pairs in a table must not let a feed duplicate all of its rows. */
-  private void checkConflicts(
-      SpellingDifference difference, KeyColumnSummary stored, KeyColumnSummary loaded) {
-    boolean continuesCounters =
-        difference.getKind() == SpellingDifference.Kind.COUNTER
-            && difference.getMaxInsertedCounter()
-                <= KeyColumnSummaries.computeCounterLimit(
-                    stored, loaded, difference.getDistinctPairCount() > 0);
-    if (!continuesCounters && difference.getConflictCount() > difference.getDistinctPairCount()) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          ("%s: the table has '%s' in the key column \"%s\", but this input writes it as '%s', which would be another row (%d in all);"
-                  + " write the keys as the table does, or if the rows are different, load both spellings together or insert the new ones with `put` or INSERT")
-              .formatted(
-                  keyLocator.apply(difference.getInsertedKey()),
-                  formatKey(difference.getStoredKey()),
-                  schema.keyColumns().stream().map(schema::getColumnName).collect(joining(",")),
-                  formatKey(difference.getInsertedKey()),
-                  difference.getConflictCount()));
+  private static boolean isRefused(
+      SpellingDifference difference,
+      List<KeyColumnSummary> storedColumns,
+      List<KeyColumnSummary> loadedColumns) {
+    KeyColumnSummary stored = storedColumns.get(difference.getKeyIndex());
+    KeyColumnSummary loaded = loadedColumns.get(difference.getKeyIndex());
+    if (difference.getConflictCount() == 0 || continuesCounters(difference, stored, loaded)) {
+      return false;
     }
+    if (difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
+        && !KeyColumnSummaries.addsDateFormat(stored, loaded)) {
+      return false;
+    }
+    int factor =
+        difference.getHasStoredPair() && difference.getHasLoadedPair() ? MAX_CONFLICTS_PER_PAIR : 1;
+    return difference.getConflictCount() > factor * difference.getDistinctPairCount()
+        || difference.getConflictingCellPairsCount()
+            > factor * difference.getDistinctCellPairsCount();
+  }
+
+  private static boolean continuesCounters(
+      SpellingDifference difference, KeyColumnSummary stored, KeyColumnSummary loaded) {
+    boolean keepsTrailingZeros =
+        KeyColumnSummaries.hasPartialPadding(stored)
+            && KeyColumnSummaries.hasPartialPadding(loaded);
+    return difference.getKind() == SpellingDifference.Kind.COUNTER
+        && (keepsTrailingZeros || !difference.getInsertsShorterText())
+        && difference.getMaxCounter()
+            <= KeyColumnSummaries.computeCounterLimit(
+                stored, loaded, difference.getDistinctPairCount() > 0);
+  }
+
+  private FdRepairException createRefusal(SpellingDifference difference) {
+    return new FdRepairException(
+        ErrorCode.INVALID_INPUT,
+        ("%s: the table has '%s' in the key column \"%s\", but this input writes it as '%s', which would be another row (%d in all);"
+                + " write the keys as the table does, or if the rows are different, load both spellings together or insert the new ones with `put` or INSERT")
+            .formatted(
+                keyLocator.apply(difference.getInsertedKey()),
+                formatKey(difference.getStoredKey()),
+                schema.keyColumns().stream().map(schema::getColumnName).collect(joining(",")),
+                formatKey(difference.getInsertedKey()),
+                difference.getConflictCount()));
   }
 
   private void checkColumnFormat(int keyIndex, KeyColumnSummary stored, KeyColumnSummary loaded) {

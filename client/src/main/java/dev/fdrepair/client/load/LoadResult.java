@@ -20,4 +20,14 @@ public record LoadResult(
     long duplicateRowCount,
     long skippedRowCount,
     boolean isSkippedRowCountExact,
-    List<String> notices) {}
+    List<String> notices) {
+  /** Creates a result without notices. */
+  public LoadResult(
+      TableDescriptor table,
+      long rowCount,
+      long duplicateRowCount,
+      long skippedRowCount,
+      boolean isSkippedRowCountExact) {
+    this(table, rowCount, duplicateRowCount, skippedRowCount, isSkippedRowCountExact, List.of());
+  }
+}

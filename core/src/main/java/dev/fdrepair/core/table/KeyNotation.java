@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,6 +24,9 @@ public final class KeyNotation {
     MIN_INTEGER_DIGITS,
     MIN_FRACTION_DIGITS,
     MIN_SUBSECOND_DIGITS,
+    MIN_HOUR_DIGITS,
+    DATE_FIELD_ORDER,
+    MONTH_NAME_STYLE,
     TIMESTAMP_LAYOUT,
     LETTER_CASE
   }
@@ -78,8 +82,7 @@ public final class KeyNotation {
   private static boolean canStartTypedText(byte first) {
     return (first >= 0 && first <= '9')
         || HexFormat.isHexDigit(first)
-        || first == 't'
-        || first == 'T';
+        || "tTJMNOS".indexOf(first) >= 0;
   }
 
   private void addText(int keyIndex, String cell) {
@@ -92,7 +95,7 @@ public final class KeyNotation {
     }
     String text = cell.trim();
     Matcher timestamp = KeySpellings.TIMESTAMP.matcher(text);
-    Matcher date = KeySpellings.SLASHED_DATE.matcher(text);
+    Matcher date = KeyDate.DELIMITED_DATE.matcher(text);
     boolean hasKnownFormat = text.equals(cell);
     if (timestamp.matches()) {
       byte[] layout =
@@ -105,10 +108,7 @@ public final class KeyNotation {
     } else if (KeySpellings.CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
       addLetterCase(keyIndex, text);
     } else if (date.matches()) {
-      addNonIsoLayout(keyIndex);
-      for (String digits : List.of(date.group(1), date.group(2))) {
-        addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, digits.length(), digits.startsWith("0"));
-      }
+      addDate(keyIndex, date);
     } else if (KeySpellings.SPREADSHEET_DATE.matcher(cell).matches()) {
       addNonIsoLayout(keyIndex);
     } else {
@@ -116,6 +116,37 @@ public final class KeyNotation {
     }
     if (!hasKnownFormat) {
       restrictRange(keyIndex, Parameter.MIN_INTEGER_DIGITS, 1, 0);
+    }
+  }
+
+  private void addDate(int keyIndex, Matcher fields) {
+    long layout = KeyDate.computeLayout(fields);
+    for (String group : List.of("hour", "seconds", "period")) {
+      layout = 2 * layout + (fields.group(group) == null ? 0 : 1);
+    }
+    restrictRange(keyIndex, Parameter.TIMESTAMP_LAYOUT, layout, layout);
+    KeyDate date = KeyDate.parseCell(Value.of(fields.group()));
+    if (date != null && date.fieldOrder() != 0) {
+      restrictRange(keyIndex, Parameter.DATE_FIELD_ORDER, date.fieldOrder(), date.fieldOrder());
+    }
+    String first = fields.group("first");
+    boolean isYearFirst = first.length() == 4 && !KeyDate.isName(first);
+    for (String field :
+        List.of(fields.group("second"), isYearFirst ? fields.group("third") : first)) {
+      if (!KeyDate.isName(field)) {
+        addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, field.length(), field.startsWith("0"));
+      } else if (date != null) {
+        // Distinguishes Jan, JAN, jan and January.
+        int style =
+            (field.length() > 3 ? 4 : 0)
+                + (Ascii.isUpperCase(field.charAt(0)) ? 2 : 0)
+                + (Ascii.isUpperCase(field.charAt(1)) ? 1 : 0);
+        restrictRange(keyIndex, Parameter.MONTH_NAME_STYLE, style, style);
+      }
+    }
+    String hour = fields.group("hour");
+    if (hour != null) {
+      addDigits(keyIndex, Parameter.MIN_HOUR_DIGITS, hour.length(), hour.startsWith("0"));
     }
   }
 

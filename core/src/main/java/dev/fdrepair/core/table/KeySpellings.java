@@ -3,6 +3,7 @@ package dev.fdrepair.core.table;
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
@@ -35,7 +36,7 @@ public final class KeySpellings {
           "\\d{4}-\\d\\d-\\d\\d(?:([Tt ])\\d\\d:\\d\\d(?:(:)\\d\\d(?:\\.(\\d++))?)?(.*))?");
 
   /** Its groups are the day and the month, in either order, and the year. */
-  static final Pattern SLASHED_DATE = Pattern.compile("(\\d\\d?)/(\\d\\d?)/(\\d{4})");
+  private static final Pattern SLASHED_DATE = Pattern.compile("(\\d\\d?)/(\\d\\d?)/(\\d{4})");
 
   static final Pattern CASE_INSENSITIVE_TEXT =
       Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(?i:true|false)");
@@ -51,7 +52,7 @@ public final class KeySpellings {
     }
     String text = cell.toString().trim();
     if (NUMBER.matcher(text).matches()) {
-      return Value.of(new BigDecimal(text.replace(",", "")).stripTrailingZeros().toString());
+      return Value.of(parseNumber(text).toString());
     }
     if (CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
       return Value.of(Ascii.toLowerCase(text));
@@ -69,6 +70,19 @@ public final class KeySpellings {
         .filter(value -> value.kind() == SequenceValue.Kind.TIMESTAMP)
         .map(value -> Value.of("\0time " + value.number().stripTrailingZeros()))
         .orElse(cell);
+  }
+
+  /** Returns equal results for the spellings of one value, and for cells that can be one date. */
+  public static long hashCell(Value cell) {
+    KeyDate date = KeyDate.parseCell(cell);
+    byte[] bytes =
+        (date == null ? canonicalizeCell(cell) : Value.of(date.formatInvariant())).getBytes();
+    return Hashes.hashStable(bytes, 0, bytes.length);
+  }
+
+  /** {@code text} must match {@link #NUMBER}. */
+  static BigDecimal parseNumber(String text) {
+    return new BigDecimal(text.replace(",", "")).stripTrailingZeros();
   }
 
   /** Returns the digits after the point if they can number a line or a version, and otherwise 0. */

@@ -1,6 +1,5 @@
 package dev.fdrepair.distribution.cli;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -416,7 +415,8 @@ class FeedProcessTest {
     CLUSTER.writeFile("feed.csv", "id\n1/31/2026\n");
     CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
 
-    expectFailure("Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv"));
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv").stderr())
+        .contains("feed.csv:2", "'31.01.2026'");
   }
 
   @Test
@@ -427,7 +427,10 @@ class FeedProcessTest {
     String notices =
         runRepair(0, "--input DIR/in.csv --reference codes=DIR/codes.csv --output DIR/out.csv");
 
-    expectFailure("to contain", () -> assertThat(notices).contains("codes"));
+    assertThat(notices).contains("from codes` matches no row");
+    CLUSTER.writeFile("codes.csv", "zip,city\n01907,Salem\n");
+    assertThat(runRepair(0, "--input DIR/in.csv --reference codes=DIR/codes.csv --dry-run"))
+        .doesNotContain("matches");
   }
 
   @Test

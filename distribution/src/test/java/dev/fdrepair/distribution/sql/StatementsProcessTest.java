@@ -209,6 +209,22 @@ class StatementsProcessTest {
   }
 
   @Test
+  void copyReportsAnAcceptedKeySpelling() throws Exception {
+    sql.execute("CREATE TABLE spellings (id text PRIMARY KEY)");
+    sql.copyIn("COPY spellings FROM STDIN", "7\n007\n8\n9\n");
+    assertThat((Throwable) sql.connection().getWarnings()).isNull();
+
+    sql.copyIn("COPY spellings FROM STDIN", "008\n");
+    assertThat((Throwable) sql.connection().getWarnings()).hasMessageContaining("'008' beside");
+
+    sql.connection().clearWarnings();
+    sql.execute("SET client_min_messages = warning");
+    sql.copyIn("COPY spellings FROM STDIN", "009\n");
+    assertThat((Throwable) sql.connection().getWarnings()).isNull();
+    sql.execute("DROP TABLE spellings");
+  }
+
+  @Test
   void copyParsesQuotesAndLineTerminatorsLikePostgresql() throws Exception {
     sql.copyIn("COPY cells FROM STDIN CSV", "quote-1, \"a,\"\"b\"c,\"\"\rquote-2,\"\r\",\r");
 

@@ -2,9 +2,9 @@ package dev.fdrepair.server.load;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.load.KeySpellingCheck;
 import dev.fdrepair.client.load.LoadMethods;
@@ -14,13 +14,17 @@ import dev.fdrepair.client.load.proto.ComparedKey;
 import dev.fdrepair.client.load.proto.KeyCheckRequest;
 import dev.fdrepair.client.load.proto.KeyCheckResponse;
 import dev.fdrepair.client.load.proto.SpellingDifference;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.table.KeyDate;
 import dev.fdrepair.core.table.KeySpellings;
 import dev.fdrepair.storage.CanonicalKeyIndex;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,18 +36,33 @@ import java.util.stream.IntStream;
  */
 final class KeySpellingJoin {
   private static final long HASHES_PER_RANGE = 1 << 16;
-  private static final int HASHES_PER_KEY_READ = 2_048;
+  private static final long BYTES_PER_KEY_READ = 2 << 20;
+
+  /** The heap for an abbreviated cell and its copies in messages. */
+  private static final long BYTES_PER_CELL = 1 << 10;
+
   private static final long RESERVED_BYTES = 4 << 20;
 
   private final LoadContext context;
   private final AttemptId id;
   private final MemoryAccount memory;
+  private final long bytesPerKey;
+  private final boolean joinsStoredKeys;
   private final SpellingDifferences differences = new SpellingDifferences();
 
-  KeySpellingJoin(LoadContext context, AttemptId id, MemoryAccount memory) {
+  private record ParsedKey(ComparedKey message, List<Value> cells, List<Value> canonicalCells) {}
+
+  KeySpellingJoin(
+      LoadContext context,
+      AttemptId id,
+      MemoryAccount memory,
+      int keyColumnCount,
+      boolean joinsStoredKeys) {
     this.context = context;
     this.id = id;
     this.memory = memory;
+    this.joinsStoredKeys = joinsStoredKeys;
+    bytesPerKey = BYTES_PER_CELL * keyColumnCount;
   }
 
   static List<ByteString> encodeKey(List<Value> key) {
@@ -73,30 +92,51 @@ final class KeySpellingJoin {
                 IntStream.range(0, context.getShardCount())
                     .mapToObj(shard -> readIndex(shard, request))
                     .toList());
-    long[] hashes =
+    List<long[]> hashesByShard =
         shards.stream()
-            .flatMap(shard -> shard.getHashesList().stream())
+            .map(shard ->
+                Longs.concat(
+                    Longs.toArray(shard.getStoredHashesList()),
+                    Longs.toArray(shard.getInsertedHashesList())))
+            .toList();
+    long[] hashes = hashesByShard.stream().flatMapToLong(Arrays::stream).sorted().toArray();
+    long[] insertedHashes =
+        shards.stream()
+            .flatMap(shard -> shard.getInsertedHashesList().stream())
             .mapToLong(Long::longValue)
             .sorted()
             .toArray();
-    List<Long> repeatedHashes =
-        IntStream.range(1, hashes.length)
-            .filter(index -> hashes[index] == hashes[index - 1])
-            .mapToObj(index -> hashes[index])
-            .distinct()
-            .toList();
-    for (List<Long> batch : Lists.partition(repeatedHashes, HASHES_PER_KEY_READ)) {
-      compareKeys(shards, new LongOpenHashSet(batch));
+    LongSet batch = new LongOpenHashSet();
+    long batchBytes = 0;
+    int end = 0;
+    while (end < hashes.length) {
+      int start = end;
+      while (end < hashes.length && hashes[end] == hashes[start]) {
+        end++;
+      }
+      if (end - start > 1
+          && joinsStoredKeys == (Arrays.binarySearch(insertedHashes, hashes[start]) < 0)) {
+        batch.add(hashes[start]);
+        batchBytes += (end - start) * bytesPerKey;
+      }
+      if (batchBytes >= BYTES_PER_KEY_READ || (end == hashes.length && batchBytes > 0)) {
+        // The keys of one hash are read together, however many they are.
+        memory.resizeTo(Math.max(RESERVED_BYTES, batchBytes));
+        compareKeys(hashesByShard, batch);
+        batch.clear();
+        batchBytes = 0;
+      }
     }
   }
 
-  private void compareKeys(List<KeyCheckResponse> shards, LongSet hashes) {
+  private void compareKeys(List<long[]> hashesByShard, LongSet hashes) {
     List<CompletableFuture<KeyCheckResponse>> responses = new ArrayList<>();
-    for (int shard = 0; shard < shards.size(); shard++) {
+    for (int shard = 0; shard < hashesByShard.size(); shard++) {
       List<Long> shardHashes =
-          shards.get(shard).getHashesList().stream()
-              .filter(hash -> hashes.contains(hash.longValue()))
+          Arrays.stream(hashesByShard.get(shard))
+              .filter(hashes::contains)
               .distinct()
+              .boxed()
               .toList();
       if (!shardHashes.isEmpty()) {
         KeyCheckRequest.Builder request = KeyCheckRequest.newBuilder();
@@ -104,51 +144,85 @@ final class KeySpellingJoin {
         responses.add(readIndex(shard, request));
       }
     }
-    ListMultimap<List<Value>, ComparedKey> keysByValue =
+    ListMultimap<List<Long>, ParsedKey> keysByHashes =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (KeyCheckResponse response : context.calls().awaitAll(responses)) {
       for (ComparedKey key : response.getKeysList()) {
-        keysByValue.put(
-            key.getCellsList().stream()
-                .map(cell -> KeySpellings.canonicalizeCell(Value.wrap(cell.toByteArray())))
-                .toList(),
-            key);
+        List<Value> cells =
+            key.getCellsList().stream().map(cell -> Value.wrap(cell.toByteArray())).toList();
+        keysByHashes.put(
+            cells.stream().map(KeySpellings::hashCell).toList(),
+            new ParsedKey(key, cells, cells.stream().map(KeySpellings::canonicalizeCell).toList()));
       }
     }
-    for (List<ComparedKey> spellings : Multimaps.asMap(keysByValue).values()) {
+    for (List<ParsedKey> spellings : Multimaps.asMap(keysByHashes).values()) {
+      spellings.sort(Comparator.comparing(key -> !key.message.getStored()));
       for (int index = 1; index < spellings.size(); index++) {
-        for (ComparedKey earlier : spellings.subList(0, index)) {
-          differences.addDifference(comparePair(earlier, spellings.get(index)));
+        for (ParsedKey earlier : spellings.subList(0, index)) {
+          comparePair(earlier, spellings.get(index));
         }
       }
     }
   }
 
-  private static SpellingDifference comparePair(ComparedKey first, ComparedKey second) {
-    ComparedKey stored = first.getStored() ? first : second;
-    ComparedKey inserted = first.getStored() ? second : first;
-    int keyIndex = 0;
-    while (stored.getCells(keyIndex).equals(inserted.getCells(keyIndex))) {
-      keyIndex++;
+  /** If only one of the keys is stored, it is {@code first}. */
+  private void comparePair(ParsedKey first, ParsedKey second) {
+    List<Integer> differingIndexes = new ArrayList<>();
+    List<Integer> ambiguousIndexes = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < first.cells.size(); keyIndex++) {
+      if (!first.cells.get(keyIndex).equals(second.cells.get(keyIndex))) {
+        differingIndexes.add(keyIndex);
+      }
+      if (!first.canonicalCells.get(keyIndex).equals(second.canonicalCells.get(keyIndex))) {
+        KeyDate.Match match =
+            KeyDate.compareCells(first.cells.get(keyIndex), second.cells.get(keyIndex));
+        if (match == KeyDate.Match.NONE) {
+          return;
+        }
+        if (match == KeyDate.Match.POSSIBLE) {
+          ambiguousIndexes.add(keyIndex);
+        }
+      }
     }
-    String storedText = stored.getCells(keyIndex).toStringUtf8();
-    String insertedText = inserted.getCells(keyIndex).toStringUtf8();
+    boolean isAmbiguous = !ambiguousIndexes.isEmpty();
+    for (int keyIndex : isAmbiguous ? ambiguousIndexes : differingIndexes) {
+      differences.addDifference(describePair(first.message, second.message, keyIndex, isAmbiguous));
+    }
+  }
+
+  private static SpellingDifference describePair(
+      ComparedKey first, ComparedKey second, int keyIndex, boolean isAmbiguous) {
+    String firstText = first.getCells(keyIndex).toStringUtf8();
+    String secondText = second.getCells(keyIndex).toStringUtf8();
+    long cellPairHash = hashText(first.getCells(keyIndex)) + hashText(second.getCells(keyIndex));
     SpellingDifference.Builder difference =
         SpellingDifference.newBuilder()
             .setKeyIndex(keyIndex)
-            .setKind(classifyDifference(storedText, insertedText));
-    if (inserted.getStored() || stored.getLoaded()) {
-      return difference.setDistinctPairCount(1).build();
+            .setKind(
+                isAmbiguous
+                    ? SpellingDifference.Kind.AMBIGUOUS_DATE
+                    : classifyDifference(firstText, secondText));
+    if (second.getStored() || first.getLoaded()) {
+      return difference
+          .setDistinctPairCount(1)
+          .addDistinctCellPairs(cellPairHash)
+          .setHasStoredPair(second.getStored())
+          .setHasLoadedPair(first.getLoaded() && second.getLoaded())
+          .build();
     }
     return difference
         .setConflictCount(1)
-        .setStoredKey(stored)
-        .setInsertedKey(inserted)
-        .setMaxInsertedCounter(
-            insertedText.length() > storedText.length()
-                ? KeySpellings.parseCounter(insertedText)
-                : Long.MAX_VALUE)
+        .addConflictingCellPairs(cellPairHash)
+        .setStoredKey(first)
+        .setInsertedKey(second)
+        .setMaxCounter(
+            Math.max(KeySpellings.parseCounter(firstText), KeySpellings.parseCounter(secondText)))
+        .setInsertsShorterText(secondText.length() < firstText.length())
         .build();
+  }
+
+  private static long hashText(ByteString cell) {
+    return Hashes.hashStable(cell.toByteArray(), 0, cell.size());
   }
 
   private static SpellingDifference.Kind classifyDifference(String first, String second) {

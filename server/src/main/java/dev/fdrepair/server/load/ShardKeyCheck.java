@@ -25,11 +25,13 @@ final class ShardKeyCheck {
   private final LoadContext context;
   private final AttemptId id;
   private final int attempt;
+  private final int keyColumnCount;
   private final Executor executor;
   private final MemoryAccount memory;
   private final CanonicalKeyIndex index;
   private final CompletableFuture<KeyCheckResponse> summary;
   private @Nullable CompletableFuture<KeyCheckResponse> join;
+  private boolean joinsStoredKeys;
   private volatile boolean isCancelled;
 
   ShardKeyCheck(LoadContext context, AttemptId id, TableStore store, int attempt) {
@@ -39,8 +41,8 @@ final class ShardKeyCheck {
     executor = context.getScheduler().createBackgroundExecutor("load-key-index");
     memory = context.memory().openAccount(MemoryPool.LOADS);
     index = new CanonicalKeyIndex(store);
-    int keyColumnCount = store.getFiles().getSchema().keyColumns().size();
-    summary = CompletableFuture.supplyAsync(() -> buildIndex(keyColumnCount), executor);
+    keyColumnCount = store.getFiles().getSchema().keyColumns().size();
+    summary = CompletableFuture.supplyAsync(this::buildIndex, executor);
   }
 
   /** Returns this check, or its replacement if it has failed and a retry can succeed. */
@@ -62,7 +64,8 @@ final class ShardKeyCheck {
   /** Starts the step of {@code request} unless it has started, and polls it. */
   synchronized CompletableFuture<KeyCheckResponse> pollStep(KeyCheckRequest request) {
     if (request.hasJoinedKeyCount()) {
-      if (join == null) {
+      if (join == null || (request.getJoinsStoredKeys() && !joinsStoredKeys)) {
+        joinsStoredKeys = request.getJoinsStoredKeys();
         join = context.getScheduler().startBackgroundTask("load-key-join", () -> joinKeys(request));
       }
       return pollResult(join);
@@ -87,7 +90,7 @@ final class ShardKeyCheck {
         context.getScheduler(), result, KeyCheckResponse::getDefaultInstance);
   }
 
-  private KeyCheckResponse buildIndex(int keyColumnCount) {
+  private KeyCheckResponse buildIndex() {
     KeyCheckResponse.Builder response = KeyCheckResponse.newBuilder().setDone(true);
     for (int keyIndex = 0; keyIndex < keyColumnCount; keyIndex++) {
       response.addStoredColumnsBuilder();
@@ -115,7 +118,8 @@ final class ShardKeyCheck {
       return KeyCheckResponse.newBuilder()
           .setDone(true)
           .addAllDifferences(
-              new KeySpellingJoin(context, id, joinMemory)
+              new KeySpellingJoin(
+                      context, id, joinMemory, keyColumnCount, request.getJoinsStoredKeys())
                   .findDifferences(request.getShard(), request.getJoinedKeyCount()))
           .build();
     }
@@ -127,9 +131,11 @@ final class ShardKeyCheck {
     }
     KeyCheckResponse.Builder response = KeyCheckResponse.newBuilder().setDone(true);
     if (request.hasHashRange()) {
-      response.addAllHashes(
-          index.readHashes(
-              request.getHashRange().getFirstHash(), request.getHashRange().getEndHash()));
+      long firstHash = request.getHashRange().getFirstHash();
+      long endHash = request.getHashRange().getEndHash();
+      response
+          .addAllStoredHashes(index.readHashes(firstHash, endHash, /* isInserted= */ false))
+          .addAllInsertedHashes(index.readHashes(firstHash, endHash, /* isInserted= */ true));
     }
     for (CanonicalKeyIndex.IndexedKey key :
         index.readKeys(request.getKeyHashes().getHashesList())) {

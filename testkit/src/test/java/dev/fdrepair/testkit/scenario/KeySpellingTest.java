@@ -13,6 +13,7 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -36,9 +37,24 @@ class KeySpellingTest {
     "1 1.0 2 3, 1.0 2.0 3.0, (2 in all)",
     "1001 7, '1,001', 1001",
     "01/10/2024, 1/10/2024, 01/10/2024",
-    "2024-01-10, 10/01/2024, dates like",
-    "2024-01-10, 45301, dates like",
-    "10-Jan-24, 2024-01-10, dates like",
+    "2024-01-10, 11/01/2024, dates like",
+    "2024-01-10, 45302, dates like",
+    "10-Jan-24, 2024-01-11, dates like",
+    "2024-01-10, 10/01/2024, another row",
+    "2024-01-10, 45301, another row",
+    "10-Jan-24, 2024-01-10, another row",
+    "2024-01-10, 2024-01-11 1/10/2024, another row",
+    "2024-01-10, 2024-01-11 45301, another row",
+    "2024-01-10, 2024-01-11 20240110, another row",
+    "2024-01-31 1/30/2024, 1/31/2024, another row",
+    "31.01.2026, 1/31/2026, another row",
+    "02.01.2026, 1/2/2026, another row",
+    "02.01.2026, 2.1.2026, another row",
+    "31/01/2026, 01/31/2026, another row",
+    "1/31/2026, 1/31/26, another row",
+    "2026/01/31, 31-Jan-26, another row",
+    "31-JAN-26, 31-Jan-26, another row",
+    "Jan-31-2026, 20260131, another row",
     "1 2, 3.0 4.0, integers like"
   })
   void refusesAnotherSpelling(String storedKeys, String feedKeys, String expectedMessage) {
@@ -58,6 +74,15 @@ class KeySpellingTest {
     "2024-01-10, 2024-01-11 99999, 0",
     "2024-01-10, unknown, 0",
     "1970-01-01T00:00:01Z, 1, 0",
+    "1/2/2026, 2/1/2026 1/13/2026 1/2/1926, 0",
+    "01.02.2026 unknown 7, 02.01.2026, 0",
+    "2026-01-02 1/31/2026, 2026-02-01, 0",
+    "1/2/2026 2025-12-31, 2/1/2026, 0",
+    "46053 46024 1.0, 20260131 46054, 0",
+    "1.13.20 1-13-20, 13.1.20 13-1-20, 0",
+    "2026-01-02 1/31/2026, 2/1/2026, 1",
+    "1.10 2.10 3.2, 1.1 2.1 3.10, 1",
+    "1 01 3 04 5, 2 02 03 4 05, 1",
     "7 007 8, 008, 1",
     "1.1 1.10 2.1 3.1, 2.10 3.10, 1",
     "1.1 1.10 2.10, 2.1, 1",
@@ -69,6 +94,50 @@ class KeySpellingTest {
 
     assertThat(loadKeys(feedKeys.split(" ", -1)).notices()).hasSize(expectedNoticeCount);
     assertThat(readKeys()).containsOnly((storedKeys + " " + feedKeys).split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2026-01-31 14:30:00, 1/31/2026 2:30 PM", "1/2/2026 09:30:00, 1/2/2026 9:30"})
+  void refusesAnotherFormatOfATime(String storedKey, String feedKey) {
+    var _ = loadKeys(storedKey);
+
+    assertThatThrownBy(() -> loadKeys(feedKey)).hasMessageContaining("another row");
+  }
+
+  @Test
+  void onePairOfCellsInManyRowsDoesNotJustifyOtherPairs() {
+    var _ = loadCompositeKeys("7,a", "007,a", "7,b", "007,b", "007,c", "008,a", "009,a");
+
+    assertThatThrownBy(() -> loadCompositeKeys("8,a", "9,a")).hasMessageContaining("(2 in all)");
+    assertThat(loadCompositeKeys("7,c").notices()).hasSize(1);
+  }
+
+  @Test
+  void readsStoredSpellingsOnlyAfterAConflictAndInBoundedBatches() {
+    var _ =
+        loadKeys(
+            IntStream.range(0, 60_000)
+                .mapToObj(i -> "0".repeat(i % 10) + (1 + i / 10))
+                .toArray(String[]::new));
+    var readCount = new AtomicInteger();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestListener(
+            name -> readCount.addAndGet(name.equals("load.read_key_index") ? 1 : 0));
+
+    assertThat(loadKeys("-1").notices()).isEmpty();
+    int hashReadCount = readCount.getAndSet(0);
+    assertThatThrownBy(() -> loadKeys("1.0")).hasMessageContaining("another row");
+
+    assertThat(readCount.get() - 2 * hashReadCount).isGreaterThan(60_000 / 2_048);
+  }
+
+  @Test
+  void pairInOneColumnDoesNotJustifyAnotherColumn() {
+    var _ = loadCompositeKeys("7,1", "007,1", "8,87");
+
+    assertThatThrownBy(() -> loadCompositeKeys("008,87.0")).hasMessageContaining("'8,87'");
   }
 
   @Test
@@ -96,6 +165,17 @@ class KeySpellingTest {
         .hasMessageContainingAll("row 2", "'99999.0'");
     assertThat(fixture.cluster.getProcess(nodeId).isAlive()).isFalse();
     assertThat(loadKeys("1", "99999.0", "-1").notices()).isEmpty();
+  }
+
+  private LoadResult loadCompositeKeys(String... keys) {
+    return fixture
+        .client
+        .getLoader()
+        .loadRows(
+            LoadRequest.of(TABLE, COLUMNS, List.of()),
+            new ListRowSource(
+                COLUMNS, Stream.of(keys).map(key -> List.of(key.split(",", -1))).toList()),
+            _ -> {});
   }
 
   private LoadResult loadKeys(String... keys) {

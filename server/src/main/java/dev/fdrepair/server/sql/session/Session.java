@@ -19,6 +19,7 @@ import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class Session implements AutoCloseable {
   private final NamedObjects<PreparedStatement> statements;
   private final NamedObjects<Portal> portals;
   private final SessionMemory memory;
+  private final List<String> pendingNotices = new ArrayList<>();
 
   /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
   private final SequencedMap<String, OpenTable> tablesByName = new LinkedHashMap<>();
@@ -87,6 +89,20 @@ public final class Session implements AutoCloseable {
 
   public FdRepairClient getClient() {
     return client;
+  }
+
+  /** Queues {@code notices} for the end of the batch, unless client_min_messages excludes them. */
+  public void addNotices(List<String> notices) {
+    String level = transaction.getSettings().getValue(Setting.CLIENT_MIN_MESSAGES);
+    if (!level.equalsIgnoreCase("warning") && !level.equalsIgnoreCase("error")) {
+      pendingNotices.addAll(notices);
+    }
+  }
+
+  public List<String> drainNotices() {
+    List<String> notices = List.copyOf(pendingNotices);
+    pendingNotices.clear();
+    return notices;
   }
 
   public SessionMemory getMemory() {

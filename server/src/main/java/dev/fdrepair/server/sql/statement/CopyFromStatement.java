@@ -40,11 +40,13 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
                   table.table().getDescriptor(),
                   expectedTable -> {
                     session.getMemory().getMessageAccount().resizeTo(loadBytes);
-                    session
-                        .getClient()
-                        .getLoader()
-                        .withExpectedTable(expectedTable)
-                        .loadRows(request, source, _ -> {});
+                    session.addNotices(
+                        session
+                            .getClient()
+                            .getLoader()
+                            .withExpectedTable(expectedTable)
+                            .loadRows(request, source, _ -> {})
+                            .notices());
                   });
           return rowCount;
         });

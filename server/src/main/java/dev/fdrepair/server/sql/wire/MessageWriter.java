@@ -61,15 +61,27 @@ final class MessageWriter implements AutoCloseable {
 
   /** {@code severity} is ERROR, or FATAL if the connection then ends. */
   void writeError(String severity, SqlException error) {
-    writeMessage(
+    writeDiagnostic(
         Response.ERROR,
+        severity,
+        error.getState().getCode(),
+        Abbreviations.truncateText(error.getMessage(), MAX_ERROR_LENGTH));
+  }
+
+  void writeNotice(String notice) {
+    writeDiagnostic(
+        Response.NOTICE, "NOTICE", "00000", Abbreviations.truncateText(notice, MAX_ERROR_LENGTH));
+  }
+
+  private void writeDiagnostic(
+      Response response, String severity, String sqlState, String message) {
+    writeMessage(
+        response,
         body -> {
           writeString(body.writeByte('S'), severity);
           writeString(body.writeByte('V'), severity);
-          writeString(body.writeByte('C'), error.getState().getCode());
-          writeString(
-              body.writeByte('M'),
-              Abbreviations.truncateText(error.getMessage(), MAX_ERROR_LENGTH));
+          writeString(body.writeByte('C'), sqlState);
+          writeString(body.writeByte('M'), message);
           body.writeByte(0);
         });
   }

@@ -160,6 +160,7 @@ final class QueryLoop {
   }
 
   private void reportReadiness() {
+    session.drainNotices().forEach(output::writeNotice);
     Transaction.State state = session.getTransaction().getState();
     char status =
         switch (state) {

@@ -12,6 +12,7 @@ enum Response {
   COPY_OUT('H'),
   EMPTY_QUERY('I'),
   BACKEND_KEY_DATA('K'),
+  NOTICE('N'),
   AUTHENTICATION('R'),
   PARAMETER_STATUS('S'),
   ROW_DESCRIPTION('T'),
