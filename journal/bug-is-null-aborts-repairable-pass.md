@@ -9,14 +9,12 @@ from a reference table. A state in the rows repairs the table. The pass aborted 
 **Cause.** `ProtectedConflicts.checkRepairExists` ran before any vote and assumed that only a NULL takes a row out of a rule.
 The fallback could restore a row's own value, but not use that of its group.
 
-**Fix.** The early check skips a rule whose `is null` column another rule determines, so the votes can fill it. That alone failed
-where NULL has the majority and wins the vote. A fallback that would abort therefore takes the value that the pass has cleared in
-that group, if there was only one (`FillValues`). A pass that committed before takes no further round. On 4,000 random tables with
-`is null`, references and protected columns, each pass committed or aborted with one of the documented messages.
+**Fix.** The early check skips a rule whose `is null` column another rule determines, so the votes can fill it. Taking a value
+that lost the vote [destroyed correct cells](bug-is-null-fill-deletes-live-row.md) and was undone.
 
 **Open.** If no rule supplies a value, the pass still aborts and changes nothing. Any value would satisfy the rules, but it would be
 invented: under `where deleted_at is null`, a date copied from another row marks a live row as deleted. It also aborts if NULL has
-won against several values.
+won the vote.
 
 **Test.** `RepairDecisionTest.filledCellResolvesAConflictOfProtectedColumns` and
 `TerminationTest.valueOfAnotherRuleTakesProtectedRowsOutOfAnIsNullRule` fail without the fix.

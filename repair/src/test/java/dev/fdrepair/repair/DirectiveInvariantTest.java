@@ -184,6 +184,20 @@ class DirectiveInvariantTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 26})
+  void historiesThatTheSampleMissesAreComparedWithEachOther(int priceCount) {
+    var table = new VersionedTable("sku price day", "sku -> price", "prefer latest day for price");
+    table.addRows(
+        5 * priceCount, row -> "%d %d.50 %d".formatted(11111 + row % 5, 20 + row, row + 1));
+    table.addRows(100_000, row -> "%d %d.50 1".formatted(20_000 + row / 4, row / 4 % 500));
+
+    assertThat(listLimitBreaches(table, 0.9)).isEmpty();
+    table.runPass();
+
+    assertThat(table.getRow(0)).startsWith("11111 ");
+  }
+
   @Test
   void defaultKeyIsClearedAmongLargerGroups() {
     var table =

@@ -63,8 +63,8 @@ class TerminationTest {
   @ParameterizedTest
   @CsvSource({
     "5, 0, 'zip, city'",
-    "1, 40, 'zip, city'",
-    "1, 40, 'zip, city, county'",
+    "40, 1, 'zip, city'",
+    "40, 1, 'zip, city, county'",
     "5, 0, 'zip, city, county'"
   })
   void valueOfAnotherRuleTakesProtectedRowsOutOfAnIsNullRule(
@@ -84,6 +84,27 @@ class TerminationTest {
 
     assertThat(table.getRows().subList(0, 2)).anyMatch(row -> row.endsWith(" MA"));
     assertThat(table.runPass()).isEmpty();
+  }
+
+  @Test
+  void valueThatLostTheVoteTakesNoRowOutOfAnIsNullRule() {
+    var table =
+        new VersionedTable(
+                "customer deleted zip city",
+                "customer -> deleted",
+                "zip -> city where deleted is null",
+                "protect zip, city")
+            .addRows(
+                200,
+                row ->
+                    "c%d %s z%d city%d"
+                        .formatted(
+                            row / 10,
+                            row == 9 ? "2020-01-01" : "-",
+                            row / 5,
+                            row == 0 ? 99 : row / 5));
+
+    assertThatThrownBy(table::runPass).hasMessageContaining("zip -> city");
   }
 
   @Test

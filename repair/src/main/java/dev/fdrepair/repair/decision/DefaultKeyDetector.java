@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Comparators;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
@@ -42,7 +43,7 @@ public final class DefaultKeyDetector {
   /** One other group with many values may be that of another default key. */
   private static final int MIN_SIMILAR_HISTORY_COUNT = 2;
 
-  private static final DefaultKeyDetector EMPTY = new DefaultKeyDetector(List.of());
+  private static final DefaultKeyDetector EMPTY = new DefaultKeyDetector(List.of(), List.of());
 
   private static final Reduction<List<SampledGroup>> UNION =
       new Reduction<>(
@@ -62,13 +63,22 @@ public final class DefaultKeyDetector {
               .toListCodec(),
           (left, right) -> Stream.concat(left.stream(), right.stream()).toList());
 
+  private static final Reduction<List<SampledGroup>> LONGEST_HISTORIES =
+      new Reduction<>(
+          UNION.codec(),
+          (left, right) -> selectLongestHistories(UNION.combiner().apply(left, right)));
+
   /** The {@code valueCount} is 0 unless the group {@linkplain #mayBeHistory may be a history}. */
   private record SampledGroup(int ruleIndex, long keyHash, long rowCount, long valueCount) {}
 
   /** The sampled groups whose keys resemble no default, in ascending order of their row counts. */
   private final Map<Integer, List<SampledGroup>> samplesByRule;
 
-  private DefaultKeyDetector(List<SampledGroup> samples) {
+  /** Of all groups whose keys resemble no default, those with the most values under each rule. */
+  private final List<SampledGroup> longestHistories;
+
+  private DefaultKeyDetector(List<SampledGroup> samples, List<SampledGroup> longestHistories) {
+    this.longestHistories = longestHistories;
     samplesByRule =
         samples.stream()
             .distinct()
@@ -113,7 +123,8 @@ public final class DefaultKeyDetector {
       }
     }
     return new DefaultKeyDetector(
-        UNION.reduceAll(exchange, measureGroups(counter, keys, rules, groups)));
+        UNION.reduceAll(exchange, measureGroups(counter, keys, rules, groups)),
+        LONGEST_HISTORIES.reduceAll(exchange, findLongestHistories(groups)));
   }
 
   /** Whether only a directive keeps {@code group} from indicating a placeholder. */
@@ -140,7 +151,17 @@ public final class DefaultKeyDetector {
   /** Whether {@code valueCount} is far above the row count of each usual group of {@code rule}. */
   boolean isOutlier(Rule rule, long valueCount) {
     List<SampledGroup> samples = listUsualGroups(rule);
-    return !samples.isEmpty() && valueCount > OUTLIER_SIZE_RATIO * samples.getLast().rowCount;
+    return !samples.isEmpty()
+        && valueCount > OUTLIER_SIZE_RATIO * samples.getLast().rowCount
+        && !isUsualHistory(rule, valueCount);
+  }
+
+  /** Whether too many groups for outliers have half as many values. A sample may miss them all. */
+  private boolean isUsualHistory(Rule rule, long valueCount) {
+    return longestHistories.stream()
+            .filter(other -> other.ruleIndex == rule.index() && 2 * other.valueCount >= valueCount)
+            .count()
+        > MAX_OUTLIER_COUNT;
   }
 
   /** Whether other groups have half as many values, or most have exactly as many rows. */
@@ -148,7 +169,8 @@ public final class DefaultKeyDetector {
     List<SampledGroup> samples = listUsualGroups(rule);
     long rowCount = group.summary().rowCount();
     long valueCount = countValues(group, rule);
-    return samples.stream().filter(other -> 2 * other.valueCount >= valueCount).count()
+    return isUsualHistory(rule, valueCount)
+        || samples.stream().filter(other -> 2 * other.valueCount >= valueCount).count()
             >= MIN_SIMILAR_HISTORY_COUNT
         || 2 * samples.stream().filter(other -> other.rowCount == rowCount).count()
             > samples.size();
@@ -191,6 +213,36 @@ public final class DefaultKeyDetector {
               valueCountsByHash.getOrDefault(hashes[i], 0L)));
     }
     return samples;
+  }
+
+  private static List<SampledGroup> findLongestHistories(List<GroupRows> groups) {
+    List<SampledGroup> histories = new ArrayList<>();
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        if (mayBeHistory(group, rule)
+            && !NullMarkers.resemblesDefaultKey(group.key().values().getFirst())) {
+          histories.add(
+              new SampledGroup(
+                  rule.index(),
+                  hashKey(rule, group.key()),
+                  group.summary().rowCount(),
+                  countValues(group, rule)));
+        }
+      }
+    }
+    return selectLongestHistories(histories);
+  }
+
+  private static List<SampledGroup> selectLongestHistories(List<SampledGroup> histories) {
+    Comparator<SampledGroup> order =
+        Comparator.comparingLong(SampledGroup::valueCount).thenComparingLong(SampledGroup::keyHash);
+    Map<Integer, List<SampledGroup>> historiesByRule =
+        histories.stream()
+            .distinct()
+            .collect(
+                Collectors.groupingBy(
+                    SampledGroup::ruleIndex, Comparators.greatest(MAX_OUTLIER_COUNT + 1, order)));
+    return historiesByRule.values().stream().flatMap(List::stream).toList();
   }
 
   private static long countValues(GroupRows group, Rule rule) {

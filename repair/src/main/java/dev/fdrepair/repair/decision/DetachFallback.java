@@ -67,7 +67,6 @@ final class DetachFallback {
   private final RuleIndex rules;
   private final DetachCut cut;
   private final FallbackStates states;
-  private final FillValues fillValues;
 
   /**
    * Describes the first conflict of forced values that a step has found since the latest rewrite.
@@ -79,7 +78,6 @@ final class DetachFallback {
     this.cut = cut;
     rules = context.rules();
     states = new FallbackStates(context);
-    fillValues = new FillValues(context);
   }
 
   /**
@@ -173,7 +171,6 @@ final class DetachFallback {
       List<ChangedCell> cells =
           listLostCells(
               row, winners, dispute -> addConflict(row, dispute, constraints.apply(dispute)));
-      requestFillValues(row);
       addForcedCells(row, cells, result::addAffectedGroup);
       for (ChangedCell cell : cells) {
         List<CellRewrite> rewrites = List.of(createRewrite(row, cell));
@@ -182,11 +179,6 @@ final class DetachFallback {
         recordState(row, cell, iteration);
       }
     }
-  }
-
-  /** Returns whether the next steps have further {@link FillValues}. Collective. */
-  boolean collectFillValues() {
-    return fillValues.collectValues();
   }
 
   /** Returns the error of a pass whose latest steps could not change any row. Collective. */
@@ -204,16 +196,6 @@ final class DetachFallback {
         (isProven ? "no repair exists" : "the pass found no repair")
             + ": protected columns and reference tables demand different values under "
             + SortedLists.LEAST_VALUE.reduceAll(context.exchange(), conflictMessage).getFirst());
-  }
-
-  private void requestFillValues(DisputedRow row) {
-    for (Dispute dispute : row.getDisputes()) {
-      for (int input : rules.getInputs(dispute.getGroup().getDeterminant())) {
-        if (row.getValue(input) == null && isConstraint(row, dispute)) {
-          fillValues.requestValue(row.getIndex(), input);
-        }
-      }
-    }
   }
 
   private void addConflict(DisputedRow row, Dispute dispute, @Nullable Constraint constraint) {
@@ -294,8 +276,8 @@ final class DetachFallback {
     if (input == RuleIndex.NONE) {
       return null;
     }
-    return new ChangedCell(
-        input, new Target(findClearedValue(row, input), true), group, rule, loserCount);
+    Value snapshotValue = rules.getTable().getSnapshot().getValue(row.getIndex(), input);
+    return new ChangedCell(input, new Target(snapshotValue, true), group, rule, loserCount);
   }
 
   private int chooseInput(DisputedRow row, int determinant) {
@@ -303,24 +285,18 @@ final class DetachFallback {
   }
 
   /**
-   * Returns a column under {@code is null} in which the pass has cleared the value of the row or of
-   * its group, or {@link RuleIndex#NONE}. Only a row whose dependent is forced leaves a group by
-   * restoring that value.
+   * Returns a column under {@code is null} in which the pass has cleared the row's value, or {@link
+   * RuleIndex#NONE}. Only a row whose dependent is forced leaves a group by restoring that value.
    */
   private int findRestorableInput(DisputedRow row, Dispute dispute) {
     for (int input : rules.getInputs(dispute.getGroup().getDeterminant())) {
       if (row.getValue(input) == null
-          && isForced(row, dispute.getColumn())
-          && findClearedValue(row, input) != null) {
+          && rules.getTable().getSnapshot().getValue(row.getIndex(), input) != null
+          && isForced(row, dispute.getColumn())) {
         return input;
       }
     }
     return RuleIndex.NONE;
-  }
-
-  private @Nullable Value findClearedValue(DisputedRow row, int column) {
-    Value value = rules.getTable().getSnapshot().getValue(row.getIndex(), column);
-    return value != null ? value : fillValues.findValue(row.getIndex(), column);
   }
 
   private boolean isForced(DisputedRow row, int column) {
