@@ -14,8 +14,8 @@ Only a change ends a mark, and a load that repeats the value that passes replace
 (`CellHistory.isRepeatedLoad`). A write of the same values between the marker and the commit of a reject keeps the mark
 too.
 
-Writes are applied to marks when layers are merged, so after an upgrade a mark that an unmerged write had ended can
-return. A pass's rewrite therefore removes the cell's mark, which keeps such a mark off a value that nobody confirmed. A
+Writes are applied to marks when layers are merged, so after an upgrade a mark that an unmerged write had ended
+[could return](bug-upgrade-revives-exception.md). A pass's rewrite therefore removes the cell's mark, which keeps such a mark off a value that nobody confirmed. A
 history forgets replaced values of over 512 bytes, so a load that repeats such a determinant still ends the mark.
 
 ## Test

@@ -77,6 +77,13 @@ record CellWrites(
     return laterEdits.isEmpty() ? first.value() : laterEdits.getLast().newValue();
   }
 
+  /** Returns the position at which {@link #applyWrites} first changes {@code row}, or 0. */
+  long findChangePosition(MergedRow row) {
+    return Objects.equals(row.getValue(getColumn()), first.value())
+        ? lastEditPosition
+        : firstStamp.position();
+  }
+
   CellWrites withWrite(@Nullable Value value, WriteStamp stamp) {
     Value oldValue = getLastValue();
     if (Objects.equals(value, oldValue)) {
@@ -113,6 +120,7 @@ record CellWrites(
       var columns = new BitSet();
       columns.set(column);
       history.recordWrite(columns, lastPosition);
+      history.endLegacyExceptions(column, firstStamp.position());
     });
   }
 

@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stamp the position of the marker and the time of the commit
  */
-record CommittedPatch(Patch patch, WriteStamp stamp) implements Overlay {
+record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) implements Overlay {
+  CommittedPatch(Patch patch, WriteStamp stamp) {
+    this(patch, stamp, patch.formatVersion());
+  }
+
   CommittedPatch withCommitTime(long time) {
-    return new CommittedPatch(patch, new WriteStamp(stamp.position(), time));
+    return new CommittedPatch(patch, new WriteStamp(stamp.position(), time), formatVersion);
   }
 
   @Override
@@ -48,6 +52,7 @@ record CommittedPatch(Patch patch, WriteStamp stamp) implements Overlay {
   @Override
   public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
     if (row != null) {
+      row.setFormatVersion(formatVersion);
       for (Patch.Entry entry : patch.findEntries(key)) {
         row.rewriteCell(PatchFormat.readEffect(entry.segment(), entry.row()), stamp);
       }
@@ -65,6 +70,7 @@ record CommittedPatch(Patch patch, WriteStamp stamp) implements Overlay {
         while (pair < matches.getCount()) {
           int targetRow = matches.getTargetRow(pair);
           MergedRow row = MergedRow.forMerge(new RowLocation(target, targetRow));
+          row.setFormatVersion(formatVersion);
           for (; pair < matches.getCount() && matches.getTargetRow(pair) == targetRow; pair++) {
             row.rewriteCell(PatchFormat.readEffect(entries, matches.getSourceRow(pair)), stamp);
           }

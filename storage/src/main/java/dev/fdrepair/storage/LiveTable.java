@@ -56,7 +56,14 @@ final class LiveTable {
     return memtable.applyChanges(key, layers.findRow(key));
   }
 
-  void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp) {
+  void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp, int formatVersion) {
+    if (memtable.formatVersion() != formatVersion) {
+      sealMemtable();
+      memtable.setFormatVersion(formatVersion);
+    }
+    if (scanned != null && scanned.laterWrites().formatVersion() != formatVersion) {
+      scanned = null;
+    }
     boolean isPacked =
         (isWriteBacklogFull() || files.getMemory().getAvailableBytes(MemoryPool.REPLICATION) < 0)
             && cells.size() >= MIN_PACKED_CELL_COUNT;

@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the columns that it writes; the others are NULL in {@code rows}
  */
-record Load(SegmentList rows, BitSet columns, Optional<IfNewerCondition> condition)
+record Load(
+    SegmentList rows, BitSet columns, Optional<IfNewerCondition> condition, int formatVersion)
     implements Overlay {
   Load withCommit(WriteStamp commit) {
-    return new Load(rows.withCommit(commit), columns, condition);
+    return new Load(rows.withCommit(commit), columns, condition, formatVersion);
   }
 
   @Override
@@ -122,6 +123,7 @@ record Load(SegmentList rows, BitSet columns, Optional<IfNewerCondition> conditi
         return false;
       }
     }
+    row.setFormatVersion(formatVersion);
     for (int column = changedColumns.nextSetBit(0);
         column >= 0;
         column = changedColumns.nextSetBit(column + 1)) {

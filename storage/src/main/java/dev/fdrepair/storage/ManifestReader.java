@@ -103,15 +103,25 @@ final class ManifestReader {
     String fileName = layer.getFileName();
     if (FileKind.MEMTABLE.matchesName(fileName)) {
       Memtable memtable = Memtable.readFile(files, fileName);
+      if (layer.hasFormatVersion()) {
+        memtable.setFormatVersion(layer.getFormatVersion());
+      }
       if (hasReadLiveLayers) {
         memtable.unloadWrites();
       }
       return memtable;
     }
     if (FileKind.PATCH.matchesName(fileName)) {
-      return new CommittedPatch(Patch.open(files, fileName), decodeStamp(layer));
+      Patch patch = Patch.open(files, fileName);
+      return new CommittedPatch(
+          patch,
+          decodeStamp(layer),
+          layer.hasFormatVersion() ? layer.getFormatVersion() : patch.formatVersion());
     }
-    return readList(layer);
+    Load load = readList(layer);
+    return layer.hasFormatVersion()
+        ? new Load(load.rows(), load.columns(), load.condition(), layer.getFormatVersion())
+        : load;
   }
 
   private Load readList(StoredLayer layer) {

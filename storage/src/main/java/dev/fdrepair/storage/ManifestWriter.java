@@ -64,15 +64,17 @@ final class ManifestWriter {
     }
     layers
         .overlays()
-        .forEach(overlay -> stored.addOverlays(encodeLayer(overlay.fileName(), overlay.stamp())));
+        .forEach(overlay ->
+            stored.addOverlays(
+                encodeLayer(overlay.fileName(), overlay.stamp())
+                    .setFormatVersion(overlay.formatVersion())));
     return stored.build();
   }
 
-  private static StoredLayer encodeLayer(String fileName, WriteStamp stamp) {
+  private static StoredLayer.Builder encodeLayer(String fileName, WriteStamp stamp) {
     return StoredLayer.newBuilder()
         .setFileName(fileName)
         .setPosition(stamp.position())
-        .setTime(stamp.time())
-        .build();
+        .setTime(stamp.time());
   }
 }

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.FileKind;
@@ -42,6 +43,7 @@ final class Memtable implements Overlay {
   private volatile @Nullable Map<PrimaryKey, MemtableRow> loadedWrites = new LinkedHashMap<>();
 
   private Supplier<@Nullable Map<PrimaryKey, MemtableRow>> reloadedWrites = () -> null;
+  private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
   private int keyCount;
   private long heapBytes;
 
@@ -59,6 +61,7 @@ final class Memtable implements Overlay {
 
   private static Memtable decodeFile(Schema schema, FramedFile file) {
     var memtable = new Memtable(schema, file.getName());
+    memtable.formatVersion = file.getFormatVersion();
     file.visitMetadataElements(
         MemtableMetadata.ROWS_FIELD_NUMBER,
         StoredRowDelta.parser(),
@@ -128,6 +131,7 @@ final class Memtable implements Overlay {
     var copy = new Memtable(schema, fileName);
     copy.getWrites().putAll(getWrites());
     copy.keyCount = keyCount;
+    copy.formatVersion = formatVersion;
     return copy;
   }
 
@@ -150,6 +154,16 @@ final class Memtable implements Overlay {
   }
 
   @Override
+  public int formatVersion() {
+    return formatVersion;
+  }
+
+  /** Must precede the first write and the first read. */
+  void setFormatVersion(int version) {
+    formatVersion = version;
+  }
+
+  @Override
   public long estimateKeyCount() {
     return keyCount;
   }
@@ -162,6 +176,9 @@ final class Memtable implements Overlay {
   @Override
   public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
     MemtableRow writes = getWrites().get(key);
+    if (writes != null && row != null) {
+      row.setFormatVersion(formatVersion);
+    }
     return writes == null ? row : writes.getWrites().applyWrites(schema, key, row);
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -33,6 +34,7 @@ final class MergedRow {
   private @Nullable Cell @Nullable [] changedCells;
   private @Nullable HistoryRecord history;
   private long changedByteCount;
+  private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
 
   /** What a point read has not yet applied to the history, because it rarely needs it. */
   private @Nullable List<Consumer<HistoryRecord>> deferredUpdates;
@@ -126,6 +128,19 @@ final class MergedRow {
     deferredUpdates.add(update);
   }
 
+  /** Sets the {@link Overlay#formatVersion} of the following changes. */
+  void setFormatVersion(int version) {
+    if (version != formatVersion) {
+      formatVersion = version;
+      updateHistory(record -> record.setFormatVersion(version));
+    }
+  }
+
+  /** Whether a change of one cell can update the mark of another. */
+  boolean updatesExceptions() {
+    return recordsChanges && getHistory().hasException();
+  }
+
   /** Whether the history may differ from that of the source. */
   boolean hasOwnHistory() {
     return history != null;
@@ -204,11 +219,10 @@ final class MergedRow {
     changedByteCount += cell.getByteCount();
   }
 
-  /** A write of the value that a reject restores is no change, because it follows the reject. */
   private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {
     return effect.exception() != null
         && Objects.equals(getValue(effect.column()), effect.newValue())
-        && (effect.isUndo() || !getHistory().isChangedAfter(effect.column(), markerPosition));
+        && getHistory().canMarkWrittenCell(effect.column(), markerPosition, effect.isUndo());
   }
 
   private void restoreCell(Cell cell, WriteStamp stamp) {

@@ -13,6 +13,12 @@ sealed interface Overlay permits Memtable, Load, CommittedPatch {
   /** Returns the position and the time that the file itself does not contain, or NONE. */
   WriteStamp stamp();
 
+  /**
+   * Returns the {@code STORAGE_FILE} version of the release that made these changes. They end the
+   * exceptions that they ended under that release, whichever release merges them.
+   */
+  int formatVersion();
+
   /** Returns an upper bound on the number of keys. */
   long estimateKeyCount();
 

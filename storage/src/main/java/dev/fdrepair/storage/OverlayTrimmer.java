@@ -48,7 +48,8 @@ final class OverlayTrimmer implements BackgroundJob.Step {
       }
       String fileName =
           ReadScope.readVerified(() -> writeTrimmedCopy(overlay.patch(), newFileNames));
-      var copy = new CommittedPatch(Patch.open(files, fileName), overlay.stamp());
+      var copy =
+          new CommittedPatch(Patch.open(files, fileName), overlay.stamp(), overlay.formatVersion());
       synchronized (state) {
         state.replaceOverlay(overlay.fileName(), copy);
       }

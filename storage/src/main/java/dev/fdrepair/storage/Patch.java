@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -9,8 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A patch file, whose rewrites are numbered in file order. Immutable. */
-record Patch(String fileName, List<Segment> segments, DecisionBlocks decisionBlocks) {
-  static final Patch EMPTY = new Patch(PatchWriter.NO_FILE, List.of(), DecisionBlocks.EMPTY);
+record Patch(
+    String fileName, List<Segment> segments, DecisionBlocks decisionBlocks, int formatVersion) {
+  static final Patch EMPTY =
+      new Patch(
+          PatchWriter.NO_FILE,
+          List.of(),
+          DecisionBlocks.EMPTY,
+          FormatVersion.STORAGE_FILE.getCurrent());
 
   /** The rewrite with the number {@code index}, which is one row of a segment. */
   record Entry(int index, Segment segment, int row) {}
@@ -26,7 +33,8 @@ record Patch(String fileName, List<Segment> segments, DecisionBlocks decisionBlo
     return new Patch(
         file.getName(),
         Segment.readSegments(file, PatchFormat.createLayout(schema)),
-        DecisionBlocks.of(file));
+        DecisionBlocks.of(file),
+        file.getFormatVersion());
   }
 
   boolean isEmpty() {

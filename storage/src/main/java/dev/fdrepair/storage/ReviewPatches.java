@@ -5,6 +5,7 @@ import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.MarkedCell;
 import dev.fdrepair.core.table.RewriteReason;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +48,7 @@ public final class ReviewPatches {
         CellRewrite rewrite = log.getEntry(index).rewrite();
         MergedRow row = snapshot.findRowWithHistory(rewrite.key());
         long markerPosition = log.getMarkerPosition();
-        if (row == null || hasChangedDeterminant(row, rewrite, log)) {
+        if (row == null || hasChangedDeterminant(row, rewrite, log, isDryRun, new BitSet())) {
           skippedCount++;
         } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
           sizeCheck.recordRestoration(row, rewrite);
@@ -112,11 +113,17 @@ public final class ReviewPatches {
         .toArray();
   }
 
-  /** A pass that has corrected a determinant itself has judged the row with both its values. */
-  private boolean hasChangedDeterminant(MergedRow row, CellRewrite rewrite, RewriteLog log) {
+  /**
+   * A pass that has corrected a determinant itself has judged the row with both its values. A
+   * determinant that the same reject restores has not changed.
+   */
+  private boolean hasChangedDeterminant(
+      MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
+    visitedColumns.set(rewrite.column());
     long markerPosition = log.getMarkerPosition();
     for (int column : determinants.apply(rewrite.column())) {
-      if (row.getHistory().isChangedAfter(column, markerPosition)
+      if ((row.getHistory().isChangedAfter(column, markerPosition)
+              && (isDryRun || !restoresCell(row, rewrite.key(), column, log, visitedColumns)))
           || (row.getHistory().differsByRepeatedLoad(column, row.getValue(column), markerPosition)
               && log.findEntries(rewrite.key()).stream()
                   .noneMatch(entry -> entry.rewrite().column() == column))) {
@@ -124,6 +131,19 @@ public final class ReviewPatches {
       }
     }
     return false;
+  }
+
+  /** {@code visitedColumns} ends the recursion under cyclic rules. */
+  private boolean restoresCell(
+      MergedRow row, List<Value> key, int column, RewriteLog log, BitSet visitedColumns) {
+    return log.findEntries(key).stream()
+        .map(LogEntry::rewrite)
+        .filter(rewrite -> rewrite.column() == column && decisionIds.contains(rewrite.decisionId()))
+        .anyMatch(rewrite ->
+            isRestorable(row, rewrite, log.getMarkerPosition())
+                && (visitedColumns.get(column)
+                    || !hasChangedDeterminant(
+                        row, rewrite, log, /* isDryRun= */ false, visitedColumns)));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */

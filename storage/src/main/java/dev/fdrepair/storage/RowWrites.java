@@ -8,6 +8,7 @@ import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,12 @@ record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> 
     }
     boolean insertsRow = row == null || deletesOlderRow;
     MergedRow result = row == null || deletesOlderRow ? new MergedRow(schema, key, firstPut) : row;
-    for (CellWrites cell : cells) {
+    List<CellWrites> orderedCells = cells;
+    if (result.updatesExceptions()) { // A change must not update a mark that an earlier one ended.
+      orderedCells = new ArrayList<>(cells);
+      orderedCells.sort(Comparator.comparingLong(cell -> cell.findChangePosition(result)));
+    }
+    for (CellWrites cell : orderedCells) {
       cell.applyWrites(result, insertsRow && cell.firstStamp().position() == firstPut.position());
     }
     return result;

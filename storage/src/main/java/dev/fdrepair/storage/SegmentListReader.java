@@ -54,7 +54,12 @@ final class SegmentListReader {
             ? Optional.of(
                 new IfNewerCondition(metadata.getIfNewerColumn(), metadata.getExactOrder()))
             : Optional.empty();
-    var load = new Load(new SegmentList(fileName, WriteStamp.NONE, segments), columns, condition);
+    var load =
+        new Load(
+            new SegmentList(fileName, WriteStamp.NONE, segments),
+            columns,
+            condition,
+            file.getFormatVersion());
     return commit.position() == 0 ? load : load.withCommit(commit);
   }
 

@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
@@ -138,11 +139,17 @@ public final class TableStore implements AutoCloseable {
    * @param time the cluster's logical time
    */
   public void putRow(List<Value> key, List<Cell> cells, long position, long time) {
+    putRow(key, cells, position, time, FormatVersion.STORAGE_FILE.getCurrent());
+  }
+
+  /** Applies a write of the release whose {@code STORAGE_FILE} version is {@code formatVersion}. */
+  public void putRow(
+      List<Value> key, List<Cell> cells, long position, long time, int formatVersion) {
     PrimaryKey primaryKey = createKey(key);
     checkArgument(position > 0, "position %s is not positive", position);
     cells.forEach(cell -> checkCell(key, cell));
     synchronized (state) {
-      state.live.putRow(primaryKey, cells, new WriteStamp(position, time));
+      state.live.putRow(primaryKey, cells, new WriteStamp(position, time), formatVersion);
       startDueWork();
     }
   }

@@ -228,10 +228,20 @@ final class TableModel {
     if (mark == null) {
       return rewrite.isLogged() ? cell : cell.withException(null, markerPosition);
     }
+    List<Integer> changedColumns =
+        IntStream.range(0, row.size())
+            .filter(column ->
+                column != rewrite.column()
+                    && row.get(column).isChangedAfter(markerPosition)
+                    && !row.get(column).history().changes().isEmpty())
+            .boxed()
+            .toList();
     return mark.determinantColumns().stream()
             .anyMatch(column -> row.get(column).isChangedAfter(markerPosition))
         ? cell.withChangePosition(markerPosition + 1)
-        : cell.withException(mark, markerPosition);
+        : cell.withException(
+            new ExceptionMark(mark.id(), mark.determinantColumns(), changedColumns),
+            markerPosition);
   }
 
   private static void endExceptions(List<ModelCell> row, int writtenColumn, long position) {

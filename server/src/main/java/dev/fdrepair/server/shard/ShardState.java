@@ -211,7 +211,7 @@ final class ShardState implements AutoCloseable {
                     .build())) {
       return ShardTable.REPLACED_VIEW;
     }
-    WriteResponse response = AtomicWrite.executeWrite(table, command, position);
+    WriteResponse response = AtomicWrite.executeWrite(table, command, position, formatVersion);
     if (formatVersion < ROW_COUNT_FORMAT_VERSION
         ? request.getMutationsCount() > 1
         : countChangedRows(request, response) > 1) {

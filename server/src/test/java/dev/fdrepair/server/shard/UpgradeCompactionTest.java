@@ -64,7 +64,9 @@ class UpgradeCompactionTest {
     WriteCommand command = WriteCommand.newBuilder().setMaxRowBytes(maxRowBytes).build();
 
     try (TableStore store = table.store()) {
-      assertThat(AtomicWrite.executeWrite(table, command, 1).getPosition()).isEqualTo(1);
+      assertThat(
+              AtomicWrite.executeWrite(table, command, 1, ShardState.FORMAT_VERSION).getPosition())
+          .isEqualTo(1);
       assertThat(store.isCompacting()).isEqualTo(expectsCompaction);
     }
   }
@@ -106,7 +108,10 @@ class UpgradeCompactionTest {
     long initialBytes = measureLiveBytes();
 
     try (TableStore store = table.store()) {
-      assertThat(AtomicWrite.executeWrite(table, command.build(), 1).getPosition()).isEqualTo(1);
+      assertThat(
+              AtomicWrite.executeWrite(table, command.build(), 1, ShardState.FORMAT_VERSION)
+                  .getPosition())
+          .isEqualTo(1);
       assertThat(firstSampleBytes.get() - initialBytes).isLessThan(40 << 20);
       assertThat(store.getRow(List.of(Value.of("k9999")), List.of(120)))
           .containsExactly(Value.of("Y"));

@@ -52,11 +52,12 @@ public final class FramedFile {
 
   private final MemorySegment.Scope mappingScope;
   private final int kindCode;
+  private final int formatVersion;
   private final AtomicReferenceArray<@Nullable Section> openSections;
 
   /** Verified copies of the fields around the sections. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Frame(int kindCode, byte[] entries) {}
+  private record Frame(int formatVersion, int kindCode, byte[] entries) {}
 
   private FramedFile(Path path, MemorySegment content, MemorySegment.Scope mappingScope) {
     this.path = path;
@@ -65,6 +66,7 @@ public final class FramedFile {
     Frame frame = Section.checkPages(path, this::readFrame);
     int sectionCount = frame.entries().length / ENTRY_BYTES;
     kindCode = frame.kindCode();
+    formatVersion = frame.formatVersion();
     sectionOffsets = new long[sectionCount + 1];
     sectionChecksums = new int[sectionCount];
     openSections = new AtomicReferenceArray<>(sectionCount);
@@ -179,6 +181,10 @@ public final class FramedFile {
     }
   }
 
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
   private Frame readFrame() {
     long size = content.byteSize();
     checkFormat(size >= HEADER_BYTES + TRAILER_BYTES, "it is shorter than a header and a trailer");
@@ -198,6 +204,7 @@ public final class FramedFile {
     // A field that is copied before the checksum is computed is verified by it.
     var frame =
         new Frame(
+            version,
             content.get(LittleEndian.SHORT, KIND_OFFSET),
             content
                 .asSlice(entriesOffset, (long) sectionCount * ENTRY_BYTES)

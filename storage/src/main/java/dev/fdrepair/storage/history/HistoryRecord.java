@@ -1,6 +1,8 @@
 package dev.fdrepair.storage.history;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
@@ -20,6 +22,15 @@ import org.jspecify.annotations.Nullable;
  * they change are decoded. Mutable, and confined to one thread.
  */
 public final class HistoryRecord {
+  /**
+   * Up to this {@code STORAGE_FILE} version, each client's write and each load's change of a cell
+   * or its determinant ends an exception, and a mark records no changed columns.
+   */
+  public static final int LEGACY_EXCEPTION_VERSION = 4;
+
+  /** The first version with rewrite digests, whose marks account for the writes during a reject. */
+  private static final int DIGEST_VERSION = 6;
+
   /** The columns that were last written at {@code position}. */
   private record Write(long position, BitSet columns) {}
 
@@ -29,6 +40,7 @@ public final class HistoryRecord {
   private CellHistory insertion;
   private long writePosition;
   private long changePosition;
+  private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
 
   /** Creates the history of a row that has just been inserted. */
   public HistoryRecord(CellOrigin origin, WriteStamp stamp) {
@@ -79,6 +91,17 @@ public final class HistoryRecord {
       featureBits |= CellRecord.getFeatureBits(cell);
     }
     return stored.setFeatureBits(featureBits).build();
+  }
+
+  /**
+   * Makes the following changes end exceptions as they do in {@code STORAGE_FILE} {@code version}.
+   */
+  public void setFormatVersion(int version) {
+    formatVersion = version;
+  }
+
+  public boolean hasException() {
+    return Iterables.any(cells, StoredCellHistory::hasExceptionId);
   }
 
   /** Returns the position of the last write or load, or of the last patch's marker if later. */
@@ -145,9 +168,11 @@ public final class HistoryRecord {
         && (!cell.history.changes().isEmpty() || isWrittenAfter(column, insertPosition))) {
       cell.rewritePosition = position;
     }
+    boolean isNewRewrite =
+        change.origin().isMadeByPass()
+            && (followsRewrite || !revertsLastChange(cell.history, change));
     cell.addChange(change);
-    boolean isNewValue =
-        !cell.history.isRepeatedLoad() || (followsRewrite && change.origin().isMadeByPass());
+    boolean isNewValue = isNewRewrite || !isRepeatedLoad(cell.history);
     ValuePositions positions = cell.valuePositions;
     if (change.origin().isMadeByPass()) {
       cell.valuePositions =
@@ -191,11 +216,15 @@ public final class HistoryRecord {
     boolean hasLapsed =
         mark != null
             && mark.determinantColumns().stream()
-                .anyMatch(determinant -> isChangedAfter(determinant, markerPosition));
+                .anyMatch(determinant ->
+                    formatVersion <= LEGACY_EXCEPTION_VERSION
+                        ? isWrittenAfter(determinant, markerPosition)
+                        : isChangedAfter(determinant, markerPosition));
     ExceptionMark current = cell.history.exception();
     // An applied dry run repeats the mark of a reject, which may have changed columns by then.
     boolean isSetSinceMarker =
-        mark != null
+        formatVersion >= DIGEST_VERSION
+            && mark != null
             && current != null
             && current.id() == mark.id()
             && cell.changePosition > markerPosition;
@@ -203,7 +232,33 @@ public final class HistoryRecord {
       recordSupersededRewrite(column, markerPosition);
     } else if (!isSetSinceMarker && !Objects.equals(mark, current)) {
       cell.history = cell.history.withException(mark);
+      for (StoredCellHistory other : cells) {
+        if (formatVersion >= DIGEST_VERSION
+            && other.getColumn() != column
+            && other.getChangesCount() > 0
+            && isChangedAfter(other.getColumn(), markerPosition)) {
+          cell.history = cell.history.withChangedDeterminant(other.getColumn());
+        }
+      }
       storeCell(column, cell, markerPosition);
+    }
+  }
+
+  /**
+   * Whether a reject marks a cell that was written after {@code markerPosition} and has the value
+   * to keep. A write of the value that the reject restores is no change, because it follows the
+   * reject.
+   */
+  public boolean canMarkWrittenCell(int column, long markerPosition, boolean isRestored) {
+    return formatVersion > LEGACY_EXCEPTION_VERSION
+        && ((isRestored && formatVersion >= DIGEST_VERSION)
+            || !isChangedAfter(column, markerPosition));
+  }
+
+  /** Applies a client's write of any value to the marks. See {@link #LEGACY_EXCEPTION_VERSION}. */
+  public void endLegacyExceptions(int column, long position) {
+    if (formatVersion <= LEGACY_EXCEPTION_VERSION) {
+      endExceptions(column, position);
     }
   }
 
@@ -223,11 +278,11 @@ public final class HistoryRecord {
    */
   public boolean differsByRepeatedLoad(int column, @Nullable Value value, long position) {
     CellRecord cell = decodeCell(column, value);
-    // An update of the cell's own mark also advances its change position.
-    if (!cell.history.isRepeatedLoad() || cell.history.exception() != null) {
+    if (!cell.history.isRepeatedLoad()) {
       return false;
     }
-    boolean isLoadedAfter = cell.changePosition > position;
+    // An update of the cell's own mark also advances its change position.
+    boolean isLoadedAfter = cell.changePosition > position && isWrittenAfter(column, position);
     return cell.history.countRewrites() == 0
         ? isLoadedAfter
         : !isLoadedAfter && cell.rewritePosition > position;
@@ -243,6 +298,23 @@ public final class HistoryRecord {
     return decodeCell(column, value).history;
   }
 
+  private boolean isRepeatedLoad(CellHistory history) {
+    if (formatVersion >= DIGEST_VERSION) {
+      return history.isRepeatedLoad();
+    }
+    var withoutDigest =
+        new CellHistory(
+            history.insertOrigin(), history.insertTime(), history.changes(), history.isNew(), null);
+    return formatVersion > LEGACY_EXCEPTION_VERSION && withoutDigest.isRepeatedLoad();
+  }
+
+  /** A history forgets a long value, so any long value counts as that one. */
+  private static boolean revertsLastChange(CellHistory history, CellChange change) {
+    return !history.changes().isEmpty()
+        && (Objects.equals(history.changes().getFirst().oldValue(), change.newValue())
+            || (!history.isOldValueKnown(0) && CellHistory.isTooLong(change.newValue())));
+  }
+
   /** Removes or updates the other cells' marks after a change of {@code column}. */
   private void endExceptions(int column, long position) {
     for (int i = 0; i < cells.size(); i++) {
@@ -250,7 +322,12 @@ public final class HistoryRecord {
       if (stored.hasExceptionId()) {
         CellRecord cell = decodeCell(stored.getColumn(), null);
         ExceptionMark mark = cell.history.exception();
-        cell.history = cell.history.withChangedDeterminant(column);
+        if (stored.getColumn() == column
+            || stored.getExceptionDeterminantsList().contains(column)) {
+          cell.history = cell.history.withException(null);
+        } else if (formatVersion > LEGACY_EXCEPTION_VERSION) {
+          cell.history = cell.history.withChangedDeterminant(column);
+        }
         if (!Objects.equals(mark, cell.history.exception())) {
           storeNewCell(stored.getColumn(), cell, position);
         }

@@ -374,6 +374,41 @@ class ReviewTest {
   }
 
   @Test
+  void rejectRestoresADeterminantAndItsDependentAfterAnUndoAndTheSamePass() {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nort");
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city");
+    Pass first = runPass(REPAIR);
+    fixture.awaitPass(fixture.passes.startUndo(TABLE, first.getNumber()));
+    runPass(REPAIR);
+
+    assertThat(rejectRow(first, "0").getStatistics().getRewrites()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectSkipsARowWhoseRepeatedDeterminantIsKeptOrGetsAThirdValue(boolean isKept) {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nort");
+    fixture.admin.setRules(TABLE, "zip -> branch");
+    Pass first = runPass(REPAIR);
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city\nprotect zip");
+    Pass second = runPass(REPAIR);
+    fixture.loadRows(
+        List.of("id", "branch"),
+        IntStream.range(0, 6)
+            .mapToObj(row -> List.of(Integer.toString(row), row == 0 ? "Nort" : "South"))
+            .toList());
+    if (isKept) {
+      rejectRow(first, "0");
+    } else {
+      runPass(REPAIR);
+    }
+
+    assertThat(rejectRow(second, "0").getStatistics().getCellsSkipped()).isOne();
+  }
+
+  @Test
   void undoOfAnOlderPassSkipsACellWithAnException() {
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip\nprefer edits for city");
     Pass first = runPass(REPAIR);
