@@ -19,7 +19,7 @@ public enum FormatVersion {
   /** A shard's commands and checkpoints. */
   SHARD_STATE(3),
   /** The controller's commands and checkpoints. */
-  CATALOG(3),
+  CATALOG(4),
   TABLE_MANIFEST(3),
   /** Segments, deltas, indexes, memtables, patches, lists and archives. */
   STORAGE_FILE(6);

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 public record Catalog(CatalogState state) {
   static final int FORMAT_VERSION = FormatVersion.CATALOG.getCurrent();
 
+  private static final int LAST_LEGACY_FORMAT_VERSION = 2;
+
   public static final Catalog EMPTY =
       new Catalog(CatalogState.newBuilder().setFormatVersion(FORMAT_VERSION).build());
 
@@ -33,13 +35,25 @@ public record Catalog(CatalogState state) {
     if (command.hasGrowthLimits()) {
       CatalogLimits.checkGrowth(this, changed, command);
     }
-    return changed;
+    return new Catalog(changed.state.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+  }
+
+  /**
+   * Whether the command of the running transition has format version 1 or 2. Its replay must yield
+   * the table record of its release, which another member may have in a checkpoint.
+   */
+  boolean isLegacyReplay() {
+    return state.getFormatVersion() <= LAST_LEGACY_FORMAT_VERSION;
   }
 
   private Catalog applyAction(long position, CatalogCommand command) {
     var base =
         new Catalog(
-            state.toBuilder().setPosition(position).setTimeMillis(command.getTimeMillis()).build());
+            state.toBuilder()
+                .setFormatVersion(command.getFormatVersion())
+                .setPosition(position)
+                .setTimeMillis(command.getTimeMillis())
+                .build());
     return switch (command.getActionCase()) {
       case CREATE_TABLE ->
           TableTransitions.createTable(
@@ -49,6 +63,8 @@ public record Catalog(CatalogState state) {
       case BEGIN_LOAD ->
           TableTransitions.beginLoad(base, command.getBeginLoad(), command.getUsesRandomTableId());
       case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
+      case RECORD_UNCHANGED_RULES ->
+          TableTransitions.recordUnchangedRules(base, command.getRecordUnchangedRules());
       case SET_INDEX -> TableTransitions.setIndex(base, command.getSetIndex());
       case SET_SCHEDULE -> PassTransitions.setSchedule(base, command.getSetSchedule());
       case START_PASS ->

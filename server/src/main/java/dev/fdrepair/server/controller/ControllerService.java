@@ -125,17 +125,24 @@ public final class ControllerService {
   private CompletableFuture<SetRulesResponse> setRules(SetRulesRequest request) {
     return controller
         .readCatalog()
-        .thenCompose(catalog -> changeRules(catalog, request))
-        .thenCompose(table -> describeRulesChange(table, request.getRequestId()));
+        .thenCompose(catalog -> {
+          RulesVersion initial =
+              new PassHistory(catalog.getTable(request.getTable(), request.getTableId()))
+                  .getRules(0);
+          return changeRules(catalog, request, initial)
+              .thenCompose(table -> describeRulesChange(table, request.getRequestId(), initial));
+        });
   }
 
   /** Yields the table directly after the change. */
-  private CompletableFuture<TableRecord> changeRules(Catalog catalog, SetRulesRequest request) {
+  private CompletableFuture<TableRecord> changeRules(
+      Catalog catalog, SetRulesRequest request, RulesVersion current) {
     String name = request.getTable();
-    TableRecord table = catalog.getTable(name, request.getTableId());
-    RulesVersion current = new PassHistory(table).getRules(0);
     if (current.getVersion() > 0 && current.getText().equals(request.getText())) {
-      return CompletableFuture.completedFuture(table);
+      return controller
+          .executeCommand(
+              CatalogCommand.newBuilder().setRecordUnchangedRules(request.toBuilder().clearText()))
+          .thenApply(changed -> changed.getTable(name));
     }
     return scheduler
         .startTask("parse-rules", () -> validateRules(catalog, request))
@@ -165,15 +172,14 @@ public final class ControllerService {
                 .addAllReferenceTables(rules.listReferenceTables()));
   }
 
-  /** A request that stored no version has the current rules as its previous ones too. */
+  /** A request that stored no version has {@code initial} as its current and previous rules. */
   private CompletableFuture<SetRulesResponse> describeRulesChange(
-      TableRecord table, long requestId) {
+      TableRecord table, long requestId, RulesVersion initial) {
     return controller.readArchives(
         table,
         passes -> {
           Optional<RulesRecord> stored = passes.getRules().findByRequest(requestId);
-          RulesVersion current =
-              stored.map(RulesRecord::getRules).orElse(new PassHistory(table).getRules(0));
+          RulesVersion current = stored.map(RulesRecord::getRules).orElse(initial);
           return SetRulesResponse.newBuilder()
               .setCurrent(current)
               .setPrevious(

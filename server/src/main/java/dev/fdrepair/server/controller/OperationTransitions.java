@@ -41,7 +41,7 @@ final class OperationTransitions {
         .withOperation(
             operation
                 .setId(operationId)
-                .setStartTimeMillis(catalog.state().getTimeMillis())
+                .setStartTimeMillis(catalog.isLegacyReplay() ? 0 : catalog.state().getTimeMillis())
                 .setTable(table.getTable())
                 .build());
   }
@@ -137,7 +137,7 @@ final class OperationTransitions {
         operation.getPassNumber() == 0
             ? table.build()
             : new PassHistory(ReviewTransitions.updateDryRun(table.build(), operation))
-                .recordDecision(operation, command));
+                .recordDecision(operation, command, !catalog.isLegacyReplay()));
   }
 
   private static Catalog evictClosedOperations(Catalog catalog, boolean isScheduled) {

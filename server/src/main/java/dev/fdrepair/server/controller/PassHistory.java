@@ -219,7 +219,8 @@ public record PassHistory(TableRecord table) {
     return table.toBuilder().setPasses(getIndex(pass.getNumber()), pass).build();
   }
 
-  TableRecord recordDecision(OperationRecord operation, DecideOperation command) {
+  TableRecord recordDecision(
+      OperationRecord operation, DecideOperation command, boolean countsReviewsSeparately) {
     Pass.State state = getFinalState(operation);
     Pass.Builder pass =
         endPass(operation.getPassNumber(), operation.getDecision().getTimeMillis())
@@ -234,8 +235,9 @@ public record PassHistory(TableRecord table) {
     if (state == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR) {
       changed.setLastCommittedRepair(pass.getNumber()).clearDeletedRepair();
     }
-    releaseOldSnapshots(changed, Pass.State.COMMITTED, RETAINED_COMMITTED_PASSES);
-    releaseOldSnapshots(changed, Pass.State.DRY_RUN, RETAINED_DRY_RUNS);
+    releaseOldSnapshots(
+        changed, Pass.State.COMMITTED, RETAINED_COMMITTED_PASSES, countsReviewsSeparately);
+    releaseOldSnapshots(changed, Pass.State.DRY_RUN, RETAINED_DRY_RUNS, countsReviewsSeparately);
     return changed.build();
   }
 
@@ -294,7 +296,10 @@ public record PassHistory(TableRecord table) {
   }
 
   private static void releaseOldSnapshots(
-      TableRecord.Builder table, Pass.State state, int maxRetainedCount) {
+      TableRecord.Builder table,
+      Pass.State state,
+      int maxRetainedCount,
+      boolean countsReviewsSeparately) {
     int laterCount = 0;
     int laterChangeCount = 0;
     int laterReviewCount = 0;
@@ -305,7 +310,7 @@ public record PassHistory(TableRecord table) {
         continue;
       }
       boolean isChange = hasChangedCells(pass);
-      boolean isReview = pass.getReviewedDecisionIdsCount() > 0;
+      boolean isReview = countsReviewsSeparately && pass.getReviewedDecisionIdsCount() > 0;
       int age = (isChange ? laterChangeCount : laterCount) + (isReview ? laterReviewCount : 0);
       if (age >= maxRetainedCount) {
         table.setPasses(index, pass.toBuilder().setSnapshotRetained(false));

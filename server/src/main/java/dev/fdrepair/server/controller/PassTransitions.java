@@ -104,11 +104,13 @@ final class PassTransitions {
     PassRequest request = command.getDeletePasses();
     TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     catalog.checkUnlocked(table);
+    TableRecord.Builder changed =
+        new PassHistory(table).deletePassesBefore(request.getPass()).toBuilder();
+    if (catalog.isLegacyReplay()) {
+      changed.clearDeletedRepair();
+    }
     return catalog.withTable(
-        new PassHistory(table)
-            .deletePassesBefore(request.getPass()).toBuilder()
-                .putAllUndoneRulesVersions(command.getUndoneRulesVersionsMap())
-                .build());
+        changed.putAllUndoneRulesVersions(command.getUndoneRulesVersionsMap()).build());
   }
 
   static Catalog archivePasses(Catalog catalog, ArchivePasses change) {
@@ -184,7 +186,7 @@ final class PassTransitions {
   static Catalog openNewPass(
       Catalog catalog, TableRecord table, Pass.Builder pass, OperationRecord.Builder operation) {
     pass.setOperationId(catalog.state().getPosition())
-        .setSnapshotTimeMillis(catalog.state().getTimeMillis())
+        .setSnapshotTimeMillis(catalog.isLegacyReplay() ? 0 : catalog.state().getTimeMillis())
         .setKind(operation.getKind())
         .setRulesVersion(table.getTable().getRulesVersion())
         .setBaseVersion(table.getTable().getVersion())
@@ -194,7 +196,7 @@ final class PassTransitions {
       pass.setUndoneRulesVersion(history.getPass(pass.getUndonePass()).getRulesVersion());
     }
     TableRecord changed = history.appendPass(pass);
-    if (pass.getScheduled()) {
+    if (pass.getScheduled() && !catalog.isLegacyReplay()) {
       changed = changed.toBuilder().setScheduledStartMillis(pass.getStartTimeMillis()).build();
     }
     return OperationTransitions.openOperation(

@@ -20,11 +20,15 @@ final class RecentRequests {
   }
 
   static TableRecord.Builder recordRequest(Catalog catalog, TableRecord table, long requestId) {
-    return table.toBuilder()
-        .clearRecentRequestPositions()
-        .addRecentRequestPositions(catalog.state().getPosition())
-        .addAllRecentRequestPositions(
-            Iterables.limit(table.getRecentRequestPositionsList(), MAX_REQUEST_IDS))
+    TableRecord.Builder changed = table.toBuilder();
+    if (!catalog.isLegacyReplay()) {
+      changed
+          .clearRecentRequestPositions()
+          .addRecentRequestPositions(catalog.state().getPosition())
+          .addAllRecentRequestPositions(
+              Iterables.limit(table.getRecentRequestPositionsList(), MAX_REQUEST_IDS));
+    }
+    return changed
         .clearRecentRequestIds()
         .addRecentRequestIds(requestId)
         .addAllRecentRequestIds(

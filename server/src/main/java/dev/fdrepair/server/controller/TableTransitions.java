@@ -134,6 +134,15 @@ final class TableTransitions {
     return catalog.withTable(changed.build());
   }
 
+  /** Needs no lock, because it only keeps a delayed attempt of {@code request} from applying. */
+  static Catalog recordUnchangedRules(Catalog catalog, SetRulesRequest request) {
+    TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
+    return RecentRequests.isDuplicate(table, request.getRequestId())
+        ? catalog
+        : catalog.withTable(
+            RecentRequests.recordRequest(catalog, table, request.getRequestId()).build());
+  }
+
   static Catalog archiveRules(Catalog catalog, ArchiveRules change) {
     TableRecord table = catalog.getTable(change.getTable(), change.getTableId());
     PassTransitions.checkPrecondition(

@@ -24,6 +24,12 @@ final class CatalogFixture {
 
   private Catalog catalog = Catalog.EMPTY;
   private long position;
+  private int formatVersion = Catalog.FORMAT_VERSION;
+
+  /** Sets the format version of the following commands. */
+  void setFormatVersion(int version) {
+    formatVersion = version;
+  }
 
   Catalog getCatalog() {
     return catalog;
@@ -36,7 +42,7 @@ final class CatalogFixture {
   /** Returns the command's position, which is the id of an operation that it opens. */
   @CanIgnoreReturnValue
   long applyCommand(CatalogCommand.Builder command) {
-    catalog = catalog.applyCommand(++position, command.build());
+    catalog = catalog.applyCommand(++position, command.setFormatVersion(formatVersion).build());
     return position;
   }
 

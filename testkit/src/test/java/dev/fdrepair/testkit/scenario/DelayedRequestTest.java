@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request's first attempt arrives after its retry, and after the table has been recreated. */
 class DelayedRequestTest {
@@ -76,6 +78,22 @@ class DelayedRequestTest {
         });
 
     assertThat(fixture.passes.listPasses(TABLE).getPassesList()).isEmpty();
+  }
+
+  @Test
+  void delayedUnchangedRulesDoNotRevertLaterRules() {
+    fixture.loadDirtyTable(1);
+    String text = fixture.admin.getRules(TABLE).getText();
+    AtomicBoolean isDelayed = delayNextRequest(AdminMethods.SET_RULES);
+
+    try (var _ = fixture.admin.beginLoad(TABLE)) {
+      assertThat(fixture.admin.setRules(TABLE, text).getCurrent().getVersion()).isEqualTo(1);
+    }
+    fixture.admin.setRules(TABLE, "city -> zip");
+    assertThat(isDelayed).isTrue();
+    fixture.simulation.runFor(REQUEST_DELAY);
+
+    assertThat(fixture.admin.getRules(TABLE).getText()).isEqualTo("city -> zip");
   }
 
   @Test
@@ -170,8 +188,9 @@ class DelayedRequestTest {
     assertThat(fixture.admin.getTable(TABLE).getIndexesMap()).isEmpty();
   }
 
-  @Test
-  void delayedReplacementDoesNotRevertALaterOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedReplacementDoesNotRevertALaterOne(boolean keepsAddress) {
     var controller = fixture.client.getControllerClient();
     var membership = new MembershipClient(controller);
     var scheduler = fixture.client.getEnvironment().scheduler();
@@ -180,7 +199,9 @@ class DelayedRequestTest {
     long startNanos = fixture.simulation.getNanoTime();
     AtomicBoolean isDelayed = delayNextRequest(MembershipClient.REPLACE_NODE);
 
-    scheduler.await(membership.replaceNode(2, new NodeAddress("earlier", 1)));
+    NodeAddress earlierAddress =
+        keepsAddress ? controller.getShardMap().getAddress(2) : new NodeAddress("earlier", 1);
+    scheduler.await(membership.replaceNode(2, earlierAddress));
     scheduler.await(membership.replaceNode(2, laterAddress));
     assertThat(isDelayed).isTrue();
     assertThat(fixture.simulation.getNanoTime() - startNanos).isLessThan(REQUEST_DELAY.toNanos());
