@@ -39,6 +39,21 @@ class LauncherProcessTest {
     assertThat(output).contains("zip -> city", "[2J'").doesNotContain("\033");
   }
 
+  @Test
+  void jarsOfTwoReleasesAreRefused() throws Exception {
+    String output =
+        runScript(
+            """
+            mkdir lib && touch lib/fdrepair-core-0.3.0.jar
+            FDREPAIR_LIB=lib "$LAUNCHER" --version || exit
+            touch lib/fdrepair-core-0.2.0.jar
+            FDREPAIR_LIB=lib "$LAUNCHER" --version
+            echo "exit code $?"
+            """);
+
+    assertThat(output).contains("jars of several releases", "exit code 2");
+  }
+
   /** Returns the output of {@code script}, in which LAUNCHER runs the test's classes. */
   private static String runScript(String script) throws IOException, InterruptedException {
     CLUSTER.writeFile("java-options", "-cp \"" + System.getProperty("java.class.path") + "\"");
