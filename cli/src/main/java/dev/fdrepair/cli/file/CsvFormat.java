@@ -146,7 +146,8 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
   }
 
   /**
-   * Quotes keep a name's surrounding spaces. Around the first name, they rule out other delimiters.
+   * Quotes keep a name's surrounding spaces. Around the first name, they rule out other delimiters
+   * and a byte order mark.
    */
   private List<String> formatNames(List<String> columnNames) {
     String allNames = String.join("", columnNames);
@@ -160,8 +161,11 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
       String text = header.originalNames.getOrDefault(name, name);
       var field = new StringBuilder();
       if (!text.isEmpty()) {
+        boolean isAmbiguousStart =
+            hasOtherDelimiter
+                || (!header.hasByteOrderMark && text.charAt(0) == TextFiles.BYTE_ORDER_MARK);
         dialect.appendField(
-            text, !text.equals(text.strip()) || (hasOtherDelimiter && fields.isEmpty()), field);
+            text, !text.equals(text.strip()) || (isAmbiguousStart && fields.isEmpty()), field);
       }
       fields.add(field.toString());
     }

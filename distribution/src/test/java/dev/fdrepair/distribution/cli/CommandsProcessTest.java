@@ -42,6 +42,17 @@ class CommandsProcessTest {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
   @Test
+  void exportKeepsAByteOrderMarkInTheFirstColumnName() throws IOException {
+    CLUSTER.writeFile("marked.csv", "\"\uFEFFid\",city\n1,Ulm\n");
+    CLUSTER.runJson("load marked DIR/marked.csv --key \uFEFFid");
+
+    CLUSTER.runJson("export marked --output DIR/marked_export.csv");
+    CLUSTER.runJson("load marked_copy DIR/marked_export.csv --key \uFEFFid");
+
+    assertThat(CLUSTER.readOutput("export marked_copy")).containsExactly("1,Ulm");
+  }
+
+  @Test
   void previewsAppliesExplainsAndUndoesARepair() throws IOException {
     CLUSTER.createTable("reviewed", DIRTY_CSV, "zip -> city");
     assertThat(CLUSTER.runCommand(1, "check reviewed").stdout())
