@@ -27,6 +27,8 @@ a write without it. Serving from it could silently lose that write. If a log is 
 
 A log also counts as unreadable if only its `metadata` is corrupt, as in the test, and the argument does not cover that case: the entries
 could be salvaged. But both replicas have then forgotten their term and vote. They may have formed a term that the third never saw, and
-reusing it lets a delayed append conflict with another entry of the same term and position. Salvaging was therefore not built.
+reusing it lets a delayed append conflict with another entry of the same term and position. That rules out reusing the third replica's
+term, but does not prove that no safe recovery exists. One would need a bound on the forgotten terms from outside those files, such as a second copy of
+the metadata, or a new generation of the group from the controller. Both change the recovery protocol, and neither has been tried.
 
 **Tests.** `SecondFaultTest.secondVoterDiesBeforeTheSubstituteIsPromoted` and `twoReplicasHaveUnreadableLogs` are expected to fail.
