@@ -25,8 +25,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -48,7 +48,6 @@ public record ClusterDirectory(Path path) {
   private static final String REPLACEMENT_COUNT_SUFFIX = ".replacement_count";
   private static final int PASSWORD_BYTES = 24;
   private static final int CLUSTER_ID_BYTES = 8;
-  private static final List<String> LOOPBACK_NAMES = List.of("127.0.0.1", "localhost");
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Disk DISK = new FileSystemDisk();
 
@@ -65,12 +64,8 @@ public record ClusterDirectory(Path path) {
     var config = ClusterConfig.of(generateHex(CLUSTER_ID_BYTES), nodes);
     DISK.createDirectories(path);
     directory.writePasswords();
-    directory.writePgpass(
-        config,
-        Arrays.stream(Role.values())
-            .filter(role -> role != Role.NODE)
-            .map(role -> role.getUserName() + ":" + directory.readPassword(role))
-            .toList());
+    directory.writePrivateFile(
+        directory.getPgpassFile(), directory.readPgpass(config).formatInitialText());
     TlsIdentity identity =
         TlsIdentity.generate(nodes.stream().map(node -> node.address().host()).distinct().toList());
     directory.writePrivateFile(directory.getCertificateFile(), identity.certificatePem());
@@ -134,21 +129,20 @@ public record ClusterDirectory(Path path) {
     }
     writePrivateFile(getConfigFile(), text.toString());
     if (Files.exists(getPgpassFile())) {
-      writePgpass(config, readPgpassCredentials());
+      writePrivateFile(getPgpassFile(), readPgpass(config).formatText());
     }
   }
 
   /**
-   * Restricts {@code pgpass} to the nodes if it does not name all of them, because it has the
-   * wildcards of release 0.2.0, or because an operator has edited their addresses.
+   * Rewrites {@code pgpass} if it lacks a node or a password, because it has the wildcards of
+   * release 0.2.0, or because an operator has edited the addresses or the password files.
    */
   public void migratePgpass() {
     if (Files.isWritable(path) && Files.isReadable(getPgpassFile()) && exists()) {
       ClusterConfig config = readConfig();
-      List<String> credentials = readPgpassCredentials();
-      Set<String> lines = readFile(getPgpassFile()).lines().collect(Collectors.toSet());
-      if (!formatPgpass(config, credentials).lines().allMatch(lines::contains)) {
-        writePgpass(config, credentials);
+      Pgpass pgpass = readPgpass(config);
+      if (!pgpass.isCurrent()) {
+        writePrivateFile(getPgpassFile(), pgpass.formatText());
       }
     }
   }
@@ -163,6 +157,13 @@ public record ClusterDirectory(Path path) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, getPasswordFile(role) + " is empty");
     }
     return password;
+  }
+
+  /** Returns the passwords that this directory has, except that of {@link Role#NODE}. */
+  public Map<Role, String> readClientPasswords() {
+    return Arrays.stream(Role.values())
+        .filter(role -> role != Role.NODE && hasPassword(role))
+        .collect(Collectors.toUnmodifiableMap(role -> role, this::readPassword));
   }
 
   public Path getCertificateFile() {
@@ -191,50 +192,11 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  private void writePgpass(ClusterConfig config, List<String> credentials) {
-    String otherLines =
-        DISK.exists(getPgpassFile())
-            ? readFile(getPgpassFile())
-                .lines()
-                .filter(line -> !hasClusterCredential(line))
-                .map(line -> line + "\n")
-                .collect(Collectors.joining())
-            : "";
-    writePrivateFile(getPgpassFile(), formatPgpass(config, credentials) + otherLines);
-  }
-
-  /** Names every node, because libpq offers a password to any server that its line matches. */
-  private static String formatPgpass(ClusterConfig config, List<String> credentials) {
-    var text = new StringBuilder();
-    for (NodeConfig node : config.nodes()) {
-      String nodeHost = node.address().host().replace(":", "\\:");
-      for (String host : LOOPBACK_NAMES.contains(nodeHost) ? LOOPBACK_NAMES : List.of(nodeHost)) {
-        for (String credential : credentials) {
-          text.append(host + ":" + node.address().getSqlPort() + ":*:" + credential + "\n");
-        }
-      }
-    }
-    return text.toString();
-  }
-
-  /**
-   * Returns the distinct {@code USER:PASSWORD} suffixes of this cluster's lines of {@code pgpass}.
-   */
-  private List<String> readPgpassCredentials() {
-    return readFile(getPgpassFile())
-        .lines()
-        .filter(this::hasClusterCredential)
-        .map(line -> line.replaceFirst(".*:\\*:", ""))
-        .distinct()
-        .toList();
-  }
-
-  /** Whether a line of {@code pgpass} is for this cluster, and not one for another server. */
-  private boolean hasClusterCredential(String line) {
-    return Arrays.stream(Role.values())
-        .filter(role -> line.contains(":*:" + role.getUserName() + ":"))
-        .anyMatch(role ->
-            line.startsWith("*:") || !hasPassword(role) || line.endsWith(":" + readPassword(role)));
+  private Pgpass readPgpass(ClusterConfig config) {
+    return new Pgpass(
+        DISK.exists(getPgpassFile()) ? readFile(getPgpassFile()) : "",
+        config,
+        readClientPasswords());
   }
 
   private void writePrivateFile(Path file, String content) {

@@ -62,6 +62,8 @@ class ClusterDirectoryTest {
 
   @Test
   void migrationRemovesTheWildcardHost() throws IOException {
+    Files.writeString(cluster.path().resolve("reader.password"), "a1");
+    Files.writeString(cluster.path().resolve("admin.password"), "b2");
     Files.writeString(pgpassFile, "*:*:*:reader:a1\n*:*:*:admin:b2\n");
 
     cluster.migratePgpass();
@@ -99,6 +101,28 @@ class ClusterDirectoryTest {
         .hasSize(4)
         .filteredOn(line -> !line.startsWith("db2:7401:"))
         .containsExactly("# comment");
+  }
+
+  @Test
+  void pgpassKeepsTheWildcardLinesOfOtherServers() throws IOException {
+    String expected = Files.readString(pgpassFile) + "*:5432:*:admin:secret\n*:*:*:reader:secret\n";
+    Files.writeString(pgpassFile, expected);
+
+    cluster.migratePgpass();
+    assertThat(pgpassFile).hasContent(expected);
+
+    Files.delete(cluster.path().resolve("admin.password"));
+    cluster.writeConfig(cluster.readConfig());
+    assertThat(pgpassFile).hasContent(expected);
+  }
+
+  @Test
+  void pgpassFollowsAChangedPassword() throws IOException {
+    Files.writeString(cluster.path().resolve("admin.password"), "a:b\\c\n");
+
+    cluster.migratePgpass();
+
+    assertThat(Files.readAllLines(pgpassFile)).hasSize(3).contains("db1:7401:*:admin:a\\:b\\\\c");
   }
 
   @Test

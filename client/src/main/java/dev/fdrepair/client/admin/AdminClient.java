@@ -25,6 +25,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.rpc.CertificateErrors;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +69,10 @@ public final class AdminClient {
     return new PassClient(calls);
   }
 
-  /** Returns the controller's view. If the controller is unavailable, asks each node instead. */
+  /**
+   * Returns the controller's view. If the controller is unavailable, asks each node instead, and
+   * throws UNAVAILABLE if none answers and one has an untrusted certificate.
+   */
   public ClusterStatus getClusterStatus() {
     try {
       return scheduler.await(
@@ -246,13 +250,24 @@ public final class AdminClient {
     ShardMap shardMap = controller.getShardMap();
     List<CompletableFuture<NodeStatus>> statuses =
         IntStream.range(0, shardMap.getNodeCount()).mapToObj(this::fetchNodeStatus).toList();
-    return ClusterStatuses.assembleStatus(
-        shardMap, statuses.stream().map(scheduler::await).toList());
+    List<NodeStatus> nodes =
+        IntStream.range(0, statuses.size())
+            .mapToObj(nodeId ->
+                statuses.get(nodeId).exceptionally(_ -> ClusterStatuses.createDownStatus(nodeId)))
+            .map(scheduler::await)
+            .toList();
+    if (statuses.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
+      for (CompletableFuture<NodeStatus> status : statuses) {
+        if (!status.isCancelled() && CertificateErrors.isCertificateError(status.exceptionNow())) {
+          throw FdRepairException.from(status.exceptionNow());
+        }
+      }
+    }
+    return ClusterStatuses.assembleStatus(shardMap, nodes);
   }
 
   private CompletableFuture<NodeStatus> fetchNodeStatus(int nodeId) {
-    return transport
-        .call(nodeId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT)
-        .exceptionally(_ -> ClusterStatuses.createDownStatus(nodeId));
+    return transport.call(
+        nodeId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT);
   }
 }

@@ -2,6 +2,8 @@ package dev.fdrepair.distribution.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.client.FdRepairClient;
@@ -20,7 +22,9 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.Base64;
 import java.util.OptionalInt;
 import javax.net.ssl.SSLContext;
@@ -98,7 +102,7 @@ class EndpointsProcessTest {
                     .build())
             .context();
 
-    try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false);
+    try (var _ = startAndDeletePrivateKey(cluster);
         var sql =
             new SqlClient(
                 JdbcConnections.connect(
@@ -113,6 +117,44 @@ class EndpointsProcessTest {
           tls.getSocketFactory().createSocket(openHttpSocket(cluster), null, 0, true);
       assertThat(sendRequest(tlsSocket, "/metrics", cluster.readPassword(Role.READER)))
           .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void bothEndpointsKeepTheirPasswordsUntilARestart(@TempDir Path path) throws Exception {
+    ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
+    String password = cluster.readPassword(Role.READER);
+
+    try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
+      Files.writeString(path.resolve("reader.password"), "changed");
+
+      assertAll(
+          () ->
+              assertThat(sendRequest(openHttpSocket(cluster), "/metrics", password))
+                  .startsWith("HTTP/1.1 200"),
+          () ->
+              DriverManager.getConnection(JdbcConnections.getUrl(cluster, 0), "reader", password)
+                  .close());
+    }
+  }
+
+  @Test
+  void clusterStatusNamesACertificateThatTheNodeDoesNotHave(
+      @TempDir Path path, @TempDir Path otherPath) throws Exception {
+    ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
+    ClusterConfig config = cluster.readConfig();
+    cluster.writeConfig(
+        config.withAddress(0, new NodeAddress(TLS_HOST, config.getNode(0).address().port())));
+    ClusterDirectory other = ClusterDirectory.create(otherPath, config.nodes());
+
+    try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
+      Files.writeString(cluster.getCertificateFile(), Files.readString(other.getCertificateFile()));
+      Files.writeString(cluster.getPrivateKeyFile(), Files.readString(other.getPrivateKeyFile()));
+
+      try (var client = FdRepairClient.connect(path, Role.READER)) {
+        assertThatThrownBy(client.getAdminClient()::getClusterStatus)
+            .hasMessageContaining("cluster.crt");
+      }
     }
   }
 
@@ -132,6 +174,13 @@ class EndpointsProcessTest {
       assertThat(requestAsReader(cluster.getDirectory(), "/health")).startsWith("HTTP/1.1 503");
       cluster.kill();
     }
+  }
+
+  /** The node must have read the key at start-up. */
+  private static NodeProcess startAndDeletePrivateKey(ClusterDirectory cluster) throws IOException {
+    NodeProcess node = NodeProcess.start(cluster, 0, cluster.path().resolve("data"), false);
+    Files.delete(cluster.getPrivateKeyFile());
+    return node;
   }
 
   private static String requestAsReader(ClusterDirectory cluster, String path) throws IOException {

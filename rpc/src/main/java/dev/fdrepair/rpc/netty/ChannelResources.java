@@ -113,6 +113,12 @@ final class ChannelResources implements AutoCloseable {
     return connectionCount.get();
   }
 
+  /** Reads the TLS files of a node at {@code address}, before an operator can replace them. */
+  void loadTlsContexts(NodeAddress address) {
+    var _ = getServerTlsContext(address);
+    var _ = getClientTlsContext(address);
+  }
+
   @Nullable SslContext getClientTlsContext(NodeAddress address) {
     return address.requiresTls() ? clientTlsContext.get() : null;
   }

@@ -28,6 +28,10 @@ public final class Listeners implements AutoCloseable {
   public Listeners(ClusterDirectory directory, NodeAddress address) {
     this.address = address;
     this.tlsContext = Suppliers.memoize(() -> ChannelResources.buildServerTlsContext(directory));
+    if (address.requiresTls()) {
+      // An operator may replace the files before the first connection.
+      var _ = tlsContext.get();
+    }
   }
 
   public NodeAddress getAddress() {

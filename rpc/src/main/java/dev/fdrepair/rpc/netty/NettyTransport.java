@@ -88,6 +88,7 @@ public final class NettyTransport implements Transport {
     var transport =
         new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher), peerCheck);
     try {
+      transport.resources.loadTlsContexts(transport.addresses.getAddress(nodeId));
       transport.startListening(nodeId, dispatcher, memory);
     } catch (RuntimeException failure) {
       transport.close();

@@ -3,6 +3,7 @@ package dev.fdrepair.rpc.netty;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.CertificateErrors;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
@@ -187,6 +188,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof FdRepairException handshakeFailure) {
       close(handshakeFailure);
+    } else if (state == State.CONNECTING && CertificateErrors.isCertificateError(cause)) {
+      String reason = "its certificate does not match the cluster directory's cluster.crt";
+      close(new FdRepairException(ErrorCode.UNAVAILABLE, formatFailure(reason), cause));
     } else {
       close(cause.toString());
     }
@@ -231,6 +235,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private FdRepairException createFailure(ErrorCode code, String reason) {
-    return new FdRepairException(code, "node " + route.nodeId() + " at " + address + ": " + reason);
+    return new FdRepairException(code, formatFailure(reason));
+  }
+
+  private String formatFailure(String reason) {
+    return "node " + route.nodeId() + " at " + address + ": " + reason;
   }
 }

@@ -23,11 +23,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,18 +38,19 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(20);
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final ClusterDirectory cluster;
+  private final Map<Role, String> passwords;
   private final Metrics metrics;
   private CompletableFuture<?> response = CompletableFuture.completedFuture(null);
   private boolean hasRequest;
 
-  private HttpEndpoint(ClusterDirectory cluster, Metrics metrics) {
-    this.cluster = cluster;
+  private HttpEndpoint(Map<Role, String> passwords, Metrics metrics) {
+    this.passwords = passwords;
     this.metrics = metrics;
   }
 
   /** Listens on the node's HTTP port, with TLS unless its address is a loopback address. */
   public static void start(Listeners listeners, ClusterDirectory cluster, Metrics metrics) {
+    Map<Role, String> passwords = cluster.readClientPasswords();
     var permits = new Semaphore(MAX_CONNECTIONS);
     listeners.bindPort(
         listeners.getAddress().getHttpPort(),
@@ -58,7 +59,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
             var _ = channel.close();
             return;
           }
-          new HttpEndpoint(cluster, metrics).serveChannel(channel, permits::release);
+          new HttpEndpoint(passwords, metrics).serveChannel(channel, permits::release);
           if (listeners.getAddress().requiresTls()) {
             listeners.startTls(channel);
           }
@@ -132,9 +133,8 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   }
 
   private boolean isAuthenticated(String authorization) {
-    return Stream.of(Role.READER, Role.WRITER, Role.ADMIN)
-        .filter(cluster::hasPassword)
-        .map(role -> role.getUserName() + ":" + cluster.readPassword(role))
+    return passwords.entrySet().stream()
+        .map(entry -> entry.getKey().getUserName() + ":" + entry.getValue())
         .map(credentials ->
             "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
         .anyMatch(expected ->

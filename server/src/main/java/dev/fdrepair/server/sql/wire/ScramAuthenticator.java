@@ -7,7 +7,6 @@ import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.ServerFinalMessage;
 import com.ongres.scram.common.ServerFirstMessage;
 import com.ongres.scram.common.StringPreparation;
-import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
@@ -35,14 +34,14 @@ final class ScramAuthenticator {
   private static final Pattern CLIENT_FINAL =
       Pattern.compile("(?<signed>c=[^,]*,r=[^,]*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
-  private final ClusterDirectory directory;
+  private final Map<Role, String> passwords;
   private final SecureRandom random = new SecureRandom();
   private final Map<Role, Verifier> verifiers = new ConcurrentHashMap<>();
 
   private record Verifier(String salt, byte[] storedKey, byte[] serverKey) {}
 
-  ScramAuthenticator(ClusterDirectory directory) {
-    this.directory = directory;
+  ScramAuthenticator(Map<Role, String> passwords) {
+    this.passwords = passwords;
   }
 
   /**
@@ -93,12 +92,16 @@ final class ScramAuthenticator {
   }
 
   private Verifier createVerifier(Role role) {
+    String password = passwords.get(role);
+    if (password == null) {
+      throw createPasswordError(role.getUserName());
+    }
     byte[] salt = ScramFunctions.salt(SALT_BYTES, random);
     byte[] saltedPassword =
         ScramFunctions.saltedPassword(
             MECHANISM,
             StringPreparation.POSTGRESQL_PREPARATION,
-            directory.readPassword(role).toCharArray(),
+            password.toCharArray(),
             salt,
             ITERATION_COUNT);
     return new Verifier(

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.RequestObserver;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.server.sql.parse.SqlParser;
 import dev.fdrepair.server.sql.session.Session;
@@ -51,14 +52,15 @@ public final class SqlServer {
 
   private final Map<Long, Session> sessionsByCancelKey = new HashMap<>();
 
-  private SqlServer(Context context) {
+  private SqlServer(Context context, Map<Role, String> passwords) {
     this.context = context;
-    this.authenticator = new ScramAuthenticator(context.cluster());
+    this.authenticator = new ScramAuthenticator(passwords);
   }
 
   /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
   public static void start(Context context) {
-    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context));
+    Map<Role, String> passwords = context.cluster().readClientPasswords();
+    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, passwords));
     context
         .listeners()
         .bindPort(

@@ -1,0 +1,130 @@
+package dev.fdrepair.rpc;
+
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Adapts a cluster's lines in a PostgreSQL password file, and keeps those of other servers. */
+final class Pgpass {
+  private static final List<String> LOOPBACK_NAMES = List.of("127.0.0.1", "localhost");
+  private static final List<Role> CLIENT_ROLES = List.of(Role.READER, Role.WRITER, Role.ADMIN);
+
+  private final List<String> lines;
+  private final Map<Role, String> passwords;
+
+  /** Every node's {@code HOST:PORT}, because libpq offers a password to any matching server. */
+  private final List<String> addresses = new ArrayList<>();
+
+  /** By role, the escaped passwords with which the file names this cluster. */
+  private final Map<Role, List<String>> storedPasswords = new EnumMap<>(Role.class);
+
+  private record Entry(String address, String password) {}
+
+  /** {@code passwords} may lack a role, which then keeps the password that {@code text} has. */
+  Pgpass(String text, ClusterConfig config, Map<Role, String> passwords) {
+    this.lines = text.lines().toList();
+    this.passwords = passwords;
+    for (NodeConfig node : config.nodes()) {
+      String nodeHost = escapeField(node.address().host());
+      for (String host : LOOPBACK_NAMES.contains(nodeHost) ? LOOPBACK_NAMES : List.of(nodeHost)) {
+        addresses.add(host + ":" + node.address().getSqlPort());
+      }
+    }
+    for (Role role : CLIENT_ROLES) {
+      storedPasswords.put(role, findStoredPasswords(role));
+    }
+  }
+
+  /** Whether each role that the file has for this cluster has a valid line for every node. */
+  boolean isCurrent() {
+    return formatLines(listStoredRoles()).allMatch(Set.copyOf(lines)::contains);
+  }
+
+  /** Returns the adapted file. A role whose lines an operator has removed stays absent. */
+  String formatText() {
+    return formatFile(listStoredRoles());
+  }
+
+  /** Returns the file of a new cluster, with every client role. */
+  String formatInitialText() {
+    return formatFile(CLIENT_ROLES);
+  }
+
+  private String formatFile(List<Role> roles) {
+    return Stream.concat(formatLines(roles), lines.stream().filter(line -> !isClusterLine(line)))
+        .map(line -> line + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private Stream<String> formatLines(List<Role> roles) {
+    return addresses.stream()
+        .flatMap(address ->
+            roles.stream().map(role -> address + formatInfix(role) + formatPassword(role)));
+  }
+
+  private String formatPassword(Role role) {
+    String password = passwords.get(role);
+    return password == null ? getStoredPasswords(role).getFirst() : escapeField(password);
+  }
+
+  private List<Role> listStoredRoles() {
+    return CLIENT_ROLES.stream().filter(role -> !getStoredPasswords(role).isEmpty()).toList();
+  }
+
+  private List<String> getStoredPasswords(Role role) {
+    return storedPasswords.getOrDefault(role, List.of());
+  }
+
+  private boolean isClusterLine(String line) {
+    return CLIENT_ROLES.stream()
+        .anyMatch(role ->
+            parseEntry(line, role)
+                .map(Entry::password)
+                .anyMatch(getStoredPasswords(role)::contains));
+  }
+
+  /**
+   * The cluster's lines have a node's address or the role's password. A file without such a line is
+   * one of release 0.2.0, or one in a directory without the password whose nodes have all moved.
+   */
+  private List<String> findStoredPasswords(Role role) {
+    List<Entry> entries = lines.stream().flatMap(line -> parseEntry(line, role)).toList();
+    String password = passwords.get(role);
+    return Stream.<Predicate<Entry>>of(
+            entry ->
+                addresses.contains(entry.address)
+                    || (password != null && entry.password.equals(escapeField(password))),
+            entry -> entry.address.equals("*:*"),
+            entry ->
+                password == null
+                    && entry.equals(entries.getFirst())
+                    && !entry.address.startsWith("*:"))
+        .map(filter -> entries.stream().filter(filter).map(Entry::password).distinct().toList())
+        .filter(matches -> !matches.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** Yields nothing unless {@code line} is for {@code role} and every database. */
+  private static Stream<Entry> parseEntry(String line, Role role) {
+    String infix = formatInfix(role);
+    int index = line.indexOf(infix);
+    return index < 0 || line.startsWith("#")
+        ? Stream.empty()
+        : Stream.of(new Entry(line.substring(0, index), line.substring(index + infix.length())));
+  }
+
+  private static String formatInfix(Role role) {
+    return ":*:" + role.getUserName() + ":";
+  }
+
+  private static String escapeField(String text) {
+    return text.replace("\\", "\\\\").replace(":", "\\:");
+  }
+}
