@@ -20,8 +20,8 @@ request, which is right only for short records.
 ## Fix
 
 A slice of `ChangeSender` also ends when its tuples fill a round. `KeyedAggregation` charges 3 bytes for each byte
-beyond 1 KiB per record. `BatchPlan`, whose sample of 16 rows can miss the long cells, adds each group whose encoded
-summary exceeds 2 KiB.
+beyond 1 KiB per record. `BatchPlan`, whose sample of 16 rows can miss the long cells, ends a batch earlier for each group whose
+encoded summary exceeds 2 KiB. Reserving that bound too aborted the pass of `UndoRowSizeTest`, whose one group has 6 MB.
 
 The test then still failed in about one run of ten. The last batch stayed loaded during the aggregation, and a key range
 with four long groups left as little as 0.2 MiB. A worker with several batches releases it first, which left 12 MiB.

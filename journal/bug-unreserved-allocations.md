@@ -20,8 +20,8 @@ the emptied hash tables of finished `ReadScope`s, which sections retain. A scope
 70 s. Two nodes were paused in turn, for 20 s each. No node ended, and at most 98 MiB were live. Unsent and incomplete frames are in
 Netty's buffers, and the Raft, file and exchange senders each have a window.
 
-**Not repeated: the merge that a retained index keeps.** Each of 24 tables got an upsert of 2.5 MB and a pass, on three nodes of 128 MiB.
-Afterwards 18 MB were live. A merge of loads keeps at most a hundredth of the heap per shard, and writes the rest to files.
+**Not repeated: the merge that a retained index keeps.** Each of 16 tables of 900,000 rows got an upsert of 1.8 MB, an index and an
+indexed pass, on one node of 128 MiB. Afterwards 38 MB were live. A merge of loads keeps at most a hundredth of the heap per shard, and writes the rest to files.
 
 **Open.** On 128 MiB, some jobs on `WIDE_ROWS`, `MANY_COLUMNS`, `MOST_RULES` and `ONE_GROUP_OF_DISTINCT_VALUES` abort through `HeapMonitor`
 instead of a reservation. For `WIDE_ROWS`, dumps show about 30 MB in copies of single tuples, in the count and in the exchange.

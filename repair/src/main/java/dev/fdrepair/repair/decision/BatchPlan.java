@@ -99,14 +99,17 @@ record BatchPlan(IntList starts, LongList byteCounts) {
     var plan = new BatchPlan(IntArrayList.of(0), new LongArrayList());
     for (int end = 0; end < entryCount; ) {
       long batchBytes = 0;
+      // An upper bound, which ends a batch but is not reserved, so that it aborts no pass that
+      // fits.
+      long maxCopyBytes = 0;
       Set<GroupRows> measuredGroups = new HashSet<>();
       while (end < entryCount
-          && (batchBytes < maxBatchBytes
+          && (batchBytes + maxCopyBytes < maxBatchBytes
               || rowsByEntry.applyAsInt(end) == rowsByEntry.applyAsInt(end - 1))) {
         GroupRows group = groupsByEntry.apply(end);
         long summaryBytes = group.countSummaryBytes();
         if (summaryBytes > MAX_UNMEASURED_SUMMARY_BYTES && measuredGroups.add(group)) {
-          batchBytes += SUMMARY_COPY_COUNT * summaryBytes;
+          maxCopyBytes += SUMMARY_COPY_COUNT * summaryBytes;
         }
         int extraCount =
             Math.max(0, disputeCountsByEntry.applyAsInt(end++) - INCLUDED_DISPUTE_COUNT);
