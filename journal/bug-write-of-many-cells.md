@@ -22,11 +22,16 @@ has [encoded rows](bug-upgrade-replay-out-of-memory.md). The remaining objects, 
 request's admission, so they delay other requests but refuse none for good. `FieldCountLimit` counts only fields that
 allocate.
 
+A second tester then ended a node with eight clients, and again at each start. Six shards each held a parsed write of 6 MB, beside 30 MB
+of memtables, and at the start four shards each read a memtable file of 17 MB whole. So a node applies one entry of over 512 KiB at a
+time per 100 MiB of heap, `PackedPut` stores a cell in about one byte instead of four, and a memtable file is streamed.
+
 The cost is one more encoding and decoding of the cells of an SQL write.
 
 ## Test
 
 In `SmallHeapProcessTest`: `writesOfTheMostCellsSucceed`, `writeOfTheMostMutationsWithManyConditionsSucceeds` and
 `transactionOfTheMostRowsCommits`, up to 1.38 million cells. They replace two tests that demanded the refusal.
-`UpgradeCompactionTest.writeOfManyCellsIsNotDecodedWhole` covers the replay. The tester's two cases commit on three
+`UpgradeCompactionTest.writeOfManyCellsIsNotDecodedWhole` covers the replay. `LargeWritesProcessTest` has concurrent clients and a restart, and `MemtableBacklogTest` the encoding. The tester's
+two cases commit on three
 nodes of 128 MiB.

@@ -7,7 +7,7 @@ import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.segment.PrimaryKey;
 
 /** How a memtable holds the writes of one key. Immutable. */
-sealed interface MemtableRow permits RowWrites, MemtableRow.Packed {
+sealed interface MemtableRow permits RowWrites, PackedPut, MemtableRow.Packed {
   RowWrites getWrites();
 
   long estimateHeapBytes();
@@ -21,7 +21,10 @@ sealed interface MemtableRow permits RowWrites, MemtableRow.Packed {
   record Packed(ByteString bytes) implements MemtableRow {
     private static final int OVERHEAD_BYTES = 56;
 
-    static Packed packWrites(RowWrites writes, PrimaryKey key) {
+    static MemtableRow packWrites(RowWrites writes, PrimaryKey key) {
+      if (PackedPut.isSinglePut(writes)) {
+        return new PackedPut(writes);
+      }
       return new Packed(
           shiftStamps(writes.encodeWrites(key).toBuilder().clearKey(), -1).toByteString());
     }

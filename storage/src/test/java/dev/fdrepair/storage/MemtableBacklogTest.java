@@ -8,6 +8,7 @@ import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A replay applies a whole log without a compaction. */
@@ -59,6 +60,28 @@ class MemtableBacklogTest {
               MemtableRow.Packed.packWrites(writes, PrimaryKey.of(StoreFixture.createKey("k")))
                   .getWrites())
           .isEqualTo(writes);
+    }
+  }
+
+  @Test
+  void packedPutKeepsSparseCellsAndTakesOneByteForEachFurtherNull() {
+    List<Cell> cells =
+        Stream.concat(
+                Stream.of(
+                    new Cell(0, Value.of("")),
+                    new Cell(2, null),
+                    new Cell(3, Value.of("x".repeat(100))),
+                    new Cell(200, Value.of("y"))),
+                IntStream.range(300, 1_300).mapToObj(column -> new Cell(column, null)))
+            .toList();
+    for (RowWrites earlier : List.of(RowWrites.UNCHANGED, RowWrites.DELETED)) {
+      RowWrites writes = earlier.withPut(cells, new WriteStamp(7, START_TIME));
+
+      MemtableRow packed =
+          MemtableRow.Packed.packWrites(writes, PrimaryKey.of(StoreFixture.createKey("k")));
+
+      assertThat(packed.getWrites()).isEqualTo(writes);
+      assertThat(packed.estimateHeapBytes()).isLessThan(1_200);
     }
   }
 

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,16 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   /** Slows a replica to 64 KiB of entries, or one large entry, per delay. */
   private static final Duration WRITE_STALL_DELAY = Duration.ofMillis(20);
+
+  private static final int MIN_LARGE_ENTRY_BYTES = 512 << 10;
+
+  /**
+   * A parsed entry takes up to 10 MB, and a follower cannot refuse it, so the shards of a small
+   * heap take turns.
+   */
+  private static final Semaphore LARGE_ENTRY_PERMITS =
+      new Semaphore(
+          (int) Math.max(1, Runtime.getRuntime().maxMemory() / (100 << 20)), /* fair= */ true);
 
   private final MemoryAccount memtableMemory;
   private final Environment environment;
@@ -73,6 +84,19 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   @Override
   public CommandResult apply(long position, ByteString entry) {
     recordEntrySize(entry.size());
+    if (entry.size() < MIN_LARGE_ENTRY_BYTES) {
+      return applyEntry(position, entry);
+    }
+    LARGE_ENTRY_PERMITS.acquireUninterruptibly();
+    try {
+      return applyEntry(position, entry);
+    } finally {
+      LARGE_ENTRY_PERMITS.release();
+      measureMemtables();
+    }
+  }
+
+  private CommandResult applyEntry(long position, ByteString entry) {
     ShardCommand command;
     try {
       command = Messages.parseMessage(ShardCommand.parser(), entry);

@@ -148,7 +148,7 @@ public final class FramedFile {
   public <T extends MessageLite> void visitMetadataElements(
       int fieldNumber, Parser<T> parser, Consumer<T> visitor) {
     CodedInputStream input =
-        CodedInputStream.newInstance(openSection(getDataSectionCount()).readRemainingBytes());
+        CodedInputStream.newInstance(openSection(getDataSectionCount()).openStream());
     try {
       while (!input.isAtEnd()) {
         checkFormat(

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.file;
 
+import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -62,8 +63,32 @@ public final class SectionReader {
     return new SectionSlice(section, start, content.asSlice(start, byteCount));
   }
 
+  /** Returns the remaining bytes as a stream. */
+  InputStream openStream() {
+    return new InputStream() {
+      @Override
+      public int read() {
+        return hasRemaining() ? Byte.toUnsignedInt(readBytes(1)[0]) : -1;
+      }
+
+      @Override
+      public int read(byte[] target, int targetOffset, int maxLength) {
+        if (maxLength > 0 && !hasRemaining()) {
+          return -1;
+        }
+        byte[] bytes = readBytes(Math.min(maxLength, content.byteSize() - offset));
+        System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
+        return bytes.length;
+      }
+    };
+  }
+
   public byte[] readRemainingBytes() {
-    byte[] bytes = new byte[Math.toIntExact(content.byteSize() - offset)];
+    return readBytes(content.byteSize() - offset);
+  }
+
+  private byte[] readBytes(long byteCount) {
+    byte[] bytes = new byte[Math.toIntExact(byteCount)];
     int copiedCount = 0;
     while (copiedCount < bytes.length) {
       int start = copyBlockAt(offset);
