@@ -20,4 +20,8 @@ A restart of one node does not depend on the controller.
 **The tester's reproduction** has no stale read with the fix. Its last step empties nodes 0 to 2 to remove the second controller. By then the replicas have moved
 back, so that step destroys all three copies of the catalog, and the controller starts empty. Without that deletion, no acknowledged update is missing.
 
-**Test.** `EmptyReplacementTest.oldDisksOfNodesThatAllGroupsHaveLeftElectNoLeader`.
+The tester of this fix lost nodes 4 and 3 of five in turn, and restarted nodes 0 to 2, which had all replicas. They waited, and the status named no remedy.
+The wait stays, because their disks equal those of this history: nodes 3 and 4 return, nodes 0 and 1 are lost and rebuilt, and nodes 0 to 2 start from old copies.
+Each group then has only one old disk, so it must keep its writes. The status names both remedies: one more node, even an empty one, or `--trust-disk`.
+
+**Tests.** `EmptyReplacementTest.oldDisksOfNodesThatAllGroupsHaveLeftElectNoLeader` and `threeRestartedNodesOfFiveNameTheRemedyAndResumeWithAFourth`.

@@ -390,7 +390,9 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (!guard.confirmPlacement(this::checkReports)) {
       publishStoppedStatus(
           ReplicaState.AWAITING_REPORTS,
-          "most replicas are empty, or all have restarted; waiting for the controller, or for all nodes to start");
+          guard.hasMostlyEmptyReports()
+              ? "most replicas are empty; waiting for the controller, or for all nodes to start"
+              : "all replicas have restarted; waiting for the controller, which needs more nodes to show that these disks are not old copies; start the absent nodes, even those without replicas, or restart the controller's nodes with --trust-disk");
     } else if (guard.canResume()) {
       runOrFail(() -> startInstance(openLog, guard));
     } else {

@@ -180,12 +180,7 @@ final class StaleDiskGuard {
    * pending, {@code listener} runs afterwards.
    */
   boolean confirmPlacement(Runnable listener) {
-    long emptyCount =
-        reportsByNode.values().stream()
-            .filter(report ->
-                report.getLogEnd().getPosition() == 0 && report.getMemberListPosition() == 0)
-            .count();
-    boolean isMostlyEmpty = 2 * emptyCount > reportsByNode.size();
+    boolean isMostlyEmpty = hasMostlyEmptyReports();
     boolean mayAllBeOld =
         !isDiskTrusted() && reportsByNode.values().stream().noneMatch(Report::hasRunningReplica);
     if ((!isMostlyEmpty && !mayAllBeOld) || !getMissingNodes().isEmpty()) {
@@ -202,6 +197,15 @@ final class StaleDiskGuard {
       context.onCompletion(confirmation, (_, _) -> listener.run());
     }
     return false;
+  }
+
+  boolean hasMostlyEmptyReports() {
+    long emptyCount =
+        reportsByNode.values().stream()
+            .filter(report ->
+                report.getLogEnd().getPosition() == 0 && report.getMemberListPosition() == 0)
+            .count();
+    return 2 * emptyCount > reportsByNode.size();
   }
 
   /** Whether the replica may start to exchange Raft messages. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,29 @@ class EmptyReplacementTest {
     IntStream.range(0, lostCount).forEach(node -> cluster.replaceDisk(node, oldDisks.get(node)));
 
     assertLostNodesWaitForTheOthers(cluster, lostCount, nodeCount);
+  }
+
+  @Test
+  void threeRestartedNodesOfFiveNameTheRemedyAndResumeWithAFourth() {
+    var cluster = new SimulatedCluster(simulation, 5, 10);
+    cluster.awaitReady();
+    for (int node : List.of(4, 3)) {
+      cluster.getProcess(node).kill();
+      simulation.runFor(Duration.ofSeconds(90));
+    }
+    IntStream.range(0, 3).forEach(node -> cluster.getProcess(node).kill());
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getStatus().getNodes(0).getReplicasList())
+        .isNotEmpty()
+        .allSatisfy(replica ->
+            assertThat(replica.getDetail())
+                .contains("not old copies", "start the absent nodes", "--trust-disk"));
+
+    cluster.replaceDisk(3, simulation.createDisk());
+    cluster.startNode(3);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getStatus().getLeaderlessShardsList()).isEmpty();
   }
 
   /** The first {@code lostCount} nodes are lost and rebuilt in turn. Then the others stop. */
