@@ -16,6 +16,11 @@ public interface PeerCheck {
     return ClusterOrigin.UNCONFIRMED;
   }
 
+  /** Returns the epoch of the node's shard map. A change repeats {@link #checkCaller}. */
+  default long getShardMapEpoch() {
+    return 0;
+  }
+
   /** Throws UNAVAILABLE if the authenticated caller may belong to another copy of the cluster. */
   default void checkCaller(Hello hello) {}
 

@@ -20,13 +20,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Node 0 records each caller's addresses, and refuses all callers once it is restored. */
+/**
+ * Node 0 records each caller's addresses, and refuses all callers once its origin or epoch changes.
+ */
 class PeerCheckTest implements PeerCheck {
   private static final Method<Empty, Empty> PING =
       Method.of("test.ping", Role.READER, Empty.parser(), Empty.parser());
 
   private LoopbackCluster cluster;
   private volatile ClusterOrigin origin = ClusterOrigin.CREATED;
+  private volatile long shardMapEpoch;
   private volatile AddressList callerAddresses = AddressList.getDefaultInstance();
 
   @BeforeEach
@@ -47,9 +50,14 @@ class PeerCheckTest implements PeerCheck {
   }
 
   @Override
+  public long getShardMapEpoch() {
+    return shardMapEpoch;
+  }
+
+  @Override
   public void checkCaller(Hello hello) {
     callerAddresses = hello.getAddresses();
-    if (origin == ClusterOrigin.RESTORED) {
+    if (origin == ClusterOrigin.RESTORED || shardMapEpoch > 0) {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "another copy");
     }
   }
@@ -63,6 +71,34 @@ class PeerCheckTest implements PeerCheck {
 
     assertThatThrownBy(() -> pingNode(client, 0)).hasCauseInstanceOf(FdRepairException.class);
     assertThatThrownBy(() -> pingNode(client, 0)).hasMessageContaining("another copy");
+  }
+
+  @Test
+  void openConnectionIsCheckedAgainAfterTheShardMapChanges() {
+    Transport client = startNodeAndClient();
+    pingNode(client, 0);
+
+    shardMapEpoch = 1;
+
+    assertThatThrownBy(() -> pingNode(client, 0)).hasCauseInstanceOf(FdRepairException.class);
+    assertThatThrownBy(() -> pingNode(client, 0)).hasMessageContaining("another copy");
+  }
+
+  @Test
+  void refusedCallerPresentsTheCalledAddressInEveryAttempt() {
+    var _ = startNodeAndClient();
+    ClusterConfig config = cluster.directory.readConfig();
+    NodeAddress calledAddress = config.getNode(0).address();
+    cluster.directory.writeConfig(
+        config.withAddress(0, new NodeAddress("127.0.0.3", calledAddress.port())));
+    Transport client = cluster.connectClient(Role.READER);
+    client.setAddress(0, calledAddress);
+    origin = ClusterOrigin.RESTORED;
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> pingNode(client, 0)).hasMessageContaining("another copy");
+      assertThat(callerAddresses.getAddressHashes(0)).isEqualTo(calledAddress.computeHash());
+    }
   }
 
   @Test

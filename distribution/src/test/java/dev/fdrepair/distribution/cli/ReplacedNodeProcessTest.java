@@ -24,6 +24,8 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 2 has moved. DIR/former is a copy of the cluster before that, and DIR/backup one after. */
 class ReplacedNodeProcessTest {
@@ -142,6 +144,38 @@ class ReplacedNodeProcessTest {
     }
   }
 
+  /** The replacement runs alone, so it never receives the shard map with its former address. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void copyOnAnotherHostCannotFollowTheMoveToAnEmptyReplacement(int replacementCount)
+      throws IOException, InterruptedException {
+    Path path = CLUSTER.resolvePath("empty-" + replacementCount);
+    var copy = new ClusterDirectory(CLUSTER.resolvePath("other-host-" + replacementCount));
+    ClusterDirectory directory = LocalCluster.create(path, 3, OptionalInt.empty()).getDirectory();
+    DiskDamage.copyDirectory(path, copy.path());
+    ClusterConfig config = directory.readConfig();
+    NodeAddress movedAddress = config.getNode(2).address();
+    directory.writeConfig(config.withAddress(2, movedAddress, replacementCount));
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      config =
+          config.withAddress(
+              nodeId, new NodeAddress("127.0.0.2", config.getNode(nodeId).address().port()));
+    }
+    copy.writeConfig(config);
+
+    try (var original = LocalCluster.open(path);
+        Transport originalClient = NettyTransport.connect(directory, Role.ADMIN);
+        Transport copyClient = NettyTransport.connect(copy, Role.ADMIN)) {
+      original.startNode(2, NODE_OPTIONS);
+      awaitNodeStatus(originalClient, 2);
+      copyClient.setAddress(2, movedAddress);
+
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertCallIsRefused(copyClient, 2, "another copy of the cluster");
+      }
+    }
+  }
+
   /** Restores nodes 0 and 1 at new addresses, and node 2 at its retired one. */
   private static LocalCluster restoreBackup(String name, String configSource) throws IOException {
     Path path = CLUSTER.resolvePath(name);
@@ -154,6 +188,17 @@ class ReplacedNodeProcessTest {
                 .withAddress(1, getSpareAddress(1))
                 .withAddress(2, getFormerDirectory().readConfig().getNode(2).address()));
     return LocalCluster.open(path);
+  }
+
+  private static void awaitNodeStatus(Transport client, int nodeId) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (client
+        .call(nodeId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT)
+        .handle((_, failure) -> failure != null)
+        .join()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+      Thread.sleep(100);
+    }
   }
 
   private static void assertClientIsRefused(Transport outdatedClient) {

@@ -86,7 +86,7 @@ final class Authenticator {
     Hello.Builder hello =
         Hello.newBuilder()
             .setOrigin(peerCheck.getOrigin())
-            .setAddresses(addresses.createAddressList())
+            .setAddresses(addresses.createAddressList(route.nodeId()))
             .setTargetReplacementCount(config.getNode(route.nodeId()).replacementCount());
     localNodeId.ifPresent(nodeId -> hello.setCaller(describeNode(nodeId)));
     return hello

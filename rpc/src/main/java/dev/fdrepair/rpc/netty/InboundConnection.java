@@ -54,6 +54,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Role role;
   private Hello callerHello = Hello.getDefaultInstance();
   private @Nullable ClusterOrigin checkedOrigin;
+  private long checkedEpoch;
 
   /** False for the traffic between nodes that a window bounds and that serves no client. */
   private boolean chargesResponses;
@@ -134,17 +135,22 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     context.writeAndFlush(response).addListener(_ -> memory.releaseBytes(byteCount));
   }
 
-  /** A node can learn that its cluster is a restored copy after it has accepted the caller. */
+  /**
+   * A node can learn of a restore, or of its former addresses, after it has accepted the caller.
+   */
   private void recheckCaller() {
     ClusterOrigin origin = peerCheck.getOrigin();
-    if (origin != checkedOrigin) {
+    long epoch = peerCheck.getShardMapEpoch();
+    if (origin != checkedOrigin || epoch != checkedEpoch) {
       peerCheck.checkCaller(callerHello);
       checkedOrigin = origin;
+      checkedEpoch = epoch;
     }
   }
 
   private void authenticateCaller(Channel channel, Hello hello) {
     checkedOrigin = peerCheck.getOrigin();
+    checkedEpoch = peerCheck.getShardMapEpoch();
     ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
     TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
     role = Role.valueOf(hello.getRole());

@@ -47,14 +47,18 @@ final class NodeAddresses {
 
   /**
    * Returns the list for a handshake. It omits a move that the configuration lacks while the new
-   * address is unreachable, because a restore may have reverted that move.
+   * address is unreachable, because a restore may have reverted that move. The entry of {@code
+   * targetNodeId} is always the address that is called, or that node could assume a proxy.
    */
-  AddressList createAddressList() {
+  AddressList createAddressList(int targetNodeId) {
     AddressList.Builder list = AddressList.newBuilder();
     for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
       ClusterConfig.NodeConfig node = config.getNode(nodeId);
       NodeAddress current = getAddress(nodeId);
-      NodeAddress address = unreachableAddresses.contains(current) ? node.address() : current;
+      NodeAddress address =
+          nodeId != targetNodeId && unreachableAddresses.contains(current)
+              ? node.address()
+              : current;
       list.addAddressHashes(address.computeHash());
       if (node.replacementCount() > 0 || !address.equals(node.address())) {
         list.addMovedNodeIds(nodeId);

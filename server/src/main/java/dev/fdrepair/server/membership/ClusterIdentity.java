@@ -38,8 +38,7 @@ import org.slf4j.LoggerFactory;
  * share no address, so a caller that reaches one has an address that the other does not know.
  *
  * <p>So has a caller behind a proxy. A restored cluster refuses both. Any other cluster compares
- * only the addresses that may have changed, and only for a caller that calls this node by an
- * address that it has had. Thread-safe.
+ * only the addresses that may have changed, and none for a caller behind a proxy. Thread-safe.
  */
 public final class ClusterIdentity implements PeerCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
@@ -110,9 +109,14 @@ public final class ClusterIdentity implements PeerCheck {
   }
 
   @Override
+  public long getShardMapEpoch() {
+    return getShardMap().getEpoch();
+  }
+
+  @Override
   public void checkCaller(Hello hello) {
     ControllerClient client = controller;
-    ShardMap shardMap = client == null ? storedMap : client.getShardMap();
+    ShardMap shardMap = getShardMap();
     AddressList addresses = hello.getAddresses();
     if (addresses.getAddressHashesCount() != shardMap.getNodeCount()) {
       throw createRefusal("node_count=" + shardMap.getNodeCount());
@@ -126,7 +130,7 @@ public final class ClusterIdentity implements PeerCheck {
     boolean isRestored =
         current.getOrigin() == ClusterOrigin.RESTORED_VALUE
             || hello.getOriginValue() == ClusterOrigin.RESTORED_VALUE;
-    if (!isRestored && !hasKnownAddress(addresses, localNodeId, shardMap)) {
+    if (!isRestored && isProxied(hello, shardMap)) {
       return;
     }
     // After a move, the local address may be one that a copy has left.
@@ -184,6 +188,27 @@ public final class ClusterIdentity implements PeerCheck {
       Futures.onCompletion(
           client.fetchShardMapAt(nodeId, address), (_, _) -> isFetchingShardMap.set(false));
     }
+  }
+
+  private ShardMap getShardMap() {
+    ControllerClient client = controller;
+    return client == null ? storedMap : client.getShardMap();
+  }
+
+  /**
+   * Whether the caller's address for this node is a proxy's. An unknown one may instead precede a
+   * move that {@code shardMap} lacks. Earlier releases counted no moves, so an upgraded node must
+   * also have a known address itself, unless this node calls through proxies too.
+   */
+  private boolean isProxied(Hello hello, ShardMap shardMap) {
+    if (hasKnownAddress(hello.getAddresses(), localNodeId, shardMap)
+        || shardMap.getReplacementCount(localNodeId)
+            > shardMap.getRecordedReplacementCount(localNodeId)) {
+      return false;
+    }
+    return hello.getOrigin() != ClusterOrigin.UPGRADED
+        || hasKnownAddress(hello.getAddresses(), hello.getCaller().getNodeId(), shardMap)
+        || !configuredHashes.containsAll(declaredHashesByNode.values());
   }
 
   private boolean hasKnownAddress(AddressList addresses, int nodeId, ShardMap shardMap) {

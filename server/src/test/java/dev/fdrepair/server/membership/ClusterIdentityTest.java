@@ -80,6 +80,45 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void emptyReplacementAssumesNoProxyUntilItHasItsMove() {
+    ClusterIdentity node = openIdentity("+20 11 12");
+    assertIsRefused(node, "20 31 32");
+    assertIsRefused(node, "10 31 32");
+
+    node.recordOrigin(ClusterOrigin.CREATED);
+    assertIsRefused(node, "20 31 32");
+    assertIsRefused(node, "10 31 32");
+    assertIsAccepted(node, "+20 11 12");
+    assertThat(node.getShardMapEpoch()).isZero();
+
+    storeMove(0, 10, 20);
+    ClusterIdentity restartedNode = startNode("+20 11 12");
+    assertIsRefused(restartedNode, "10 31 32");
+    assertIsAccepted(restartedNode, "90 91 92");
+    assertThat(restartedNode.getShardMapEpoch()).isOne();
+  }
+
+  @Test
+  void emptyReplacementWithoutACountRefusesTheNodesOfAnUpgradedCopy() {
+    ClusterIdentity node = openIdentity("20 11 12");
+    Hello hello = createUpgradedNodeHello(1, "10 31 32");
+    assertIsRefused(node, hello);
+
+    node.recordChallenge(createChallenge(2, 12));
+    node.recordOrigin(ClusterOrigin.UPGRADED);
+    assertIsRefused(node, hello);
+    assertIsAccepted(node, createUpgradedNodeHello(1, "90 11 92"));
+  }
+
+  @Test
+  void upgradedNodesAcceptEachOtherThroughProxies() {
+    ClusterIdentity node = openIdentity("10 81 82");
+    node.recordChallenge(createChallenge(2, 12));
+
+    assertIsAccepted(node, createUpgradedNodeHello(1, "90 11 92"));
+  }
+
+  @Test
   void copyAcceptsClientsThatPredateItsOwnMove() {
     var _ = startNode("10 11 12");
     storeMove(1, 31, 41);
@@ -149,11 +188,19 @@ class ClusterIdentityTest {
   }
 
   private static void assertIsAccepted(ClusterIdentity node, String ports) {
-    assertThatCode(() -> node.checkCaller(createHello(ports))).doesNotThrowAnyException();
+    assertIsAccepted(node, createHello(ports));
+  }
+
+  private static void assertIsAccepted(ClusterIdentity node, Hello hello) {
+    assertThatCode(() -> node.checkCaller(hello)).doesNotThrowAnyException();
   }
 
   private static void assertIsRefused(ClusterIdentity node, String ports) {
-    assertThatThrownBy(() -> node.checkCaller(createHello(ports)))
+    assertIsRefused(node, createHello(ports));
+  }
+
+  private static void assertIsRefused(ClusterIdentity node, Hello hello) {
+    assertThatThrownBy(() -> node.checkCaller(hello))
         .hasMessageContaining("another copy of the cluster");
   }
 
@@ -162,6 +209,12 @@ class ClusterIdentityTest {
         .setNodeId(nodeId)
         .setAddressHash(new NodeAddress("host", port).computeHash())
         .build();
+  }
+
+  private static Hello createUpgradedNodeHello(int nodeId, String ports) {
+    Hello.Builder hello = createHello(ports).toBuilder().setOrigin(ClusterOrigin.UPGRADED);
+    hello.getCallerBuilder().setNodeId(nodeId);
+    return hello.build();
   }
 
   private static Hello createHello(String ports) {
