@@ -78,7 +78,7 @@ public final class ClusterIdentity implements PeerCheck {
       initial.addAllAddressHashes(configuredHashes);
       if (disk.exists(raft.directory())) {
         initial.setOrigin(
-            storedMap.hasEditedHost(localNodeId)
+            storedMap.hasEditedHost(localNodeId) && !lacksLocalMove(storedMap)
                 ? ClusterOrigin.RESTORED_VALUE
                 : ClusterOrigin.UPGRADED_VALUE);
       }
@@ -201,14 +201,18 @@ public final class ClusterIdentity implements PeerCheck {
    * also have a known address itself, unless this node calls through proxies too.
    */
   private boolean isProxied(Hello hello, ShardMap shardMap) {
-    if (hasKnownAddress(hello.getAddresses(), localNodeId, shardMap)
-        || shardMap.getReplacementCount(localNodeId)
-            > shardMap.getRecordedReplacementCount(localNodeId)) {
+    if (hasKnownAddress(hello.getAddresses(), localNodeId, shardMap) || lacksLocalMove(shardMap)) {
       return false;
     }
     return hello.getOrigin() != ClusterOrigin.UPGRADED
         || hasKnownAddress(hello.getAddresses(), hello.getCaller().getNodeId(), shardMap)
         || !configuredHashes.containsAll(declaredHashesByNode.values());
+  }
+
+  /** Whether the configuration counts a move of this node that {@code shardMap} does not have. */
+  private boolean lacksLocalMove(ShardMap shardMap) {
+    return shardMap.getReplacementCount(localNodeId)
+        > shardMap.getRecordedReplacementCount(localNodeId);
   }
 
   private boolean hasKnownAddress(AddressList addresses, int nodeId, ShardMap shardMap) {

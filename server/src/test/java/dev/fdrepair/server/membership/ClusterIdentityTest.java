@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The checks of node 0. A cluster directory is written as its nodes' ports, with a plus sign for a
@@ -145,6 +147,17 @@ class ClusterIdentityTest {
     assertIsAccepted(node, "90 91 92");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, RESTORED", "1, UPGRADED"})
+  void directoryOfAnEarlierReleaseOnAnotherHostIsRestoredUnlessTheNodeHasMoved(
+      int replacementCount, ClusterOrigin expectedOrigin) {
+    environment.disk().createDirectories(directory.resolve("groups"));
+    ClusterConfig config =
+        parseConfig("10 11 12").withAddress(0, new NodeAddress("other", 10), replacementCount);
+
+    assertThat(openIdentity(config).getOrigin()).isEqualTo(expectedOrigin);
+  }
+
   @Test
   void proxyIsNoRestore() {
     var _ = startNode("10 11 12");
@@ -164,10 +177,14 @@ class ClusterIdentityTest {
   }
 
   private ClusterIdentity openIdentity(String ports) {
+    return openIdentity(parseConfig(ports));
+  }
+
+  private ClusterIdentity openIdentity(ClusterConfig config) {
     return new ClusterIdentity(
         environment.disk(),
         directory,
-        parseConfig(ports),
+        config,
         new RaftOptions(0, directory.resolve("groups"), false));
   }
 
