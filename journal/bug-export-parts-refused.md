@@ -9,6 +9,7 @@ between them. For the second part, both counts have the same expected value.
 
 **Fix.** It is accepted if both have `.10` beside a shorter number, because then neither writer strips or pads zeros.
 Other spellings, such as `7` and `007`, had the same problem: if both sides have a pair, four conflicts per pair are
-accepted. Parts with very few such pairs can still be refused, and must be loaded together.
+accepted. Parts with very few such pairs can still be refused, and must be loaded together. A lone `1.10` beside a stored `1.1`
+stays refused if no other key shows a numbering, because a writer of decimals produces the same file.
 
 **Test.** `KeySpellingTest.acceptsKeysThatAreDistinctTexts`.

@@ -21,22 +21,24 @@ public final class KeyColumnSummaries {
     if (!summary.hasQuotedExample()) {
       summary.setQuotedExample(SequenceValue.quoteCell(cell));
     }
-    summary
-        .setHasNonIsoDate(
-            summary.getHasNonIsoDate() || !KeySpellings.TIMESTAMP.matcher(text).matches())
-        .setHasNonSpreadsheetDate(
-            summary.getHasNonSpreadsheetDate()
-                || !KeySpellings.SPREADSHEET_DATE.matcher(text).matches())
-        .setHasNonInteger(summary.getHasNonInteger() || !INTEGER.matcher(text).matches())
-        .setHasNonFloatingPointInteger(
-            summary.getHasNonFloatingPointInteger()
-                || !FLOATING_POINT_INTEGER.matcher(text).matches());
     KeyDate date = KeyDate.parseCell(cell);
     if (date != null) {
       summary
           .setDateLayouts(summary.getDateLayouts() | (1L << date.layout()))
           .setDateFieldOrders(summary.getDateFieldOrders() | date.fieldOrder());
     }
+    summary
+        .setHasNonIsoDate(
+            summary.getHasNonIsoDate() || !KeySpellings.TIMESTAMP.matcher(text).matches())
+        .setHasNonSpreadsheetDate(
+            summary.getHasNonSpreadsheetDate()
+                || !KeySpellings.SPREADSHEET_DATE.matcher(text).matches())
+        .setHasNonInteger(
+            summary.getHasNonInteger()
+                || !(KeySpellings.isShortInteger(text) || INTEGER.matcher(text).matches()))
+        .setHasNonFloatingPointInteger(
+            summary.getHasNonFloatingPointInteger()
+                || !FLOATING_POINT_INTEGER.matcher(text).matches());
     if (text.indexOf('.') < 0) {
       return;
     }
@@ -88,14 +90,14 @@ public final class KeyColumnSummaries {
   /**
    * Returns the greatest number of a line or version, such as the 10 of 7.10, that the column has
    * counted up to, or 0 if its cells are decimals. A writer of decimals pads all fractions or none,
-   * and a counter has no leading zero.
+   * and a counter rarely has a leading zero.
    *
    * @param hasDistinctPair whether the table or the load has keys like both 7.1 and 7.10
    */
   static long computeCounterLimit(
       KeyColumnSummary stored, KeyColumnSummary loaded, boolean hasDistinctPair) {
     KeyColumnSummary all = mergeSummaries(stored, loaded);
-    if (all.getHasSmallFraction()) {
+    if (all.getHasSmallFraction() && !keepsTrailingZeros(stored, loaded)) {
       return 0;
     }
     if (hasDistinctPair || hasPartialPadding(loaded)) {
@@ -104,8 +106,13 @@ public final class KeyColumnSummaries {
     return hasPartialPadding(stored) ? all.getMaxRoundSuccessor() : 0;
   }
 
+  /** Whether neither the table nor the load can come from a writer of decimals. */
+  static boolean keepsTrailingZeros(KeyColumnSummary stored, KeyColumnSummary loaded) {
+    return hasPartialPadding(stored) && hasPartialPadding(loaded);
+  }
+
   /** Whether the column has a cell like 7.10 and a shorter counter, as in 8.9. */
-  static boolean hasPartialPadding(KeyColumnSummary summary) {
+  private static boolean hasPartialPadding(KeyColumnSummary summary) {
     return Integer.highestOneBit(summary.getRoundCounterLengths())
         > Integer.lowestOneBit(summary.getCounterLengths());
   }

@@ -133,11 +133,9 @@ public record KeySpellingCheck(
 
   private static boolean continuesCounters(
       SpellingDifference difference, KeyColumnSummary stored, KeyColumnSummary loaded) {
-    boolean keepsTrailingZeros =
-        KeyColumnSummaries.hasPartialPadding(stored)
-            && KeyColumnSummaries.hasPartialPadding(loaded);
     return difference.getKind() == SpellingDifference.Kind.COUNTER
-        && (keepsTrailingZeros || !difference.getInsertsShorterText())
+        && (KeyColumnSummaries.keepsTrailingZeros(stored, loaded)
+            || !difference.getInsertsShorterText())
         && difference.getMaxCounter()
             <= KeyColumnSummaries.computeCounterLimit(
                 stored, loaded, difference.getDistinctPairCount() > 0);

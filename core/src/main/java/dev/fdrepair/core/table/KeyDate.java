@@ -35,7 +35,6 @@ public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates
               + "(?<second>\\d\\d?|\\p{Alpha}{3,9}),?\\k<separator>(?<third>\\d{1,4})"
               + "(?: (?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<seconds>\\d\\d))?(?: (?<period>[AP])M)?)?");
 
-  private static final Pattern INTEGER_DATE = Pattern.compile("\\d{5}|(?:19|20)\\d{6}");
   private static final LocalDate SERIAL_EPOCH = LocalDate.of(1899, 12, 30);
   private static final String SEPARATORS = "-/. ";
   private static final int YEAR_FIRST_FLAG = 4;
@@ -61,8 +60,9 @@ public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates
       return null;
     }
     String text = cell.toString().trim();
-    if (KeySpellings.NUMBER.matcher(text).matches()) {
-      return parseInteger(KeySpellings.parseNumber(text).toPlainString());
+    BigDecimal number = KeySpellings.parseNumber(text);
+    if (number != null) {
+      return parseInteger(number);
     }
     Matcher fields = DELIMITED_DATE.matcher(text);
     if (fields.matches()) {
@@ -137,13 +137,18 @@ public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates
         || (layout & ~SHORT_YEAR_FLAG) == SEPARATORS.indexOf('/');
   }
 
-  private static @Nullable KeyDate parseInteger(String digits) {
-    if (!INTEGER_DATE.matcher(digits).matches()) {
+  /** Reads a serial number such as 46053, or 20260131. */
+  private static @Nullable KeyDate parseInteger(BigDecimal value) {
+    int digitCount = value.precision() - value.scale();
+    if (value.scale() > 0 || (digitCount != 5 && digitCount != 8)) {
       return null;
     }
-    int number = Integer.parseInt(digits);
+    int number = value.intValue();
+    if (digitCount == 8 && (number < 1900_00_00 || number >= 2100_00_00)) {
+      return null;
+    }
     List<LocalDate> dates =
-        digits.length() == 5
+        digitCount == 5
             ? List.of(SERIAL_EPOCH.plusDays(number))
             : listValidDates(List.of(number / 10_000), number / 100 % 100, number % 100);
     return createDate(INTEGER_LAYOUT, 0, dates, 0);

@@ -1,6 +1,7 @@
 package dev.fdrepair.core.table;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Hashes;
@@ -10,6 +11,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Relates the texts that one number, timestamp, UUID or boolean can have in a key cell. */
 public final class KeySpellings {
@@ -43,6 +45,9 @@ public final class KeySpellings {
 
   private static final Pattern DOTTED_COUNTER = Pattern.compile("\\d++\\.([1-9]\\d{0,17})");
 
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final int MAX_LONG_DIGITS = 18;
+
   private KeySpellings() {}
 
   /** Returns equal results for two cells if and only if they are spellings of one value. */
@@ -51,8 +56,9 @@ public final class KeySpellings {
       return cell;
     }
     String text = cell.toString().trim();
-    if (NUMBER.matcher(text).matches()) {
-      return Value.of(parseNumber(text).toString());
+    BigDecimal number = parseNumber(text);
+    if (number != null) {
+      return Value.of(number.toString());
     }
     if (CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
       return Value.of(Ascii.toLowerCase(text));
@@ -80,9 +86,18 @@ public final class KeySpellings {
     return Hashes.hashStable(bytes, 0, bytes.length);
   }
 
-  /** {@code text} must match {@link #NUMBER}. */
-  static BigDecimal parseNumber(String text) {
-    return new BigDecimal(text.replace(",", "")).stripTrailingZeros();
+  /** Whether {@code text} is an unsigned integer that fits a long. Such keys need no pattern. */
+  public static boolean isShortInteger(String text) {
+    return !text.isEmpty() && text.length() <= MAX_LONG_DIGITS && DIGIT.matchesAllOf(text);
+  }
+
+  static @Nullable BigDecimal parseNumber(String text) {
+    if (isShortInteger(text)) {
+      return BigDecimal.valueOf(Long.parseLong(text)).stripTrailingZeros();
+    }
+    return NUMBER.matcher(text).matches()
+        ? new BigDecimal(text.replace(",", "")).stripTrailingZeros()
+        : null;
   }
 
   /** Returns the digits after the point if they can number a line or a version, and otherwise 0. */

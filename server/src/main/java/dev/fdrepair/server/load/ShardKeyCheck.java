@@ -56,6 +56,11 @@ final class ShardKeyCheck {
     if (!code.isRetryable() || attempt == MAX_ATTEMPTS) {
       return this;
     }
+    if (!summary.isCompletedExceptionally() && code == ErrorCode.OVERLOADED) {
+      // The index is intact, and other shards are reading it.
+      join = null;
+      return this;
+    }
     cancel();
     return new ShardKeyCheck(
         context, id, store, code == ErrorCode.OVERLOADED ? attempt : attempt + 1);
