@@ -14,7 +14,8 @@ and the index hashes what they share: the year without its century, the day and 
 Two cells of one format are read in one order, so `1/2/2026` never matches `2/1/2026`. A match that depends on a guess
 refuses the load only if the input brings a format that the column lacks, and is a notice otherwise. Refusing every
 possible match was rejected: a table with both formats could not take a new day. Month names are English only, and dates
-with points have the day first.
+with points have the day first. A two-digit year is read only as the last field.
+`KeySpellingTest.refusesARareDateFormatInSomeRows` is the expected failure for these.
 
 **Test.** `KeySpellingTest.refusesAnotherSpelling`, `KeyNotationTest`.
 `FeedProcessTest.storedKeyInAnotherLocalDateFormatIsNotDuplicated`.

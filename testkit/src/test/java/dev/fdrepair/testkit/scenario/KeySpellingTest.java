@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,6 +105,18 @@ class KeySpellingTest {
     var _ = loadKeys(storedKey);
 
     assertThatThrownBy(() -> loadKeys(feedKey)).hasMessageContaining("another row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"26/01/31", "01.31.2026", "31-Ene-26"})
+  void refusesARareDateFormatInSomeRows(String feedKey) {
+    var _ = loadKeys("2026-01-31");
+
+    expectFailure(
+        "to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> loadKeys("2026-02-01", feedKey))
+                .hasMessageContaining("another row"));
   }
 
   @Test
