@@ -151,7 +151,8 @@ public final class ReviewPatches {
     return TableSnapshot.isInEffect(row, rewrite)
         && (!row.isWrittenAfter(rewrite.column(), markerPosition)
             || (row.getHistory().isLastWriteRewritten(rewrite.column())
-                && row.getCellHistory(rewrite.column()).isRewriteOf(rewrite.oldValue())));
+                && row.getHistory()
+                    .isRewriteOf(rewrite.column(), rewrite.oldValue(), markerPosition)));
   }
 
   private CellRewrite createRestoration(CellRewrite rewrite) {

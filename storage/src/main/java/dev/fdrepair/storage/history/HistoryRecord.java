@@ -293,6 +293,21 @@ public final class HistoryRecord {
     return !isWrittenAfter(column, decodeCell(column, null).rewritePosition);
   }
 
+  /**
+   * Like {@link CellHistory#isRewriteOf}, for the value that the pass at {@code markerPosition}
+   * replaced. A NULL in the earliest change stands for no long value if no client or load has
+   * changed the cell since that pass.
+   */
+  public boolean isRewriteOf(int column, @Nullable Value replacedValue, long markerPosition) {
+    CellRecord cell = decodeCell(column, null);
+    int rewriteCount = cell.history.countRewrites();
+    boolean isOldValueKnown =
+        cell.history.digest() == null && rewriteCount > 0 && cell.changePosition <= markerPosition;
+    return isOldValueKnown
+        ? Objects.equals(cell.history.changes().get(rewriteCount - 1).oldValue(), replacedValue)
+        : cell.history.isRewriteOf(replacedValue);
+  }
+
   /** Returns the history of a cell that has {@code value}. */
   public CellHistory getCell(int column, @Nullable Value value) {
     return decodeCell(column, value).history;

@@ -20,6 +20,7 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -406,6 +407,18 @@ class ReviewTest {
     }
 
     assertThat(rejectRow(second, "0").getStatistics().getCellsSkipped()).isOne();
+  }
+
+  @Test
+  void rejectRestoresANullWhoseFillWasUndoneAndRepeatedAfterAFeed() {
+    table.put(Key.of("900"), Map.of("zip", "zip0"));
+    Pass first = runPass(REPAIR);
+    fixture.awaitPass(fixture.passes.startUndo(TABLE, first.getNumber()));
+    table.put(Key.of("900"), Collections.singletonMap("city", null));
+    runPass(REPAIR);
+
+    assertThat(rejectRow(first, "900").getStatistics().getRewrites()).isOne();
+    assertThat(getCity("900")).isNull();
   }
 
   @Test
