@@ -101,14 +101,17 @@ final class Pgpass {
                 addresses.contains(entry.address)
                     || (password != null && entry.password.equals(escapeField(password))),
             entry -> entry.address.equals("*:*"),
-            entry ->
-                password == null
-                    && entry.equals(entries.getFirst())
-                    && !entry.address.startsWith("*:"))
+            entry -> password == null && hasCurrentPassword(entry.address))
         .map(filter -> entries.stream().filter(filter).map(Entry::password).distinct().toList())
         .filter(matches -> !matches.isEmpty())
         .findFirst()
         .orElse(List.of());
+  }
+
+  /** Whether a line for {@code address} has the password of one of the cluster's roles. */
+  private boolean hasCurrentPassword(String address) {
+    return passwords.keySet().stream()
+        .anyMatch(role -> lines.contains(address + formatInfix(role) + formatPassword(role)));
   }
 
   /** Yields nothing unless {@code line} is for {@code role} and every database. */

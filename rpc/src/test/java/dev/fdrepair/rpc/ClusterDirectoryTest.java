@@ -117,6 +117,18 @@ class ClusterDirectoryTest {
   }
 
   @Test
+  void roleWithoutPasswordFileTakesOnlyLinesAtTheClustersAddresses() throws IOException {
+    String readerSuffix = ":7401:*:reader:" + cluster.readPassword(Role.READER);
+    String otherLine = "other:5432:*:admin:secret";
+    Files.delete(cluster.path().resolve("admin.password"));
+    Files.delete(cluster.path().resolve("writer.password"));
+    Files.write(pgpassFile, List.of(otherLine, "db0" + readerSuffix, "db0:7401:*:writer:w1"));
+    cluster.migratePgpass();
+    assertThat(Files.readAllLines(pgpassFile))
+        .containsExactly("db1" + readerSuffix, "db1:7401:*:writer:w1", otherLine);
+  }
+
+  @Test
   void pgpassFollowsAChangedPassword() throws IOException {
     Files.writeString(cluster.path().resolve("admin.password"), "a:b\\c\n");
 
