@@ -87,6 +87,25 @@ class EndpointsProcessTest {
     assertThat(requestAsReader(CLUSTER.getDirectory(), path)).startsWith("HTTP/1.1 200");
   }
 
+  /** One failed thread creation would disable the scheduler of virtual threads until a restart. */
+  @Test
+  void neitherEndpointStartsTheVirtualThreadScheduler(@TempDir Path path) throws Exception {
+    try (LocalCluster cluster = SharedCluster.startCluster(path);
+        SqlClient sql = SqlClient.connect(cluster.getDirectory(), 0, Role.READER)) {
+      assertThat(sql.selectRows("SELECT current_user")).containsExactly("reader");
+      assertThat(requestAsReader(cluster.getDirectory(), "/metrics")).startsWith("HTTP/1.1 200");
+
+      Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+      long pid = cluster.getNode(0).findProcess().orElseThrow().pid();
+      Process threadDump =
+          new ProcessBuilder(jcmd.toString(), Long.toString(pid), "Thread.print").start();
+
+      assertThat(new String(threadDump.getInputStream().readAllBytes(), UTF_8))
+          .contains("sql-session")
+          .doesNotContain("VirtualThread-unblocker");
+    }
+  }
+
   @Test
   void bothEndpointsRequireTlsBeyondLoopback(@TempDir Path path) throws Exception {
     ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();

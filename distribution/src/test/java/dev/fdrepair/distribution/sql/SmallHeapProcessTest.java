@@ -247,6 +247,31 @@ class SmallHeapProcessTest {
     assertThat(client.getPassClient().verifyTable(TABLE, 0, _ -> {}).getViolations()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"110, 1000000", "30000, 4000"})
+  void passRepairsAGroupWhoseDistinctValuesExceedTheHeap(int valueCount, int cellBytes) {
+    var random = new Random(1);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 9_000; row++) {
+      rows.add(List.of("" + row, row < 11 ? "shared" : "" + row / 3, "Boston"));
+    }
+    byte[] bytes = new byte[cellBytes / 2];
+    for (int row = 0; row < valueCount; row++) {
+      random.nextBytes(bytes);
+      rows.add(List.of("long" + row, "shared", HexFormat.of().formatHex(bytes)));
+    }
+    loadRows(TABLE, rows);
+    client.getAdminClient().setRules(TABLE, "zip -> city");
+
+    Pass pass =
+        client
+            .getPassClient()
+            .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(client.getPassClient().verifyTable(TABLE, 0, _ -> {}).getViolations()).isZero();
+  }
+
   @Test
   void conditionThatAlternatesBetweenLargeCellsReadsEachOnce() {
     Table table = createTable(TABLE, 3);

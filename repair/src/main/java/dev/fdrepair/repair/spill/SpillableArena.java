@@ -101,12 +101,21 @@ public final class SpillableArena {
 
   /** Returns the bytes that {@link #setString} has stored. They are valid until {@link #clear}. */
   public ByteSlice getString(int handle, int field) {
+    return getSubstring(handle, field, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns up to {@code maxLength} bytes of a string, from its index {@code offset}. For a spilled
+   * record they are a heap copy without a reservation, so the caller must retain only a few.
+   */
+  public ByteSlice getSubstring(int handle, int field, int offset, int maxLength) {
     byte[] array = arrays[handle >>> OFFSET_BITS];
-    int length = getInt(handle, field);
-    int start = getOffset(handle, field + Integer.BYTES);
+    int length = Math.min(maxLength, getInt(handle, field) - offset);
+    int startField = field + Integer.BYTES + offset;
+    int start = getOffset(handle, startField);
     if (array == null) {
       array = new byte[length];
-      getBuffer(handle).getBytes().get(getBufferOffset(handle, field + Integer.BYTES), array);
+      getBuffer(handle).getBytes().get(getBufferOffset(handle, startField), array);
       start = 0;
     }
     return new ByteSlice(array, start, start + length);

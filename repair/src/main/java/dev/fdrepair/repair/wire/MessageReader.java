@@ -142,8 +142,13 @@ public final class MessageReader {
     return elements;
   }
 
+  /** Reads the header of an encoded value, and returns the number of bytes that follow it. */
+  public int readValueLength() {
+    return Math.max(0, readInt() - 1);
+  }
+
   private void skipValue() {
-    skipBytes(Math.max(0, readInt() - 1));
+    skipBytes(readValueLength());
   }
 
   /** Reads {@code length} bytes without copying them. */

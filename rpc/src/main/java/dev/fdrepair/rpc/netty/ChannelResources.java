@@ -72,8 +72,12 @@ final class ChannelResources implements AutoCloseable {
 
   /** Starts every thread now, so that none inherits the low priority of a background task. */
   void startThreads() {
-    Stream.of(interactiveGroup, bulkGroup)
-        .forEach(group -> group.forEach(eventLoop -> eventLoop.execute(() -> {})));
+    startEventLoops(interactiveGroup);
+    startEventLoops(bulkGroup);
+  }
+
+  static void startEventLoops(EventLoopGroup group) {
+    group.forEach(eventLoop -> eventLoop.execute(() -> {}));
   }
 
   TrafficCounter getCounter(TrafficClass trafficClass) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc.netty;
 
 import com.google.common.net.InetAddresses;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -21,6 +22,15 @@ final class HostResolver {
   private final Map<String, CompletableFuture<InetAddress>> lookupsByHost =
       new ConcurrentHashMap<>();
   private final Map<String, InetAddress> addressesByHost = new ConcurrentHashMap<>();
+  private final Executor lookupExecutor;
+
+  HostResolver() {
+    this(LOOKUP_EXECUTOR);
+  }
+
+  HostResolver(Executor lookupExecutor) {
+    this.lookupExecutor = lookupExecutor;
+  }
 
   /** Yields the last known address of {@code host}, and refreshes it for the next call. */
   CompletableFuture<InetAddress> resolveHost(String host) {
@@ -30,12 +40,19 @@ final class HostResolver {
     CompletableFuture<InetAddress> lookup =
         lookupsByHost.compute(
             host,
-            (_, previous) ->
-                previous == null || previous.isDone()
-                    ? CompletableFuture.supplyAsync(() -> lookUpHost(host), LOOKUP_EXECUTOR)
-                    : previous);
+            (_, previous) -> previous == null || previous.isDone() ? startLookup(host) : previous);
     InetAddress knownAddress = addressesByHost.get(host);
     return knownAddress == null ? lookup : CompletableFuture.completedFuture(knownAddress);
+  }
+
+  private CompletableFuture<InetAddress> startLookup(String host) {
+    try {
+      return CompletableFuture.supplyAsync(() -> lookUpHost(host), lookupExecutor);
+    } catch (OutOfMemoryError failure) {
+      // The JVM throws this at the operating system's limit on threads, and keeps running.
+      return CompletableFuture.failedFuture(
+          new IOException("cannot start a thread to resolve the host " + host, failure));
+    }
   }
 
   @SuppressWarnings("AddressSelection") // A node has one address.

@@ -28,10 +28,20 @@ public final class Listeners implements AutoCloseable {
   public Listeners(ClusterDirectory directory, NodeAddress address) {
     this.address = address;
     this.tlsContext = Suppliers.memoize(() -> ChannelResources.buildServerTlsContext(directory));
+    ChannelResources.startEventLoops(group);
     if (address.requiresTls()) {
       // An operator may replace the files before the first connection.
       var _ = tlsContext.get();
     }
+  }
+
+  /**
+   * Runs a connection's blocking {@code task} on a new platform thread. At the operating system's
+   * limit on threads this throws, and only that connection is closed. The JDK's scheduler of
+   * virtual threads does not recover from that limit.
+   */
+  public static void startThread(String name, Runnable task) {
+    Thread.ofPlatform().daemon().name(name).start(task);
   }
 
   public NodeAddress getAddress() {

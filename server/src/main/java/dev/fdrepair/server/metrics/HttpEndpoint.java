@@ -71,7 +71,8 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
     if (!hasRequest) {
       hasRequest = true;
       response =
-          CompletableFuture.supplyAsync(() -> handleRequest(request), Thread::startVirtualThread)
+          CompletableFuture.supplyAsync(
+                  () -> handleRequest(request), task -> Listeners.startThread("http-request", task))
               .exceptionally(failure -> {
                 LOGGER.error("An HTTP request failed", failure);
                 return createResponse(

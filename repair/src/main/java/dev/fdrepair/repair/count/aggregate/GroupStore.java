@@ -146,6 +146,11 @@ final class GroupStore {
     return records.getString(variant, valuesField);
   }
 
+  /** Returns up to {@code maxLength} bytes of the encoded values, from {@code offset}. */
+  ByteSlice getValueBytes(int variant, int offset, int maxLength) {
+    return records.getSubstring(variant, valuesField, offset, maxLength);
+  }
+
   long getMeasure(int variant, int measure) {
     return records.getLong(variant, TALLY + Long.BYTES * measure);
   }

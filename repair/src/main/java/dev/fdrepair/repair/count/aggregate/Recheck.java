@@ -15,12 +15,12 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tests one worker's counts of one determinant as a certificate that the patched rows satisfy its
@@ -41,6 +41,11 @@ final class Recheck {
   private final long[] violationCountsByPosition;
   private long checksum;
 
+  /** For each position, the current group's first cell that is not excepted. */
+  private final @Nullable ByteSlice[] firstCells;
+
+  private final BitSet violatedPositions = new BitSet();
+
   /**
    * One worker's terms, which are added up over all workers.
    *
@@ -53,6 +58,7 @@ final class Recheck {
     this.channel = channel;
     columns = determinant.grouping().getValueColumns();
     violationCountsByPosition = new long[columns.size()];
+    firstCells = new ByteSlice[columns.size()];
     determinant.rules().stream()
         .filter(rule -> !rule.isApproximate())
         .forEach(rule -> exactPositions.set(columns.indexOf(rule.dependent())));
@@ -117,7 +123,8 @@ final class Recheck {
 
   /** Returns false if a variant has a negative row count. */
   private boolean checkLoadedGroup(GroupStore store, int group) {
-    List<ByteSlice> tuples = new ArrayList<>(1);
+    Arrays.fill(firstCells, null);
+    violatedPositions.clear();
     for (int variant = store.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = store.getNextVariant(variant)) {
@@ -126,14 +133,10 @@ final class Recheck {
         return false;
       }
       if (rowCount > 0) {
-        tuples.add(store.getValues(variant));
-        addTuple(store.getKey(group), tuples.getLast(), -rowCount);
+        ByteSlice values = store.getValues(variant);
+        addTuple(store.getKey(group), values, -rowCount);
+        countViolations(values);
       }
-    }
-    if (tuples.size() > 1) {
-      exactPositions.stream()
-          .filter(position -> !haveEqualCells(tuples, position))
-          .forEach(position -> violationCountsByPosition[position]++);
     }
     return true;
   }
@@ -181,20 +184,22 @@ final class Recheck {
             rowCount);
   }
 
-  private static boolean haveEqualCells(List<ByteSlice> tuples, int position) {
-    ByteSlice previousCell = null;
-    for (ByteSlice tuple : tuples) {
-      MessageReader cells = tuple.openReader();
-      cells.skipValues(position);
+  /** Counts, once per group, each exact position at which {@code values} has a different cell. */
+  private void countViolations(ByteSlice values) {
+    MessageReader cells = values.openReader();
+    for (int position = 0; position < exactPositions.length(); position++) {
       ByteSlice cell = cells.readEncodedValue();
-      if (!TupleCursor.isExcepted(cell)) {
-        if (previousCell != null && !previousCell.hasSameBytes(cell)) {
-          return false;
-        }
-        previousCell = cell;
+      if (!exactPositions.get(position) || TupleCursor.isExcepted(cell)) {
+        continue;
+      }
+      ByteSlice firstCell = firstCells[position];
+      if (firstCell == null) {
+        firstCells[position] = cell;
+      } else if (!violatedPositions.get(position) && !firstCell.hasSameBytes(cell)) {
+        violatedPositions.set(position);
+        violationCountsByPosition[position]++;
       }
     }
-    return true;
   }
 
   private static RecheckException createFailure(String finding, Rule rule) {

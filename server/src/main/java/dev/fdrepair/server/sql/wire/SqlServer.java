@@ -108,6 +108,6 @@ public final class SqlServer {
       return;
     }
     channel.closeFuture().addListener(_ -> socketPermits.release());
-    Thread.ofVirtual().name("sql-session").start(new SqlConnection(this, channel));
+    Listeners.startThread("sql-session", new SqlConnection(this, channel));
   }
 }
