@@ -20,7 +20,7 @@ public enum FormatVersion {
   SHARD_STATE(3),
   /** The controller's commands and checkpoints. */
   CATALOG(4),
-  TABLE_MANIFEST(3),
+  TABLE_MANIFEST(4),
   /** Segments, deltas, indexes, memtables, patches, lists and archives. */
   STORAGE_FILE(6);
 
