@@ -26,6 +26,10 @@ encoded summary exceeds 2 KiB. Reserving that bound too aborted the pass of `Und
 The test then still failed in about one run of ten. The last batch stayed loaded during the aggregation, and a key range
 with four long groups left as little as 0.2 MiB. A worker with several batches releases it first, which left 12 MiB.
 
+The lower charge exposed another mistake, and a dry run of `LONG_VALUE_WINS_A_LARGE_GROUP` ended a node in 5 of 12 runs.
+A `MessageWriter` that grew from 32 to 64 MiB reserved only the difference. A large one requires room for both buffers
+(`MessageWriterMemoryTest`). That dry run aborts, as it did before: each batch gets its own copy of the group's reply.
+
 The table commits on one and on three nodes of 128 MiB. An ordinary pass pays two additions per rewritten row, one
 length per selected row, and a scan of the first few requests of each message.
 

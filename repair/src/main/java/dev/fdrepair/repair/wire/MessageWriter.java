@@ -22,6 +22,9 @@ public final class MessageWriter {
 
   private static final int MIN_RESERVED_CAPACITY = 4 << 10;
 
+  /** The heap outside the budget covers the brief copy of a smaller buffer. */
+  private static final int LARGE_BUFFERS_PER_LIMIT = 8;
+
   private @Nullable MemoryAccount memory;
   private byte[] buffer = EMPTY;
   private int size;
@@ -181,6 +184,11 @@ public final class MessageWriter {
       int capacity = Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size));
       if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
         memory.reserveBytes((long) capacity - buffer.length);
+        if (buffer.length > memory.getLimitBytes() / LARGE_BUFFERS_PER_LIMIT) {
+          // The old and the new buffer must fit together.
+          memory.reserveBytes(buffer.length);
+          memory.releaseBytes(buffer.length);
+        }
       }
       buffer = Arrays.copyOf(buffer, capacity);
     }
