@@ -57,9 +57,13 @@ class SmallHeapProcessTest {
 
   @BeforeEach
   void startNode() throws IOException {
-    cluster = LocalCluster.create(directory, 1, OptionalInt.empty());
+    startCluster(directory, 1);
+  }
+
+  private void startCluster(Path clusterPath, int nodeCount) throws IOException {
+    cluster = LocalCluster.create(clusterPath, nodeCount, OptionalInt.empty());
     cluster.start(NodeOptions.TEMPORARY.withHeapBytes(128 << 20));
-    client = FdRepairClient.connect(directory, Role.ADMIN);
+    client = FdRepairClient.connect(clusterPath, Role.ADMIN);
   }
 
   @AfterEach
@@ -248,8 +252,13 @@ class SmallHeapProcessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"110, 1000000", "30000, 4000"})
-  void passRepairsAGroupWhoseDistinctValuesExceedTheHeap(int valueCount, int cellBytes) {
+  @CsvSource({"1, 110, 1000000", "1, 30000, 4000", "3, 300, 1000000"})
+  void passRepairsAGroupWhoseDistinctValuesExceedTheHeap(
+      int nodeCount, int valueCount, int cellBytes, @TempDir Path clusterPath) throws IOException {
+    if (nodeCount > 1) {
+      stopNode();
+      startCluster(clusterPath, nodeCount);
+    }
     var random = new Random(1);
     List<List<String>> rows = new ArrayList<>();
     for (int row = 0; row < 9_000; row++) {

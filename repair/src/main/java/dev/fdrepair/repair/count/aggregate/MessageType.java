@@ -54,7 +54,7 @@ enum MessageType {
   PARTIAL_SUMMARY(10),
   /** To all workers: a split key and its summary. */
   SPLIT_SUMMARY(11),
-  /** To all workers, without fields: the sender has changed a split group. */
+  /** To all workers, from one that has changed a split group: 1 if more values follow, or 0. */
   SPLIT_UPDATE(12),
   /**
    * To the worker of an entry or a changed row of a route: its address, a requester, a key and its

@@ -53,16 +53,27 @@ final class SplitGroups {
   /** The rounds until all summaries include the changes that any worker has sent. */
   private int remainingUpdateRoundCount;
 
+  /** Whether any worker has kept values for a later round, so that the counts are incomplete. */
+  private boolean expectsValues;
+
   /** The counts of one value column. */
   private final class ValueCounter {
     final int position;
     final TallyFormat format;
     final SummaryFormat summaryFormat;
     final GroupSummarizer summarizer;
-    final GroupStore unsentChanges;
     final GroupStore counts;
     final BitSet changedGroups = new BitSet();
     final long[] tally;
+    GroupStore unsentChanges;
+
+    /** The earlier changes, which are sent from {@code nextVariant} of {@code nextGroup} on. */
+    GroupStore outgoingChanges;
+
+    int nextGroup;
+
+    /** {@link GroupStore#NONE} stands for the group's first variant. */
+    int nextVariant = GroupStore.NONE;
 
     ValueCounter(int position) {
       this.position = position;
@@ -73,6 +84,7 @@ final class SplitGroups {
       summaryFormat = new SummaryFormat(columnGrouping);
       summarizer = new GroupSummarizer(columnGrouping, format);
       unsentChanges = new GroupStore(format, channel.getContext().slabs());
+      outgoingChanges = new GroupStore(format, channel.getContext().slabs());
       counts = new GroupStore(format, channel.getContext().slabs());
       tally = new long[format.getWidth()];
     }
@@ -84,29 +96,57 @@ final class SplitGroups {
       unsentChanges.addTally(unsentChanges.findOrAddGroup(key), cell, tally);
     }
 
-    void sendChanges() {
-      for (int group = 0; group < unsentChanges.getGroupCount(); group++) {
-        ByteSlice key = unsentChanges.getKey(group);
-        long keyHash = channel.hashKey(key);
-        var valuesByWorker = new Int2ObjectOpenHashMap<MessageWriter>();
-        for (int variant = unsentChanges.getFirstVariant(group);
-            variant != GroupStore.NONE;
-            variant = unsentChanges.getNextVariant(variant)) {
-          unsentChanges.readTally(variant, tally);
-          if (Longs.min(tally) != 0 || Longs.max(tally) != 0) {
-            ByteSlice cell = unsentChanges.getValues(variant);
-            MessageWriter values =
-                valuesByWorker.computeIfAbsent(
-                    channel.getContext().getOwner(keyHash + cell.hashBytes()),
-                    _ -> new MessageWriter());
-            values.writeRawBytes(cell);
-            GroupingChannel.writeTally(tally, values);
-          }
+    boolean hasUnsentChanges() {
+      return outgoingChanges.getGroupCount() > 0 || unsentChanges.getGroupCount() > 0;
+    }
+
+    /** Sends changes until the channel has queued {@code maxQueuedBytes}. */
+    void sendChanges(long maxQueuedBytes) {
+      long remainingBytes =
+          hasUnsentChanges() ? maxQueuedBytes - channel.getChannel().getQueuedBytes() : 0;
+      while (remainingBytes > 0 && hasUnsentChanges()) {
+        if (outgoingChanges.getGroupCount() == 0) {
+          GroupStore emptyStore = outgoingChanges;
+          outgoingChanges = unsentChanges;
+          unsentChanges = emptyStore;
         }
-        valuesByWorker.forEach((worker, values) ->
-            sendMessage(MessageType.SPLIT_VALUES, worker, key, values.asSlice()));
+        remainingBytes -= sendNextValues(remainingBytes);
+        if (nextVariant == GroupStore.NONE && ++nextGroup == outgoingChanges.getGroupCount()) {
+          outgoingChanges.clear();
+          nextGroup = 0;
+        }
       }
-      unsentChanges.clear();
+    }
+
+    /**
+     * Sends values of {@code nextGroup} until they reach {@code maxBytes}, and returns their size.
+     */
+    private long sendNextValues(long maxBytes) {
+      ByteSlice key = outgoingChanges.getKey(nextGroup);
+      long keyHash = channel.hashKey(key);
+      var valuesByWorker = new Int2ObjectOpenHashMap<MessageWriter>();
+      long byteCount = 0;
+      if (nextVariant == GroupStore.NONE) {
+        nextVariant = outgoingChanges.getFirstVariant(nextGroup);
+      }
+      for (;
+          nextVariant != GroupStore.NONE && byteCount < maxBytes;
+          nextVariant = outgoingChanges.getNextVariant(nextVariant)) {
+        outgoingChanges.readTally(nextVariant, tally);
+        if (Longs.min(tally) != 0 || Longs.max(tally) != 0) {
+          ByteSlice cell = outgoingChanges.getValues(nextVariant);
+          MessageWriter values =
+              valuesByWorker.computeIfAbsent(
+                  channel.getContext().getOwner(keyHash + cell.hashBytes()),
+                  _ -> new MessageWriter());
+          values.writeRawBytes(cell);
+          GroupingChannel.writeTally(tally, values);
+          byteCount += cell.getLength();
+        }
+      }
+      valuesByWorker.forEach(
+          (worker, values) -> sendMessage(MessageType.SPLIT_VALUES, worker, key, values.asSlice()));
+      return byteCount;
     }
 
     void countValues(ByteSlice key, MessageReader values) {
@@ -179,7 +219,7 @@ final class SplitGroups {
     return channel.getOwner(localVariants.getKey(group)) == channel.getContext().getWorkerIndex();
   }
 
-  /** Applies a change of this worker's rows, which the next {@link #sendMessages} passes on. */
+  /** Applies a change of this worker's rows, which {@link #sendMessages} passes on. */
   void addChange(ByteSlice key, ByteSlice values, long[] tally, long address) {
     int variant = localVariants.addTally(localVariants.findOrAddGroup(key), values, tally);
     if (address != ChangeSender.NO_ADDRESS) {
@@ -194,6 +234,7 @@ final class SplitGroups {
   void handleMessage(MessageType type, MessageReader reader, int sender) {
     if (type == MessageType.SPLIT_UPDATE) {
       remainingUpdateRoundCount = UPDATE_ROUND_COUNT;
+      expectsValues |= reader.readInt() != 0;
       return;
     }
     ByteSlice key = reader.readSlice();
@@ -221,7 +262,15 @@ final class SplitGroups {
 
   /** Makes all workers wait for the changes that this one sends in the next round. */
   void announceUpdate() {
-    var _ = channel.startBroadcast(MessageType.SPLIT_UPDATE);
+    broadcastUpdate(/* hasBacklog= */ false);
+  }
+
+  private void broadcastUpdate(boolean hasBacklog) {
+    channel.startBroadcast(MessageType.SPLIT_UPDATE).writeVarint(hasBacklog ? 1 : 0);
+  }
+
+  private boolean hasUnsentChanges() {
+    return valueCounters.stream().anyMatch(ValueCounter::hasUnsentChanges);
   }
 
   /** Acts on the messages of a round. */
@@ -231,16 +280,18 @@ final class SplitGroups {
       channel.getChannel().requestFollowUpRound();
     }
     sendMessages();
+    expectsValues = false;
   }
 
-  /** Takes every pending change one step further. */
+  /** Takes the pending changes one step further. Values beyond a round's size stay for the next. */
   void sendMessages() {
-    if (!valueCounters.isEmpty() && valueCounters.getFirst().unsentChanges.getGroupCount() > 0) {
-      announceUpdate();
+    if (hasUnsentChanges()) {
+      long maxQueuedBytes = channel.getChannel().getQueuedBytes() + channel.getMaxRoundBytes();
+      valueCounters.forEach(counter -> counter.sendChanges(maxQueuedBytes));
+      broadcastUpdate(hasUnsentChanges());
     }
-    for (ValueCounter counter : valueCounters) {
-      counter.sendChanges();
-      counter.sendPartialSummaries();
+    if (!expectsValues) {
+      valueCounters.forEach(ValueCounter::sendPartialSummaries);
     }
     groupsWithNewParts.stream().forEach(this::broadcastSummary);
     groupsWithNewParts.clear();
