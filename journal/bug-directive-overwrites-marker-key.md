@@ -21,7 +21,7 @@ phone `11111`. Comparing only the sizes of the groups overwrites 30 rows of zip 
 
 A pass or a `check` under `prefer` or `trust` takes one more round. If a directive selects among 8 or more values, it also looks up
 the sizes of 1,024 groups per such rule. A real id such as `11111` loses its key if nearly no other key has a history and the groups
-differ in size, as in `06095eaa`.
+differ in size, as in `06095eaa`, unless [a pass has accepted it](bug-accepted-id-is-cleared.md).
 
 ## Test
 

@@ -8,7 +8,7 @@ aborted.
 **Cause.** `DefaultKeyDetector` searched similar histories only among 1,024 sampled rows.
 
 **Fix.** It also reduces the four longest histories of each rule over all groups. A length is usual if all four reach
-half of it. Fewer may be other default keys. This costs one more round if a directive selects among 8 or more values. An
-id such as 11111 is still cleared if it is nearly the only key with a history in that pass.
+half of it. Fewer may be other default keys. This costs one more round if a directive selects among 8 or more values.
+[Another entry](bug-accepted-id-is-cleared.md) covers an id that is nearly the only key with a history in a pass.
 
 **Test.** `DirectiveInvariantTest.historiesThatTheSampleMissesAreComparedWithEachOther`.

@@ -198,6 +198,79 @@ class DirectiveInvariantTest {
     assertThat(table.getRow(0)).startsWith("11111 ");
   }
 
+  @ParameterizedTest
+  @CsvSource({"31, 200", "2, 10"})
+  void acceptedIdWithTheOnlyHistoryTripsAGuardAndKeepsItsKey(int acceptedCount, int newCount) {
+    var table =
+        new VersionedTable("sku price day", "sku -> price", "prefer latest day for price")
+            .addRows(
+                200 * acceptedCount,
+                row -> "%d %d.50 %d".formatted(11111 + row % 200, 20 + row / 200, 1 + row / 200));
+    table.runPass();
+    table.addRows(newCount, row -> "11111 %d.25 %d".formatted(60 + row % 10, 100 + row));
+
+    assertThat(listLimitBreaches(table, 0.9))
+        .singleElement()
+        .asString()
+        .contains("11 different values", "ignore sku = '11111'");
+    table.runPass();
+
+    assertThat(table.getRows())
+        .filteredOn(row -> row.startsWith("11111 69.25 "))
+        .hasSize(acceptedCount + newCount);
+  }
+
+  @Test
+  void acceptedDefaultKeyTripsAGuardBelowTheValueLimits() {
+    VersionedTable table = createTableWithDefaultPhone("99999", 3, "prefer latest time for street");
+    table.runPass();
+    table.addRows(15, row -> "99999 Ash%d %d".formatted(row * 37, 10 + row));
+
+    assertThat(listLimitBreaches(table, 0.1))
+        .singleElement()
+        .asString()
+        .contains("ignore phone = '99999'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, Elm1", "3, -", "3, N/A"})
+  void defaultKeyWithoutTwoAcceptedValuesIsCleared(int acceptedCount, String street) {
+    VersionedTable table =
+        createTableWithDefaultPhone("99999", 0, "prefer latest time for street")
+            .addRows(acceptedCount, _ -> "99999 %s 1".formatted(street));
+    table.runPass();
+    table.addRows(30, row -> "99999 Ash%d %d".formatted(row * 37, 10 + row));
+    List<String> expected =
+        table.getRows().stream().map(row -> row.replace("99999 ", "- ")).toList();
+
+    table.runPass();
+
+    assertThat(table.getRows()).isEqualTo(expected);
+  }
+
+  @Test
+  void passWithoutTheRuleAcceptsNoDefaultKey() {
+    VersionedTable table = createTableWithDefaultPhone("99999", 30, "");
+    table.setRules("street -> time");
+    table.runPass();
+    table.setRules("phone -> street", "prefer latest time for street");
+
+    table.runPass();
+
+    assertThat(table.getRow(1)).isEqualTo("- Elm37 1");
+  }
+
+  @Test
+  void acceptedIdWithMostOfTheRowsTripsNoGuard() {
+    var table =
+        new VersionedTable("sku price day", "sku -> price", "prefer latest day for price")
+            .addRows("11111 20.50 1", "11111 20.50 2", "11112 30.50 1");
+    table.runPass();
+    table.addRows(12, row -> "11111 %d.25 %d".formatted(60 + row, 10 + row));
+
+    assertThat(listLimitBreaches(table, 0.9)).isEmpty();
+  }
+
   @Test
   void defaultKeyIsClearedAmongLargerGroups() {
     var table =

@@ -55,6 +55,10 @@ public final class VersionedTable {
 
   public VersionedTable(String header, String... ruleLines) {
     schema = Schema.of(Splitter.on(' ').splitToList("id " + header), List.of("id"), List.of());
+    setRules(ruleLines);
+  }
+
+  void setRules(String... ruleLines) {
     rules = RulesParser.parseRules("rules", String.join("\n", ruleLines), schema);
   }
 

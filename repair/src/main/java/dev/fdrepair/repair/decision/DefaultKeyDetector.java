@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,7 +44,8 @@ public final class DefaultKeyDetector {
   /** One other group with many values may be that of another default key. */
   private static final int MIN_SIMILAR_HISTORY_COUNT = 2;
 
-  private static final DefaultKeyDetector EMPTY = new DefaultKeyDetector(List.of(), List.of());
+  private static final DefaultKeyDetector EMPTY =
+      new DefaultKeyDetector(List.of(), List.of(), Set.of());
 
   private static final Reduction<List<SampledGroup>> UNION =
       new Reduction<>(
@@ -77,7 +79,14 @@ public final class DefaultKeyDetector {
   /** Of all groups whose keys resemble no default, those with the most values under each rule. */
   private final List<SampledGroup> longestHistories;
 
-  private DefaultKeyDetector(List<SampledGroup> samples, List<SampledGroup> longestHistories) {
+  /** The keys that resemble a default, and whose rows the last pass accepted as one entity. */
+  private final Set<Long> acceptedKeyHashes;
+
+  private DefaultKeyDetector(
+      List<SampledGroup> samples,
+      List<SampledGroup> longestHistories,
+      Set<Long> acceptedKeyHashes) {
+    this.acceptedKeyHashes = acceptedKeyHashes;
     this.longestHistories = longestHistories;
     samplesByRule =
         samples.stream()
@@ -124,7 +133,8 @@ public final class DefaultKeyDetector {
     }
     return new DefaultKeyDetector(
         UNION.reduceAll(exchange, measureGroups(counter, keys, rules, groups)),
-        LONGEST_HISTORIES.reduceAll(exchange, findLongestHistories(groups)));
+        LONGEST_HISTORIES.reduceAll(exchange, findLongestHistories(groups)),
+        findAcceptedKeyHashes(table, exchange, groups));
   }
 
   /** Whether only a directive keeps {@code group} from indicating a placeholder. */
@@ -144,8 +154,25 @@ public final class DefaultKeyDetector {
   public boolean isPlaceholder(GroupRows group, Rule rule) {
     List<Value> key = group.key().values();
     return mayBeHistory(group, rule)
-        ? NullMarkers.resemblesDefaultKey(key.getFirst()) && !resemblesOtherGroups(group, rule)
+        ? resemblesDefaultGroup(group, rule) && !isAccepted(group, rule)
         : group.summary().indicatesPlaceholder(key, rule.dependent());
+  }
+
+  /**
+   * Whether only its accepted rows keep {@code group} from being a placeholder's. A pass accepts
+   * the first few rows of a default key too.
+   */
+  boolean isAmbiguous(GroupRows group, Rule rule) {
+    return isAccepted(group, rule) && resemblesDefaultGroup(group, rule);
+  }
+
+  private boolean isAccepted(GroupRows group, Rule rule) {
+    return acceptedKeyHashes.contains(hashKey(rule, group.key()));
+  }
+
+  private boolean resemblesDefaultGroup(GroupRows group, Rule rule) {
+    return NullMarkers.resemblesDefaultKey(group.key().values().getFirst())
+        && !resemblesOtherGroups(group, rule);
   }
 
   /** Whether {@code valueCount} is far above the row count of each usual group of {@code rule}. */
@@ -213,6 +240,25 @@ public final class DefaultKeyDetector {
               valueCountsByHash.getOrDefault(hashes[i], 0L)));
     }
     return samples;
+  }
+
+  /** Collective. */
+  private static Set<Long> findAcceptedKeyHashes(
+      WorkingTable table, Exchange exchange, List<GroupRows> groups) {
+    List<AcceptedRows> localRows = new ArrayList<>();
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        if (mayBeHistory(group, rule)
+            && NullMarkers.resemblesDefaultKey(group.key().values().getFirst())) {
+          localRows.add(
+              AcceptedRows.countRows(table, rule, hashKey(rule, group.key()), group.rows()));
+        }
+      }
+    }
+    return AcceptedRows.SUMS.reduceAll(exchange, localRows).stream()
+        .filter(AcceptedRows::isOneEntity)
+        .map(AcceptedRows::keyHash)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static List<SampledGroup> findLongestHistories(List<GroupRows> groups) {

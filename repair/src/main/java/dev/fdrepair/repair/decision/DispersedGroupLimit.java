@@ -7,14 +7,16 @@ import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 
 /**
- * Stops a pass in which a directive would overwrite very many values of one key. The counts do not
- * show whether that key has a long history or is a placeholder.
+ * Stops a pass in which a directive would overwrite very many values of one key, or those of an
+ * {@linkplain DefaultKeyDetector#isAmbiguous ambiguous} key. The counts do not show whether that
+ * key has a long history or is a placeholder.
  */
 final class DispersedGroupLimit {
   private static final int MAX_VALUE_COUNT = 200;
@@ -29,12 +31,13 @@ final class DispersedGroupLimit {
       WorkingTable table,
       List<GroupRows> groups,
       DefaultKeyDetector defaultKeys,
+      TableSample sample,
       ReductionBatch reduction) {
     List<Value> message = List.of();
     if (!table.getRuleSet().preferences().isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
       for (GroupRows group : groups) {
         for (Rule rule : group.determinant().rules()) {
-          if (exceedsLimit(table, group, rule, defaultKeys)) {
+          if (exceedsLimit(table, group, rule, defaultKeys, sample)) {
             message =
                 SortedLists.LEAST_VALUE
                     .combiner()
@@ -47,7 +50,11 @@ final class DispersedGroupLimit {
   }
 
   private static boolean exceedsLimit(
-      WorkingTable table, GroupRows group, Rule rule, DefaultKeyDetector defaultKeys) {
+      WorkingTable table,
+      GroupRows group,
+      Rule rule,
+      DefaultKeyDetector defaultKeys,
+      TableSample sample) {
     if (!Placeholders.mayHavePlaceholder(rule)
         || !table.isRewritable(rule.determinant().getFirst())
         || !DefaultKeyDetector.mayBeHistory(group, rule)) {
@@ -55,7 +62,8 @@ final class DispersedGroupLimit {
     }
     long valueCount = group.summary().getColumn(rule.dependent()).distinctCount();
     return valueCount > MAX_VALUE_COUNT
-        || (valueCount > MAX_OUTLIER_VALUE_COUNT && defaultKeys.isOutlier(rule, valueCount));
+        || (valueCount > MAX_OUTLIER_VALUE_COUNT && defaultKeys.isOutlier(rule, valueCount))
+        || (defaultKeys.isAmbiguous(group, rule) && !Placeholders.isNoisy(rule, sample));
   }
 
   private static Value describeBreach(WorkingTable table, GroupRows group, Rule rule) {

@@ -112,7 +112,8 @@ final class Placeholders {
    * any.
    */
   boolean rejectNoisyKeys(TableSample sample) {
-    return dispersedIndexes.removeIf(index -> isNoisy(groups.get(index), sample));
+    return dispersedIndexes.removeIf(
+        index -> isNoisy(listDispersedRules(groups.get(index)).getFirst(), sample));
   }
 
   /** Sets the placeholders to NULL, and adds the first ones of all workers to {@code reduction}. */
@@ -134,8 +135,7 @@ final class Placeholders {
         mergeLists(keys, List.of()));
   }
 
-  private boolean isNoisy(GroupRows group, TableSample sample) {
-    Rule rule = listDispersedRules(group).getFirst();
+  static boolean isNoisy(Rule rule, TableSample sample) {
     ValueModel keys = sample.getModel(rule.determinant().getFirst());
     return Math.min(keys.getMinorityCellShare(), keys.getMinorityValueShare()) >= MAX_MINORITY_SHARE
         || sample.getModel(rule.dependent()).getMinorityCellShare() >= MAX_MINORITY_SHARE;
