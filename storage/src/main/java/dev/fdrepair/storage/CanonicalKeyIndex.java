@@ -48,10 +48,13 @@ public final class CanonicalKeyIndex implements AutoCloseable {
   /** An {@linkplain KeySpellings#abbreviateKey abbreviated} key of the table, the load or both. */
   public record IndexedKey(List<Value> cells, boolean isStored, boolean isLoaded) {}
 
-  /** Receives each distinct cell of a key column of the table or of the load, at least once. */
+  /**
+   * Receives each distinct cell of a key column of the table or of the load, at least once. Each
+   * row is in the {@code rowCount} of one call per column.
+   */
   @FunctionalInterface
   public interface CellListener {
-    void addCell(boolean isLoaded, int keyIndex, Value cell);
+    void addCell(boolean isLoaded, int keyIndex, Value cell, int rowCount);
   }
 
   public CanonicalKeyIndex(TableStore store) {
@@ -179,16 +182,18 @@ public final class CanonicalKeyIndex implements AutoCloseable {
       ColumnVector column = columns.get(keyIndex);
       Arrays.setAll(codesAndIndexes, i -> ((long) column.getCode(rows[i]) << Integer.SIZE) + i);
       Arrays.sort(codesAndIndexes);
-      long cellHash = 0;
-      for (int i = 0; i < rows.length; i++) {
-        int code = (int) (codesAndIndexes[i] >> Integer.SIZE);
-        if (i == 0 || code != codesAndIndexes[i - 1] >> Integer.SIZE) {
-          Value cell = Objects.requireNonNull(column.decodeValue(code));
-          listener.addCell(isLoaded, keyIndex, cell);
-          cellHash = KeySpellings.hashCell(cell);
+      int end = 0;
+      while (end < rows.length) {
+        int start = end;
+        int code = (int) (codesAndIndexes[start] >> Integer.SIZE);
+        Value cell = Objects.requireNonNull(column.decodeValue(code));
+        long cellHash = KeySpellings.hashCell(cell);
+        while (end < rows.length && codesAndIndexes[end] >> Integer.SIZE == code) {
+          int index = (int) codesAndIndexes[end];
+          hashes[index] = Hashes.combineHashes(hashes[index], cellHash);
+          end++;
         }
-        int index = (int) codesAndIndexes[i];
-        hashes[index] = Hashes.combineHashes(hashes[index], cellHash);
+        listener.addCell(isLoaded, keyIndex, cell, end - start);
       }
     }
     var entries = new LongArrayList(indexedRows.cardinality());

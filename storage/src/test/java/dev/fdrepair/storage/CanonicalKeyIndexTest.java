@@ -22,7 +22,7 @@ class CanonicalKeyIndexTest {
 
     try (var index = new CanonicalKeyIndex(fixture.store);
         MemoryAccount memory = MemoryAccount.createUnlimited()) {
-      index.addKeys(99, memory, (_, _, _) -> {});
+      index.addKeys(99, memory, (_, _, _, _) -> {});
 
       assertThat(index.getStoredKeyCount()).isEqualTo(300_000);
       assertThat(index.getInsertedKeyCount()).isEqualTo(50_000);

@@ -6,6 +6,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.KeyDate;
 import dev.fdrepair.core.table.KeySpellings;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Builds and interprets the summary of the numbers in one key column of a table or a load. */
 public final class KeyColumnSummaries {
@@ -14,9 +15,12 @@ public final class KeyColumnSummaries {
   private static final Pattern SMALL_FRACTION = Pattern.compile("\\d++\\.0\\d++");
   private static final int RADIX = 10;
 
+  /** Fewer distinct cells that are no dates can be placeholders, such as 0 or 12/31/9999. */
+  private static final int MIN_DISTINCT_CODES = 8;
+
   private KeyColumnSummaries() {}
 
-  public static void addCell(KeyColumnSummary.Builder summary, Value cell) {
+  public static void addCell(KeyColumnSummary.Builder summary, Value cell, int rowCount) {
     String text = cell.toString();
     if (!summary.hasQuotedExample()) {
       summary.setQuotedExample(SequenceValue.quoteCell(cell));
@@ -26,6 +30,15 @@ public final class KeyColumnSummaries {
       summary
           .setDateLayouts(summary.getDateLayouts() | (1L << date.layout()))
           .setDateFieldOrders(summary.getDateFieldOrders() | date.fieldOrder());
+    }
+    if (date == null || !date.hasPlausibleYear()) {
+      summary.setNonDateRowCount(summary.getNonDateRowCount() + rowCount);
+      if (summary.getNonDateCellsCount() < MIN_DISTINCT_CODES) {
+        long hash = KeySpellings.hashCell(cell);
+        if (!summary.getNonDateCellsList().contains(hash)) {
+          summary.addNonDateCells(hash);
+        }
+      }
     }
     summary
         .setHasNonIsoDate(
@@ -59,6 +72,14 @@ public final class KeyColumnSummaries {
   static KeyColumnSummary mergeSummaries(KeyColumnSummary first, KeyColumnSummary second) {
     return first.toBuilder()
         .mergeFrom(second)
+        .setNonDateRowCount(first.getNonDateRowCount() + second.getNonDateRowCount())
+        .clearNonDateCells()
+        .addAllNonDateCells(
+            Stream.concat(
+                    first.getNonDateCellsList().stream(), second.getNonDateCellsList().stream())
+                .distinct()
+                .limit(MIN_DISTINCT_CODES)
+                .toList())
         .setDateLayouts(first.getDateLayouts() | second.getDateLayouts())
         .setDateFieldOrders(first.getDateFieldOrders() | second.getDateFieldOrders())
         .setCounterLengths(first.getCounterLengths() | second.getCounterLengths())
@@ -80,11 +101,21 @@ public final class KeyColumnSummaries {
     return !first.getHasNonIsoDate() && !second.getHasNonSpreadsheetDate();
   }
 
-  /** Whether the load has a date in a format that no stored date can have. */
-  static boolean addsDateFormat(KeyColumnSummary stored, KeyColumnSummary loaded) {
-    return (loaded.getDateLayouts() & ~stored.getDateLayouts()) != 0
-        || (stored.getDateFieldOrders() != 0
-            && (loaded.getDateFieldOrders() & ~stored.getDateFieldOrders()) != 0);
+  /** Returns the number of rows whose cell is no date, or 0 if these can be placeholders. */
+  static long countCodeRows(KeyColumnSummary summary) {
+    return summary.getNonDateCellsCount() < MIN_DISTINCT_CODES ? 0 : summary.getNonDateRowCount();
+  }
+
+  /**
+   * Whether the load has only stored date layouts, and their field order is known and not in the
+   * bit set {@code fieldOrders}.
+   */
+  static boolean excludesFieldOrders(
+      KeyColumnSummary stored, KeyColumnSummary loaded, int fieldOrders) {
+    int columnOrders = stored.getDateFieldOrders() | loaded.getDateFieldOrders();
+    return (loaded.getDateLayouts() & ~stored.getDateLayouts()) == 0
+        && columnOrders != 0
+        && (columnOrders & fieldOrders) == 0;
   }
 
   /**

@@ -94,7 +94,7 @@ public record KeySpellingCheck(
                     formatKey(difference.getStoredKey()),
                     getKeyColumnName(difference.getKeyIndex()),
                     difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
-                        ? "has both formats, but they could be one date"
+                        ? "suggests that they differ, but they could be one date"
                         : "distinguishes such texts",
                     difference.getConflictCount()));
       }
@@ -121,7 +121,9 @@ public record KeySpellingCheck(
       return false;
     }
     if (difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
-        && !KeyColumnSummaries.addsDateFormat(stored, loaded)) {
+        && (difference.getConflictCount() <= KeyColumnSummaries.countCodeRows(stored)
+            || KeyColumnSummaries.excludesFieldOrders(
+                stored, loaded, difference.getMatchingFieldOrders()))) {
       return false;
     }
     int factor =
@@ -144,14 +146,17 @@ public record KeySpellingCheck(
   private FdRepairException createRefusal(SpellingDifference difference) {
     return new FdRepairException(
         ErrorCode.INVALID_INPUT,
-        ("%s: the table has '%s' in the key column \"%s\", but this input writes it as '%s', which would be another row (%d in all);"
+        ("%s: the table has '%s' in the key column \"%s\", but this input writes it as '%s', which would be another row (%d in all)%s;"
                 + " write the keys as the table does, or if the rows are different, load both spellings together or insert the new ones with `put` or INSERT")
             .formatted(
                 keyLocator.apply(difference.getInsertedKey()),
                 formatKey(difference.getStoredKey()),
                 schema.keyColumns().stream().map(schema::getColumnName).collect(joining(",")),
                 formatKey(difference.getInsertedKey()),
-                difference.getConflictCount()));
+                difference.getConflictCount(),
+                difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
+                    ? ", although both can be one date"
+                    : ""));
   }
 
   private void checkColumnFormat(int keyIndex, KeyColumnSummary stored, KeyColumnSummary loaded) {

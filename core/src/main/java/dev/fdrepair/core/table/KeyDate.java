@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param layout identifies the separator and the kinds of fields, from 0 to 63
  * @param fieldOrder {@link #DAY_FIRST} or {@link #MONTH_FIRST} if the layout has both orders and
  *     the cell fits only one, and otherwise 0
- * @param candidates has several elements if the field order or the century is unknown
+ * @param candidates has several elements if the field order or the century is unknown, and starts
+ *     with those of {@link #DAY_FIRST}
  */
 public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates) {
   public static final int DAY_FIRST = 1;
@@ -98,6 +100,33 @@ public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates
         first.layout == (SHORT_YEAR_FLAG | SEPARATORS.indexOf('-'))
             || first.layout == (SHORT_YEAR_FLAG | SEPARATORS.indexOf('.'));
     return first.fieldOrder == second.fieldOrder && !canBeCode ? Match.CERTAIN : Match.POSSIBLE;
+  }
+
+  /**
+   * Returns a bit set of the field orders in which two cells can be one date. A cell that fits only
+   * one order is always read in that order.
+   */
+  public static int computeMatchingOrders(Value firstCell, Value secondCell) {
+    KeyDate first = parseCell(firstCell);
+    KeyDate second = parseCell(secondCell);
+    if (first == null || second == null) {
+      return 0;
+    }
+    return IntStream.of(DAY_FIRST, MONTH_FIRST)
+        .filter(order ->
+            !Collections.disjoint(first.listCandidates(order), second.listCandidates(order)))
+        .sum();
+  }
+
+  /** Whether the year is from 1900 to 2099. */
+  public boolean hasPlausibleYear() {
+    int year = candidates.getFirst().getYear();
+    return year >= 1900 && year < 2100;
+  }
+
+  private List<LocalDateTime> listCandidates(int order) {
+    Month month = (order == DAY_FIRST ? candidates.getFirst() : candidates.getLast()).getMonth();
+    return candidates.stream().filter(time -> time.getMonth() == month).toList();
   }
 
   /** Returns a text that all candidates share: it omits the century and the field order. */

@@ -210,6 +210,10 @@ final class KeySpellingJoin {
           .setHasLoadedPair(first.getLoaded() && second.getLoaded())
           .build();
     }
+    if (isAmbiguous) {
+      difference.setMatchingFieldOrders(
+          KeyDate.computeMatchingOrders(Value.of(firstText), Value.of(secondText)));
+    }
     return difference
         .setConflictCount(1)
         .addConflictingCellPairs(cellPairHash)

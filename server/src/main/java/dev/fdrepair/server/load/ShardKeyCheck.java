@@ -105,12 +105,13 @@ final class ShardKeyCheck {
       index.addKeys(
           id.getOperationId(),
           buildMemory,
-          (isLoaded, keyIndex, cell) ->
+          (isLoaded, keyIndex, cell, rowCount) ->
               KeyColumnSummaries.addCell(
                   isLoaded
                       ? response.getLoadedColumnsBuilder(keyIndex)
                       : response.getStoredColumnsBuilder(keyIndex),
-                  cell));
+                  cell,
+                  rowCount));
     }
     return response
         .setStoredKeyCount(index.getStoredKeyCount())

@@ -57,6 +57,14 @@ class KeySpellingTest {
     "2026/01/31, 31-Jan-26, another row",
     "31-JAN-26, 31-Jan-26, another row",
     "Jan-31-2026, 20260131, another row",
+    "22.02.26, 22.2.26, another row",
+    "01/31/2026 12/31/26, 1/31/26, another row",
+    "01/02/2026 12/31/26, 1/2/26, another row",
+    "31.01.2026 31-Dec-26, 31-Jan-26, another row",
+    "31.01.2026 20261231, 20260131, another row",
+    "31/01/2026 12/31/2026, 01/31/2026, another row",
+    "2026-01-02 1/31/2026, 1/2/2026, another row",
+    "1/31/2026 12/31/9999 unknown 0, 1/31/26, can be one date",
     "1 2, 3.0 4.0, integers like"
   })
   void refusesAnotherSpelling(String storedKeys, String feedKeys, String expectedMessage) {
@@ -108,9 +116,47 @@ class KeySpellingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"26/01/31", "01.31.2026", "31-Ene-26"})
-  void refusesARareDateFormatInSomeRows(String feedKey) {
-    var _ = loadKeys("2026-01-31");
+  @CsvSource({"01-%02d-6200, 13-01-6200", "8/13/%d, 13/8/11", "%d461, 10-10-10"})
+  void acceptsACodeThatCanBeReadAsAStoredDate(String storedFormat, String feedKey) {
+    var _ =
+        loadKeys(
+            IntStream.rangeClosed(1, 40).mapToObj(storedFormat::formatted).toArray(String[]::new));
+
+    assertThat(loadKeys(feedKey).notices()).singleElement().asString().contains("one date");
+    assertThat(readKeys()).hasSize(41).contains(feedKey);
+  }
+
+  @Test
+  void acceptsAtMostOneDateConflictPerNonDateRow() {
+    var _ =
+        loadCompositeKeys(
+            IntStream.rangeClosed(13, 30)
+                .boxed()
+                .flatMap(day -> Stream.of("1/" + day + "/2026,a", "code" + day / 2 + "," + day))
+                .toArray(String[]::new));
+    var _ = loadCompositeKeys("1/31/2026,a");
+    List<String> feedKeys =
+        IntStream.rangeClosed(13, 31).mapToObj(day -> "1/" + day + "/26,a").toList();
+
+    assertThatThrownBy(() -> loadCompositeKeys(feedKeys.toArray(String[]::new)))
+        .hasMessageContaining("(19 in all)");
+    assertThat(loadCompositeKeys(feedKeys.subList(0, 18).toArray(String[]::new)).notices())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2026-01-31, 26/01/31",
+    "2026-01-31, 01.31.2026",
+    "2026-01-31, 31-Ene-26",
+    "2026-01-31, 31JAN2026",
+    "2026-01, Jan-26",
+    "20260131, 46053",
+    "1/31/2026 10:00:00.000, 1/31/2026 10:00",
+    "1/31/2026 10:00 am, 1/31/2026 10:00"
+  })
+  void refusesARareDateFormatInSomeRows(String storedKey, String feedKey) {
+    var _ = loadKeys(storedKey);
 
     expectFailure(
         "to raise a throwable",
