@@ -6,7 +6,9 @@
 
 **Cause.** Only the rows of a table were checked.
 
-**Fix.** The rows of a log pass the same check, which names the key and the column. `decisions` is unchanged: a pass
+**Fix.** `log` writes U+FFFD for such bytes, and a notice names the first cell's key and column. Refusing the cell, as
+`export` does, was tried first: the tester of that fix showed that the pass's log, which is immutable, could then never
+be written. `decisions` is unchanged: a pass
 stores its values as shortened text for display, which is always valid UTF-8.
 
 **Test.** `CommandsProcessTest.exportRefusesAStoredCellThatIsNotUtf8`.

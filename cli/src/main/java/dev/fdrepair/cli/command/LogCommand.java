@@ -34,7 +34,7 @@ final class LogCommand extends PassCommand {
     var exporter =
         new Exporter(
             client.getEnvironment().scheduler(),
-            ShardedRows.ofLog(log),
+            ShardedRows.ofLog(log, terminal::printNotice),
             FileFormats.chooseFormat(output, csv.toCsvOptions()),
             count ->
                 terminal.printProgress(

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.export;
 
+import com.google.common.base.Utf8;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
@@ -9,7 +10,10 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +33,35 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
         });
   }
 
-  public static ShardedRows ofLog(PassLog log) {
+  /**
+   * A log is immutable, so bytes that are not UTF-8 become U+FFFD. {@code noticeListener} receives
+   * a message for the first such cell.
+   */
+  public static ShardedRows ofLog(PassLog log, Consumer<String> noticeListener) {
     List<String> columnNames = log.getColumnNames();
     List<Integer> keyColumns =
         IntStream.range(0, log.table().getSchema().keyColumns().size()).boxed().toList();
+    var hasInvalidCell = new AtomicBoolean();
     return new ShardedRows(
         columnNames,
         log.table().getShardCount(),
         (shard, consumer) ->
             log.readShard(shard)
-                .forEach(entry ->
-                    consumer.accept(checkCells(columnNames, keyColumns, log.toRow(entry)))));
+                .forEach(entry -> {
+                  List<@Nullable Value> cells = new ArrayList<>(log.toRow(entry));
+                  for (int column = 0; column < cells.size(); column++) {
+                    Value cell = cells.get(column);
+                    if (cell != null && !Utf8.isWellFormed(cell.getBytes())) {
+                      cells.set(column, Value.of(cell.toString()));
+                      if (!hasInvalidCell.getAndSet(true)) {
+                        noticeListener.accept(
+                            describeCell(columnNames.get(column), keyColumns, cells)
+                                + " is not valid UTF-8; the output has U+FFFD for all invalid bytes");
+                      }
+                    }
+                  }
+                  consumer.accept(cells);
+                }));
   }
 
   /** Earlier releases stored any bytes, which no file could restore. */
@@ -48,16 +70,17 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
     for (int index = 0; index < cells.size(); index++) {
       int column = index;
       UnicodeText.checkUtf8(
-          cells.get(column),
-          () ->
-              "the cell \"%s\" of the row with the key %s"
-                  .formatted(
-                      columnNames.get(column),
-                      keyColumns.stream()
-                          .map(key -> SequenceValue.quoteCell(cells.get(key)))
-                          .toList()));
+          cells.get(column), () -> describeCell(columnNames.get(column), keyColumns, cells));
     }
     return cells;
+  }
+
+  private static String describeCell(
+      String columnName, List<Integer> keyColumns, List<@Nullable Value> cells) {
+    return "the cell \"%s\" of the row with the key %s"
+        .formatted(
+            columnName,
+            keyColumns.stream().map(key -> SequenceValue.quoteCell(cells.get(key))).toList());
   }
 
   /** Passes the rows of one shard to {@code consumer}. */

@@ -163,8 +163,11 @@ class CommandsProcessTest {
     CLUSTER.writeFile("latin1.fd", "zip -> city from latin1_zips\nprotect zip");
     CLUSTER.runJson("rules set latin1 DIR/latin1.fd");
     CLUSTER.runJson("repair latin1");
-    assertThat(CLUSTER.runCommand(2, "log latin1 --pass 1 --output DIR/latin1.csv").stderr())
-        .contains("of the row with the key ['1'] is not valid UTF-8");
+    assertThat(CLUSTER.runCommand(0, "log latin1 --pass 1 --output DIR/latin1.csv").stderr())
+        .containsOnlyOnce("of the row with the key ['1'] is not valid UTF-8");
+    assertThat(CLUSTER.resolvePath("latin1.csv"))
+        .binaryContent()
+        .containsSequence("K\uFFFDln,Ulm".getBytes(StandardCharsets.UTF_8));
   }
 
   @Test
