@@ -9,6 +9,9 @@ a cell that ends with an escaped CR, and in later splits after any escaped CRLF.
 saw the escape character between them.
 
 **Fix.** That CR is data unless the earlier lines end with a CR alone. `EscapedLines` subtracts the lines that the
-translation adds, and the splitter skips the escape character. At the end of the first line, the CR remains data.
+translation adds, and the splitter skips the escape character. In a header, which has no earlier line, the CR ends
+the line: reading it as data refused a file whose first row starts with an escaped LF. Under `--columns`, it is data
+in the first row.
 
-**Test.** `InputFilesTest.readsAnEscapedLineFeedAfterACarriageReturnThatEndsALine` and `countsAnEscapedCrLfAsOneLine`.
+**Test.** `InputFilesTest.readsAnEscapedLineFeedAfterACarriageReturnThatEndsALine`,
+`readsAnEscapedLineFeedAfterACarriageReturnThatEndsTheHeader` and `countsAnEscapedCrLfAsOneLine`.

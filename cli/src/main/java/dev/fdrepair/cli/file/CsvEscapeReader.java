@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Translates CSV with an escape character to CSV with doubled quotes, which the CSV library parses.
  * An unquoted field with an escape sequence becomes quoted. Before a character that is not special,
  * the escape character is literal. A CR before an escaped LF is data, because MySQL escapes only
- * the LF, unless all earlier lines end with only a CR.
+ * the LF, unless it ends the header or all earlier lines end with only a CR.
  */
 final class CsvEscapeReader extends Reader {
   private enum State {
@@ -27,6 +27,7 @@ final class CsvEscapeReader extends Reader {
   private final StringBuilder lookahead = new StringBuilder();
 
   private final @Nullable EscapedLines escapedLines;
+  private final boolean startsWithHeader;
   private State state = State.FIELD_START;
   private long line = 1;
   private long recordLine = 1;
@@ -37,10 +38,15 @@ final class CsvEscapeReader extends Reader {
   private boolean hasCarriageReturnLineEnd;
   private boolean hasLineFeedLineEnd;
 
-  CsvEscapeReader(Reader input, CsvDialect dialect, @Nullable EscapedLines escapedLines) {
+  CsvEscapeReader(
+      Reader input,
+      CsvDialect dialect,
+      @Nullable EscapedLines escapedLines,
+      boolean startsWithHeader) {
     this.input = input;
     this.dialect = dialect;
     this.escapedLines = escapedLines;
+    this.startsWithHeader = startsWithHeader;
     startRecord();
   }
 
@@ -83,7 +89,7 @@ final class CsvEscapeReader extends Reader {
       flushLookahead();
       if (character == '\r'
           && !followsEscape
-          && (hasLineFeedLineEnd || !hasCarriageReturnLineEnd)) {
+          && (hasLineFeedLineEnd || !(startsWithHeader || hasCarriageReturnLineEnd))) {
         lookahead.append(character);
       } else {
         translateCharacter(character);

@@ -97,13 +97,16 @@ record CsvInput(
         }
       }
 
+      boolean startsWithHeader = range.start() == 0 && !options.hasOption(CsvOptions.COLUMNS);
       CsvReader<T> reader =
           createParser(dialect.delimiter())
               .quoteCharacter(dialect.quote())
               .maxBufferSize(maxFieldLength)
               .build(
                   handler,
-                  dialect.hasEscape() ? new CsvEscapeReader(text, dialect, escapedLines) : text);
+                  dialect.hasEscape()
+                      ? new CsvEscapeReader(text, dialect, escapedLines, startsWithHeader)
+                      : text);
       Iterator<T> records = reader.iterator();
       while (hasNextRecord(records)) {
         if (!visitor.test(records.next())) {

@@ -157,9 +157,10 @@ class InputFilesTest {
         .hasMessageContainingAll("items.tsv:2:", "--quote none");
   }
 
-  @Test
-  void namesLiteralQuotesAroundAMalformedRow() throws IOException {
-    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n2\n3\tc\"\n");
+  @ParameterizedTest
+  @ValueSource(strings = {"2\n3", "2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n3\n4"})
+  void namesLiteralQuotesAroundAMalformedRow(String innerLines) throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + innerLines + "\tc\"\n");
     var input = new CsvFile(file, CsvOptions.DEFAULT, CsvFile.DEFAULT_SPLIT_BYTES);
     input.readSplit(0, (_, _, _, _) -> {});
 
@@ -179,6 +180,14 @@ class InputFilesTest {
     FileRows.writeRows(file, FileFormats.chooseFormat(file, options), rows);
 
     assertThat(readRows(new InputFiles(List.of(file), options))).isEqualTo(rows);
+  }
+
+  @Test
+  void readsAnEscapedLineFeedAfterACarriageReturnThatEndsTheHeader() throws IOException {
+    Path file = writeFile("items.csv", "name,id\r\\\na,1\rb,2\r");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .containsExactly(createRow("name", "id"), createRow("\na", "1"), createRow("b", "2"));
   }
 
   @Test
