@@ -100,7 +100,9 @@ final class LayerMerger {
    */
   void addRow(MergedRow row) {
     permit.awaitGrowth(
-        deltaBuilder.estimateByteCount() + (rowWriter == null ? 0 : rowWriter.estimateHeapBytes()));
+        row.estimateHeapBytes()
+            + deltaBuilder.estimateByteCount()
+            + (rowWriter == null ? 0 : rowWriter.estimateHeapBytes()));
     RowLocation source = row.getSource();
     if (source != null) {
       selectDeltaTarget(source.segment().base());

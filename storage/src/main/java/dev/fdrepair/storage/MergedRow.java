@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * so far. Stored cells are decoded only when they are read. Confined to one thread.
  */
 final class MergedRow {
+  /** A {@link Cell}, its {@link Value} and the header of the value's array. */
+  private static final long CELL_OVERHEAD_BYTES = 72;
+
   private final @Nullable RowLocation source;
   private final int columnCount;
 
@@ -73,9 +76,11 @@ final class MergedRow {
     return changedCells == null ? null : changedCells[column];
   }
 
-  /** Counts the new values twice, because the history holds those that they replace. */
+  /** Includes the decoded history, which also has the earlier changes of unchanged cells. */
   long estimateHeapBytes() {
-    return (long) columnCount * Long.BYTES + 2 * changedByteCount;
+    return (long) columnCount * Long.BYTES
+        + changedByteCount
+        + (history == null ? 0 : history.estimateHeapBytes());
   }
 
   @Nullable Value getValue(int column) {
@@ -216,7 +221,7 @@ final class MergedRow {
       changedCells = new Cell[columnCount];
     }
     changedCells[cell.column()] = cell;
-    changedByteCount += cell.getByteCount();
+    changedByteCount += CELL_OVERHEAD_BYTES + cell.getByteCount();
   }
 
   private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {

@@ -25,22 +25,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedRowWriter {
   private static final int GROUP_ROW_COUNT = 64;
+  private static final int MIN_GROUP_BYTES = 512 << 10;
   private static final int MAX_GROUP_BYTES = 8 << 20;
+
+  /** The fixed arrays of the decoder of a column with four deltas. */
+  private static final int DECODER_BYTES = 8 << 10;
 
   private final SegmentBuilder builder;
   private final int columnCount;
+  private final long maxGroupBytes;
+  private final long maxDecoderCount;
   private final Function<SegmentBuilder, BaseSegment> encoder;
   private final Consumer<TableSegment> output;
   private final List<MergedRow> group = new ArrayList<>();
   private final int[] sourceRows = new int[GROUP_ROW_COUNT];
   private final int[] codes = new int[GROUP_ROW_COUNT];
   private @Nullable Source source;
-  private long groupBytes;
+  private long groupHeapBytes;
   private long writePosition;
 
   /**
    * A segment that rows are copied from. Its last column is the history.
    *
+   * @param decoders those of the first {@link #maxDecoderCount} columns
    * @param loadHistory the history of the rows that have none stored
    */
   private record Source(
@@ -57,6 +64,9 @@ final class MergedRowWriter {
       Consumer<TableSegment> output) {
     this.builder = new SegmentBuilder(files.getRowLayout(), files.getLimits().otherSegments());
     this.columnCount = files.getSchema().getColumnCount();
+    long maxBuilderBytes = files.getLimits().otherSegments().maxHeapBytes();
+    this.maxGroupBytes = Math.clamp(maxBuilderBytes / 2, MIN_GROUP_BYTES, MAX_GROUP_BYTES);
+    this.maxDecoderCount = maxBuilderBytes / DECODER_BYTES;
     this.encoder = encoder;
     this.output = output;
   }
@@ -70,8 +80,9 @@ final class MergedRowWriter {
     long maxSourceBytes = selectSource(location.segment()).maxRowBytes();
     sourceRows[group.size()] = location.row();
     group.add(row);
-    groupBytes += maxSourceBytes + row.estimateHeapBytes();
-    if (group.size() == GROUP_ROW_COUNT || groupBytes > MAX_GROUP_BYTES) {
+    groupHeapBytes += row.estimateHeapBytes();
+    if (group.size() == GROUP_ROW_COUNT
+        || groupHeapBytes + group.size() * maxSourceBytes > maxGroupBytes) {
       copyGroup();
     }
   }
@@ -82,7 +93,7 @@ final class MergedRowWriter {
   }
 
   long estimateHeapBytes() {
-    return builder.estimateHeapBytes();
+    return builder.estimateHeapBytes() + groupHeapBytes;
   }
 
   boolean isEmpty() {
@@ -126,7 +137,7 @@ final class MergedRowWriter {
         new Source(
             segment,
             columns,
-            columns.stream().map(ColumnVector::createDecoder).toList(),
+            columns.stream().limit(maxDecoderCount).map(ColumnVector::createDecoder).toList(),
             loadHistory,
             maxRowBytes);
     return source;
@@ -151,7 +162,7 @@ final class MergedRowWriter {
     }
     writePosition = Math.max(writePosition, source.segment().getWritePosition());
     group.clear();
-    groupBytes = 0;
+    groupHeapBytes = 0;
     if (builder.isFull()) {
       writeSegment();
     }
@@ -160,25 +171,41 @@ final class MergedRowWriter {
   private void copyColumn(Source from, int column) {
     from.columns().get(column).gatherCodes(sourceRows, group.size(), codes);
     ColumnBuilder target = builder.getColumn(column);
-    boolean isHistory = column == columnCount;
+    if (column >= from.decoders().size()) {
+      for (int index = 0; index < group.size(); index++) {
+        if (!tryCopyWithoutDecoding(from, column, index, target)) {
+          target.addValue(from.columns().get(column).decodeValue(codes[index]));
+        }
+      }
+      return;
+    }
     from.decoders()
         .get(column)
         .visitValues(
             codes,
             group.size(),
             (index, bytes, offset, length) -> {
-              MergedRow row = group.get(index);
-              Cell changedCell = isHistory ? null : row.getChangedCell(column);
-              if (changedCell != null) {
-                target.addValue(changedCell.value());
-              } else if (isHistory && row.hasOwnHistory()) {
-                target.addValue(encodeHistory(row));
-              } else if (codes[index] == ColumnVector.NULL_CODE) {
-                target.addValue(isHistory ? from.loadHistory() : null);
-              } else {
+              if (!tryCopyWithoutDecoding(from, column, index, target)) {
                 target.addBytes(bytes, offset, length);
               }
             });
+  }
+
+  /** Returns false if the cell of the group's row {@code index} is in the source's dictionary. */
+  private boolean tryCopyWithoutDecoding(Source from, int column, int index, ColumnBuilder target) {
+    boolean isHistory = column == columnCount;
+    MergedRow row = group.get(index);
+    Cell changedCell = isHistory ? null : row.getChangedCell(column);
+    if (changedCell != null) {
+      target.addValue(changedCell.value());
+    } else if (isHistory && row.hasOwnHistory()) {
+      target.addValue(encodeHistory(row));
+    } else if (codes[index] == ColumnVector.NULL_CODE) {
+      target.addValue(isHistory ? from.loadHistory() : null);
+    } else {
+      return false;
+    }
+    return true;
   }
 
   private Value encodeHistory(MergedRow row) {

@@ -10,6 +10,7 @@ import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -132,15 +133,17 @@ final class UnmergedLookup {
 
   private Optional<List<RowBatch>> readRows(
       TableFiles files, LayerStack layers, BitSet readColumns) {
-    List<MergedRow> rows =
-        keys.stream().flatMap(key -> Stream.ofNullable(layers.findRow(key))).toList();
-    if (rows.isEmpty()) {
+    // A decoded row takes hundreds of bytes per written cell, so only one is held at a time.
+    Iterator<MergedRow> rows =
+        keys.stream().flatMap(key -> Stream.ofNullable(layers.findRow(key))).iterator();
+    if (!rows.hasNext()) {
       return Optional.of(List.of());
     }
     SegmentLayout layout = files.getRowLayout();
     var builder = new SegmentBuilder(layout, files.getLimits().otherSegments());
     long byteCount = 0;
-    for (MergedRow row : rows) {
+    while (rows.hasNext()) {
+      MergedRow row = rows.next();
       for (int index = 0; index < layout.columnCount(); index++) {
         Value value =
             readColumns.get(index) || layout.keyColumns().contains(index)

@@ -8,6 +8,7 @@ import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.DeltaReference;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.lang.ref.SoftReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,13 @@ public final class SegmentDelta {
   /** The column number of the histories, which does not depend on the table's column count. */
   public static final int HISTORY_COLUMN = -1;
 
+  /** An open column takes 0.6 kB whatever its cells, so those of a wider delta are collectable. */
+  private static final int MAX_RETAINED_COLUMN_COUNT = 128;
+
   private final DeltaReference reference;
-  private final Supplier<Int2ObjectMap<ChangedCells>> cellsByColumn;
+  private final Supplier<Int2ObjectMap<ChangedCells>> columnReader;
   private final Supplier<HistoryColumn> histories;
+  private volatile Supplier<@Nullable Int2ObjectMap<ChangedCells>> cachedColumns = () -> null;
 
   /**
    * Creates the delta that {@code reference} describes, of a segment with {@code segmentRowCount}
@@ -31,7 +36,7 @@ public final class SegmentDelta {
   public SegmentDelta(
       DeltaReference reference, int segmentRowCount, Supplier<SectionReader> section) {
     this.reference = reference;
-    cellsByColumn = Suppliers.memoize(() -> readColumns(section.get(), segmentRowCount));
+    columnReader = () -> readColumns(section.get(), segmentRowCount);
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getHistoryCells().getValues(), getHistoryCells().getCount()));
@@ -53,13 +58,13 @@ public final class SegmentDelta {
 
   /** Returns an upper bound on the length of one row's cells. */
   public long getMaxRowBytes() {
-    return cellsByColumn.get().values().stream()
+    return getColumns().values().stream()
         .mapToLong(cells -> cells.getValues().getMaxCellBytes())
         .sum();
   }
 
   public @Nullable ChangedCells findCells(int column) {
-    return cellsByColumn.get().get(column);
+    return getColumns().get(column);
   }
 
   public ChangedCells getHistoryCells() {
@@ -72,7 +77,26 @@ public final class SegmentDelta {
   }
 
   IntStream streamColumns() {
-    return cellsByColumn.get().keySet().intStream();
+    return getColumns().keySet().intStream();
+  }
+
+  private Int2ObjectMap<ChangedCells> getColumns() {
+    Int2ObjectMap<ChangedCells> columns = cachedColumns.get();
+    return columns == null ? openColumns() : columns;
+  }
+
+  private synchronized Int2ObjectMap<ChangedCells> openColumns() {
+    Int2ObjectMap<ChangedCells> cached = cachedColumns.get();
+    if (cached != null) {
+      return cached;
+    }
+    Int2ObjectMap<ChangedCells> columns = columnReader.get();
+    if (columns.size() > MAX_RETAINED_COLUMN_COUNT) {
+      cachedColumns = new SoftReference<>(columns)::get;
+    } else {
+      cachedColumns = () -> columns;
+    }
+    return columns;
   }
 
   private static Int2ObjectMap<ChangedCells> readColumns(SectionReader input, int segmentRowCount) {

@@ -31,6 +31,12 @@ public final class HistoryRecord {
   /** The first version with rewrite digests, whose marks account for the writes during a reject. */
   private static final int DIGEST_VERSION = 6;
 
+  /** A {@code StoredCellHistory} with its lists. */
+  private static final long CELL_OVERHEAD_BYTES = 200;
+
+  /** A {@code StoredCellChange} with the objects of its old value. */
+  private static final long CHANGE_OVERHEAD_BYTES = 112;
+
   /** The columns that were last written at {@code position}. */
   private record Write(long position, BitSet columns) {}
 
@@ -98,6 +104,17 @@ public final class HistoryRecord {
    */
   public void setFormatVersion(int version) {
     formatVersion = version;
+  }
+
+  public long estimateHeapBytes() {
+    long byteCount = 0;
+    for (StoredCellHistory cell : cells) {
+      byteCount +=
+          CELL_OVERHEAD_BYTES
+              + CHANGE_OVERHEAD_BYTES * cell.getChangesCount()
+              + cell.getSerializedSize();
+    }
+    return byteCount;
   }
 
   public boolean hasException() {
