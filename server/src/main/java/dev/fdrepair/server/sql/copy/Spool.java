@@ -22,6 +22,9 @@ import java.nio.file.StandardOpenOption;
 public final class Spool implements AutoCloseable {
   private static final int SPACE_CHECK_BYTES = 1 << 20;
 
+  /** The JDK caches a direct buffer of the largest write until the connection's thread ends. */
+  private static final int MAX_WRITE_BYTES = 1 << 16;
+
   private final FileChannel file;
   private final FileStore fileStore;
   private long size;
@@ -51,7 +54,10 @@ public final class Spool implements AutoCloseable {
     try {
       long oldSize = size;
       while (chunk.hasRemaining()) {
-        size += file.write(chunk);
+        int byteCount =
+            file.write(chunk.slice(chunk.position(), Math.min(chunk.remaining(), MAX_WRITE_BYTES)));
+        chunk.position(chunk.position() + byteCount);
+        size += byteCount;
       }
       if (oldSize / SPACE_CHECK_BYTES != size / SPACE_CHECK_BYTES
           && size > fileStore.getUsableSpace()) {
