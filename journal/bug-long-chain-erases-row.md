@@ -38,6 +38,10 @@ Further votes alone did harm elsewhere, in two ways:
 
 Of the 24 new tables, all have a better precision than at `bac4071`, and one has more remaining errors: 5,111 against 5,086.
 
+After all fixes of the engine, 24 further tables with 157,620 wrong cells gave a precision of 0.888 and 46,912 remaining errors.
+`bac4071` gave 0.837 and 55,879. Three of them have a lower precision than at `bac4071`, by 0.001 to 0.006, and two of those have more
+remaining errors: 585 against 583, and 6,021 against 5,644. They were not traced.
+
 | Table | `06095eaa` | With the fix |
 |---|---|---|
 | The cascade `chain` | 88 rounds, 8,511 damaged cells | 148 rounds, none |

@@ -10,5 +10,6 @@ aborted.
 **Fix.** It also reduces the four longest histories of each rule over all groups. A length is usual if all four reach
 half of it. Fewer may be other default keys. This costs one more round if a directive selects among 8 or more values.
 [Another entry](bug-accepted-id-is-cleared.md) covers an id that is nearly the only key with a history in a pass.
+The abort at 26 prices [is deliberate](bug-four-placeholders-disable-guard.md).
 
 **Test.** `DirectiveInvariantTest.historiesThatTheSampleMissesAreComparedWithEachOther`.

@@ -185,17 +185,32 @@ class DirectiveInvariantTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 26})
-  void historiesThatTheSampleMissesAreComparedWithEachOther(int priceCount) {
+  @CsvSource({"10, 0", "26, 1"})
+  void historiesThatTheSampleMissesAreComparedWithEachOther(int priceCount, int breachCount) {
     var table = new VersionedTable("sku price day", "sku -> price", "prefer latest day for price");
     table.addRows(
         5 * priceCount, row -> "%d %d.50 %d".formatted(11111 + row % 5, 20 + row, row + 1));
     table.addRows(100_000, row -> "%d %d.50 1".formatted(20_000 + row / 4, row / 4 % 500));
 
-    assertThat(listLimitBreaches(table, 0.9)).isEmpty();
+    assertThat(listLimitBreaches(table, 0.9)).hasSize(breachCount);
     table.runPass();
 
     assertThat(table.getRow(0)).startsWith("11111 ");
+  }
+
+  @Test
+  void severalPlaceholdersWithManyValuesTripAGuard() {
+    var table =
+        new VersionedTable("phone street time", "phone -> street", "prefer latest time for street");
+    for (String phone : List.of("none", "TBD", "800-555-0100", "555-555-1212", "123-456-7890")) {
+      table.addRows(60, row -> "%s Elm%d %d".formatted(phone, row * 37, row + 1));
+    }
+    table.addRows(200_000, row -> "617-%d Oak%1$d 1".formatted(2_000_000 + row / 2));
+
+    assertThat(listLimitBreaches(table, 0.1))
+        .singleElement()
+        .asString()
+        .contains("60 different values");
   }
 
   @ParameterizedTest
@@ -269,6 +284,34 @@ class DirectiveInvariantTest {
     table.addRows(12, row -> "11111 %d.25 %d".formatted(60 + row, 10 + row));
 
     assertThat(listLimitBreaches(table, 0.9)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 2000})
+  void idThatResemblesADefaultKeepsAHistoryOfTwoDependents(int historyCount) {
+    VersionedTable table = createPriceAndCostHistories(historyCount);
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 10))
+        .allMatch(row -> row.startsWith("11111 130.49 123.20 "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 3000})
+  void defaultKeyKeepsTwoDependents(int rowCount) {
+    var table =
+        new VersionedTable(
+                "phone street name time",
+                "phone -> street, name",
+                "prefer latest time for street",
+                "prefer latest time for name")
+            .addRows(rowCount, row -> "99999 Elm%d Ann%d %d".formatted(row * 37, row * 53, row + 1))
+            .addRows(4000, row -> "617-555-%d Oak%1$d Bob%1$d 1".formatted(1000 + row / 4));
+
+    table.runPass();
+
+    assertThat(table.getRow(1)).isEqualTo("- Elm37 Ann53 2");
   }
 
   @Test
@@ -355,6 +398,26 @@ class DirectiveInvariantTest {
     return new VersionedTable("phone street time", "phone -> street", directive)
         .addRows(rowCount, row -> "%s Elm%d %d".formatted(phone, row * 37, row))
         .addRows(4000, row -> "617-555-%d Oak%1$d 1".formatted(1000 + row / 4));
+  }
+
+  private static VersionedTable createPriceAndCostHistories(int historyCount) {
+    var table =
+        new VersionedTable(
+            "sku price cost day",
+            "sku -> price, cost",
+            "prefer latest day for price",
+            "prefer latest day for cost");
+    for (int index = 0; index < 2000; index++) {
+      int sku = 11111 + index;
+      boolean hasHistory = index < historyCount;
+      table.addRows(
+          hasHistory ? 10 : 4,
+          day -> {
+            int price = 10 + sku % 500 + (hasHistory ? day : 0);
+            return "%d %d.49 %d.20 %d".formatted(sku, price, price - 7, 1000 + day);
+          });
+    }
+    return table;
   }
 
   private static VersionedTable createPriceHistory(String sku, String directive) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.collective.GroupIds;
 import dev.fdrepair.repair.collective.RecordCodec;
@@ -166,6 +167,26 @@ public final class DefaultKeyDetector {
     return isAccepted(group, rule) && resemblesDefaultGroup(group, rule);
   }
 
+  /** Returns the keys that resemble a default, but whose groups are histories. Collective. */
+  Set<Condition> findRealKeys(Exchange exchange, List<GroupRows> groups) {
+    if (equals(EMPTY)) {
+      return Set.of();
+    }
+    List<Condition> keys = new ArrayList<>();
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        if (Placeholders.mayHavePlaceholder(rule) && mayBeHistory(group, rule)) {
+          Value key = group.key().values().getFirst();
+          if (NullMarkers.resemblesDefaultKey(key) && !isPlaceholder(group, rule)) {
+            keys.add(new Condition(rule.determinant().getFirst(), key));
+          }
+        }
+      }
+    }
+    return Set.copyOf(
+        Placeholders.KEY_UNION.reduceAll(exchange, Placeholders.mergeLists(keys, List.of())));
+  }
+
   private boolean isAccepted(GroupRows group, Rule rule) {
     return acceptedKeyHashes.contains(hashKey(rule, group.key()));
   }
@@ -178,9 +199,7 @@ public final class DefaultKeyDetector {
   /** Whether {@code valueCount} is far above the row count of each usual group of {@code rule}. */
   boolean isOutlier(Rule rule, long valueCount) {
     List<SampledGroup> samples = listUsualGroups(rule);
-    return !samples.isEmpty()
-        && valueCount > OUTLIER_SIZE_RATIO * samples.getLast().rowCount
-        && !isUsualHistory(rule, valueCount);
+    return !samples.isEmpty() && valueCount > OUTLIER_SIZE_RATIO * samples.getLast().rowCount;
   }
 
   /** Whether too many groups for outliers have half as many values. A sample may miss them all. */

@@ -57,6 +57,10 @@ final class Placeholders {
           },
           reader -> new Condition(reader.readInt(), reader.readNonNullValue()));
 
+  /** Keeps the first {@link #MAX_LISTED_COUNT} keys. */
+  static final Reduction<List<Condition>> KEY_UNION =
+      new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists);
+
   private final WorkingTable table;
   private final List<GroupRows> groups;
   private final DefaultKeyDetector defaultKeys;
@@ -130,9 +134,7 @@ final class Placeholders {
             .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
       }
     }
-    return reduction.addRecord(
-        new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists),
-        mergeLists(keys, List.of()));
+    return reduction.addRecord(KEY_UNION, mergeLists(keys, List.of()));
   }
 
   static boolean isNoisy(Rule rule, TableSample sample) {
@@ -182,7 +184,7 @@ final class Placeholders {
         0);
   }
 
-  private static List<Condition> mergeLists(List<Condition> left, List<Condition> right) {
+  static List<Condition> mergeLists(List<Condition> left, List<Condition> right) {
     return Stream.concat(left.stream(), right.stream())
         .distinct()
         .sorted(ORDER)

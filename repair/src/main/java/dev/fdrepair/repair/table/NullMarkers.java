@@ -47,9 +47,14 @@ public final class NullMarkers {
             && ("01234567890".contains(digits) || "09876543210".contains(digits)));
   }
 
-  /** Whether {@code value} is a usual spelling of NULL, or an {@code ignore} directive names it. */
+  /**
+   * Whether {@code value} is a usual spelling of NULL and no {@linkplain WorkingTable#setRealKeys
+   * real key}, or an {@code ignore} directive names it.
+   */
   public static boolean isMarker(WorkingTable table, int column, @Nullable Value value) {
-    return value != null && (isBuiltInMarker(value) || table.isIgnored(column, value));
+    return value != null
+        && ((isBuiltInMarker(value) && !table.isRealKey(column, value))
+            || table.isIgnored(column, value));
   }
 
   /**

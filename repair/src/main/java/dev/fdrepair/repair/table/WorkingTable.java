@@ -58,6 +58,8 @@ public final class WorkingTable {
   private final Map<Integer, Integer> mixedTimeColumnsByDependent = new HashMap<>();
   private final MessageWriter valueWriter = new MessageWriter();
 
+  private Set<Condition> realKeys = Set.of();
+
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
       number -> Math.clamp(number.longValue(), 1, Recency.MAX_LATEST);
@@ -366,6 +368,15 @@ public final class WorkingTable {
   /** Sets the {@link Recency} of each number in the live rows' {@code prefer latest} columns. */
   public void setLatestOrder(ToLongFunction<BigDecimal> order) {
     latestOrder = order;
+  }
+
+  /** Sets the keys that resemble a default, but that this pass takes as ids with a history. */
+  public void setRealKeys(Set<Condition> keys) {
+    realKeys = keys;
+  }
+
+  boolean isRealKey(int column, Value value) {
+    return realKeys.contains(new Condition(column, value));
   }
 
   public void setMixedTimeColumn(int dependent, int timeColumn) {

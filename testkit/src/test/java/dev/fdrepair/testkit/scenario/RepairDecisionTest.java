@@ -73,6 +73,28 @@ class RepairDecisionTest {
   }
 
   @Test
+  void idThatResemblesADefaultKeepsAShortHistoryOfTwoDependents() {
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < 2000; index++) {
+      int sku = 11111 + index;
+      boolean hasHistory = index < 40;
+      for (int day = 0; day < (hasHistory ? 5 : 4); day++) {
+        int price = 10 + sku % 500 + (hasHistory ? day : 0);
+        lines.add(
+            "%d,%d,%d.49,%d.20,%d".formatted(lines.size(), sku, price, price - 7, 1000 + day));
+      }
+    }
+    loadLines("id,sku,price,cost,day", lines);
+    fixture.admin.setRules(
+        TABLE, "sku -> price, cost\nprefer latest day for price\nprefer latest day for cost");
+
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+
+    assertThat(countMatchingCells("sku", "11112")).isEqualTo(5);
+    expectFailure("but was: 1L", () -> assertThat(countMatchingCells("sku", "11111")).isEqualTo(5));
+  }
+
+  @Test
   void majorityWithReorderedWordsWins() {
     var random = new Random(1);
     List<String> lines = new ArrayList<>();

@@ -1,0 +1,19 @@
+# With two dependents, `prefer latest` detached the rows of id 11111
+
+**Found by** the tester of the last fixes of the engine.
+
+**Symptom.** Under `product -> price, cost`, 40 products had ten versions. Nine rows of product 11111 lost their key. The
+other products took their latest values.
+
+**Cause.** `DefaultKeyDetector` took the key as real, but `ValueTerm` still priced it as a marker, so a detach was cheaper
+than two rewrites. `CandidateGenerator.keepsKey` hid this for a single dependent.
+
+**Fix.** The workers share the keys that the detector takes as real, and `NullMarkers.isMarker` excludes them for that
+column during the pass. This costs one more round if a directive selects among 8 or more values.
+
+**Open.** The detector judges only groups with at least 8 values and no dominant one. With five versions, the rows of 11111
+are still detached. Taking every such key as real was dropped before any code: five customers with the default phone 99999
+have the same counts, and would get one name and street. A detach loses no dependent.
+
+**Test.** `DirectiveInvariantTest.idThatResemblesADefaultKeepsAHistoryOfTwoDependents`, and `defaultKeyKeepsTwoDependents`
+for the default phone. `idThatResemblesADefaultKeepsAShortHistoryOfTwoDependents` is an expected failure.
