@@ -167,10 +167,6 @@ class EndpointsProcessTest {
     ClusterDirectory other = ClusterDirectory.create(otherPath, config.nodes());
 
     try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
-      // The node reads its certificate when it accepts the first connection.
-      try (var client = FdRepairClient.connect(path, Role.READER)) {
-        var _ = client.getAdminClient().getClusterStatus();
-      }
       Files.writeString(cluster.getCertificateFile(), Files.readString(other.getCertificateFile()));
       Files.writeString(cluster.getPrivateKeyFile(), Files.readString(other.getPrivateKeyFile()));
 

@@ -45,6 +45,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final Map<Integer, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
   private final List<ByteBuf> queuedFrames = new ArrayList<>();
   private @Nullable Channel channel;
+  private @Nullable FdRepairException connectFailure;
   private volatile State state = State.CONNECTING;
   private long unsentBytes;
   private boolean isProbeScheduled;
@@ -118,7 +119,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   void sendCall(ByteBuf frame, PendingCall<?> call, Duration timeout) {
     if (isClosed()) {
       call.response()
-          .completeExceptionally(createFailure(ErrorCode.UNAVAILABLE, "the connection is closed"));
+          .completeExceptionally(
+              Objects.requireNonNullElseGet(
+                  connectFailure,
+                  () -> createFailure(ErrorCode.UNAVAILABLE, "the connection is closed")));
     } else if (unsentBytes > MAX_UNSENT_BYTES) {
       call.response()
           .completeExceptionally(
@@ -155,6 +159,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private void close(FdRepairException failure) {
     if (state == State.CONNECTING) {
+      connectFailure = failure;
       addresses.setReachable(address, false);
     }
     state = State.CLOSED;

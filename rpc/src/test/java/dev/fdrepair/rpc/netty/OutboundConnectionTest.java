@@ -1,0 +1,37 @@
+package dev.fdrepair.rpc.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OutboundConnectionTest {
+  @Test
+  void callAfterAFailedHandshakeGetsItsCause() {
+    var method = Method.of("test.ping", Role.READER, Empty.parser(), Empty.parser());
+    var config =
+        new ClusterConfig("cluster", 2, List.of(new NodeConfig(NodeAddress.parse("db1:7400"), "")));
+    var connection =
+        new OutboundConnection(
+            new Route(0, method.trafficClass()),
+            new NodeAddresses(config),
+            new EmbeddedChannel().eventLoop());
+    var call = new PendingCall<Empty>(1, method, new CompletableFuture<>());
+
+    connection.close("wrong certificate");
+    connection.close("the connection closed");
+    connection.sendCall(Unpooled.EMPTY_BUFFER, call, Duration.ofSeconds(1));
+
+    assertThat(call.response().exceptionNow()).hasMessageContaining("wrong certificate");
+  }
+}
