@@ -28,3 +28,26 @@ measured. The fall of the first pass's precision by 0.0007 was not traced.
 
 An earlier comparison, of `91185aa4` with seed 91377, had 70 and 101 rounds in the nightly pass, which took
 2.89 s (2.85-3.00) before and 2.65 s (2.63-3.10) after. So the cost depends on the table.
+
+## With the later fixes
+
+The same command and method, for the fixes of key spellings, reviews, memory, restored copies and SQL threads. The last four rows are from the
+last round of the [access benchmark](../docs/sql.md#performance), which preceded each run.
+
+| | `06095eaa` | `5aa5a866` |
+|---|---|---|
+| Load, s | 10.42 (10.14-16.51) | 10.29 (9.89-12.63) |
+| First pass, s | 16.51 (13.81-18.71) | 16.29 (13.17-20.01) |
+| Its rounds | 104 | 171 (170-171) |
+| Merge of the feeds, s | 6.71 (6.29-7.13) | 6.84 (6.37-7.19) |
+| Nightly pass, s | 2.92 (2.88-2.98) | 3.01 (2.55-3.06) |
+| Its rounds | 82 (80-83) | 134 (130-138) |
+| Write p50 without a pass, ms | 1.41 (1.37-1.53) | 1.29 (1.23-1.38) |
+| Write p99 during the nightly pass, ms | 31 (31-35) | 30 (28-32) |
+| Java reads, 1,000/s | 58.2 (53.2-59.5) | 52.9 (51.0-55.4) |
+| Java writes, 1,000/s | 20.9 (20.4-21.0) | 20.9 (20.5-22.0) |
+| SQL reads, 1,000/s | 35.9 (33.4-36.7) | 34.8 (33.3-34.9) |
+| SQL writes, 1,000/s | 20.0 (19.8-20.0) | 19.0 (17.6-19.4) |
+
+Java reads are 9% slower and SQL writes 5%; neither was traced to a fix. A comparison of `781457d9` had a first pass of 12.70 s (12.22-16.60)
+before and 15.52 s (15.34-16.67) after, and a nightly pass of 2.80 s on both. Three runs therefore cannot resolve a pass's cost below about 20%.
