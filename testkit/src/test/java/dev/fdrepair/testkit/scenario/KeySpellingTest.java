@@ -3,6 +3,7 @@ package dev.fdrepair.testkit.scenario;
 import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.load.LoadRequest;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the comparison of a load's keys with the stored ones, which `load` and COPY share. */
 class KeySpellingTest {
@@ -166,6 +168,30 @@ class KeySpellingTest {
   }
 
   @Test
+  void acceptsNewCodesIfAllStoredCodesAreValidDates() {
+    var _ = loadKeys(createBinCodes(1, 12));
+
+    expectFailure(
+        "although both can be one date",
+        () -> assertThatCode(() -> loadKeys(createBinCodes(13, 13))).doesNotThrowAnyException());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%02d.01.1899", "Total 2026-%02d"})
+  void refusesATwoDigitYearBesideOldDatesOrSubtotals(String storedFormat) {
+    var _ =
+        loadKeys(
+            Stream.concat(
+                    Stream.of("31.01.2026"),
+                    IntStream.rangeClosed(1, 8).mapToObj(storedFormat::formatted))
+                .toArray(String[]::new));
+
+    expectFailure(
+        "to raise a throwable",
+        () -> assertThatThrownBy(() -> loadKeys("31.01.26")).hasMessageContaining("another row"));
+  }
+
+  @Test
   void onePairOfCellsInManyRowsDoesNotJustifyOtherPairs() {
     var _ = loadCompositeKeys("7,a", "007,a", "7,b", "007,b", "007,c", "008,a", "009,a");
 
@@ -226,6 +252,15 @@ class KeySpellingTest {
         .hasMessageContainingAll("row 2", "'99999.0'");
     assertThat(fixture.cluster.getProcess(nodeId).isAlive()).isFalse();
     assertThat(loadKeys("1", "99999.0", "-1").notices()).isEmpty();
+  }
+
+  /** Returns {@code aisle/rack/level} codes with 20 racks per aisle and one level. */
+  private static String[] createBinCodes(int firstAisle, int lastAisle) {
+    return IntStream.rangeClosed(firstAisle, lastAisle)
+        .boxed()
+        .flatMap(aisle ->
+            IntStream.rangeClosed(1, 20).mapToObj(rack -> "%02d/%02d/01".formatted(aisle, rack)))
+        .toArray(String[]::new);
   }
 
   private LoadResult loadCompositeKeys(String... keys) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +96,91 @@ class RepairDecisionTest {
   }
 
   @Test
+  void realKeyWinsATieWithADefaultKeyBesideUnrelatedHistories() {
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      for (int sku : List.of(40000 + index * 13, 99999)) {
+        lines.add(
+            "%d,B%d,%d,%d.95,%d"
+                .formatted(lines.size(), 700000 + index * 7919, sku, 15 + index * 9, 5 + index));
+      }
+    }
+    for (int index = 0; index < 3000; index++) {
+      boolean hasHistory = index < 5;
+      for (int day = 1; day <= (hasHistory ? 12 : 4); day++) {
+        int price = 10 + index % 500 + (hasHistory ? day : 0);
+        lines.add(
+            "%d,B%d,%d,%d.49,%d"
+                .formatted(lines.size(), 100000 + index * 101, 20000 + index, price, day));
+      }
+    }
+    loadLines("id,barcode,sku,price,day", lines);
+    fixture.admin.setRules(TABLE, "barcode -> sku\nsku -> price\nprefer latest day for price");
+
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+
+    expectFailure("but was: 24L", () -> assertThat(countMatchingCells("sku", "99999")).isZero());
+  }
+
+  @Test
+  void idThatResemblesADefaultKeepsOneOfTwoHistories() {
+    loadPriceHistories(List.of(11111, 11112), 12, 1);
+
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+
+    assertThat(countMatchingCells("sku", "11112")).isEqualTo(12);
+    expectFailure(
+        "but was: 0L", () -> assertThat(countMatchingCells("sku", "11111")).isEqualTo(12));
+  }
+
+  @Test
+  void longHistoryAmongShortOnesDoesNotAbortAPass() {
+    loadPriceHistories(List.of(60000), 30, 3);
+
+    String abortReason = runPass().getAbortReason();
+
+    expectFailure(
+        "would replace 30 different values of one key", () -> assertThat(abortReason).isEmpty());
+  }
+
+  @Test
+  void defaultPhoneKeepsItsStreetsBesideFourUnrecognizedPlaceholders() {
+    List<String> lines = new ArrayList<>();
+    for (String phone :
+        List.of("123-456-7890", "no phone", "ask", "800-555-0100", "555-555-1212")) {
+      for (int day = 1; day <= 24; day++) {
+        lines.add("%d,%s,Elm%d,%d".formatted(lines.size(), phone, lines.size() * 37, day));
+      }
+    }
+    loadConsistentPhones();
+    loadLines("id,phone,street,day", lines);
+
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+
+    expectFailure(
+        "but was: 24L", () -> assertThat(countMatchingCells("street", "Elm" + 23 * 37)).isOne());
+  }
+
+  @Test
+  void filledStreetsOfADefaultPhoneDoNotAbortAPass() {
+    loadConsistentPhones();
+    for (String id : List.of("0", "1")) {
+      fixture.client.openTable(TABLE).put(Key.of(id), Map.of("phone", "99999", "day", "1"));
+    }
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+    loadLines(
+        "id,phone,street,day",
+        IntStream.range(0, 60)
+            .mapToObj(row -> "%d,99999,Elm%d,%d".formatted(row, row * 37, 10 + row))
+            .toList());
+
+    String abortReason = runPass().getAbortReason();
+
+    expectFailure(
+        "would replace 60 different values of one key", () -> assertThat(abortReason).isEmpty());
+  }
+
+  @Test
   void majorityWithReorderedWordsWins() {
     var random = new Random(1);
     List<String> lines = new ArrayList<>();
@@ -114,6 +200,36 @@ class RepairDecisionTest {
     assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
 
     assertThat(countMatchingCells("pages", "[a-z]+ [0-9]+")).isEqualTo(20 * 15 + 10 * 12);
+  }
+
+  /**
+   * Loads {@code dayCount} prices for each of {@code skus}, and {@code otherDayCount} for each of
+   * 60 others.
+   */
+  private void loadPriceHistories(List<Integer> skus, int dayCount, int otherDayCount) {
+    List<String> lines = new ArrayList<>();
+    for (int sku : skus) {
+      for (int day = 1; day <= dayCount; day++) {
+        lines.add("%d,%d,%d.49,%d".formatted(lines.size(), sku, 200 + lines.size(), day));
+      }
+    }
+    for (int index = 0; index < 60; index++) {
+      for (int day = 1; day <= otherDayCount; day++) {
+        lines.add(
+            "%d,%d,%d.95,%d".formatted(lines.size(), 20000 + index * 7, 10 + index * 3 + day, day));
+      }
+    }
+    loadLines("id,sku,price,day", lines);
+    fixture.admin.setRules(TABLE, "sku -> price\nprefer latest day for price");
+  }
+
+  private void loadConsistentPhones() {
+    loadLines(
+        "id,phone,street,day",
+        IntStream.range(4000, 8000)
+            .mapToObj(row -> "%d,617-555-%d,Oak%2$d,1".formatted(row, row / 4))
+            .toList());
+    fixture.admin.setRules(TABLE, "phone -> street\nprefer latest day for street");
   }
 
   private void loadRowsWithNullState() {

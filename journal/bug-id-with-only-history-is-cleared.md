@@ -1,0 +1,12 @@
+# `prefer latest` clears the id 11111 if nearly no other key has a history
+
+**Open.** Noted during [the fix for accepted ids](bug-accepted-id-is-cleared.md), which needs two accepted rows.
+
+**Symptom.** The SKUs 11111 and 11112 have 12 prices each, and 60 others have one row. The first pass commits and sets the
+SKU to NULL in all rows of 11111.
+
+**Cause.** The key resembles a default, and its group has the counts of one. `DefaultKeyDetector` has no other evidence.
+
+**Untried remedy.** Abort and name the key, as for an accepted id. Each real default key would then need an `ignore` line.
+
+**Test.** `RepairDecisionTest.idThatResemblesADefaultKeepsOneOfTwoHistories` is an expected failure.
