@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reports this node's status to the controller's leader, and keeps the node's copy of the shard map
@@ -101,11 +102,24 @@ public final class HeartbeatSender {
     Heartbeat heartbeat =
         Heartbeat.newBuilder().setStatus(status).setShardMapEpoch(shardMap.getEpoch()).build();
     List<Integer> targets =
-        leader.isPresent()
-            ? List.of(leader.get())
-            : shardMap.getReplicas(ShardMap.CONTROLLER_GROUP);
+        leader.isPresent() ? List.of(leader.get()) : listLeaderCandidates(shardMap, status);
     return callReplicas(targets, heartbeat)
         .thenAccept(newLeader -> recordResult(status, newLeader));
+  }
+
+  /**
+   * If every node restarted before it had saved a move of the controller, no map may name the
+   * leader. That node then learns the map from its own replica, and the others from that node.
+   */
+  private static List<Integer> listLeaderCandidates(ShardMap shardMap, NodeStatus status) {
+    Stream<Integer> localLeader =
+        status.getReplicasList().stream()
+            .filter(
+                replica -> replica.getGroup() == ShardMap.CONTROLLER_GROUP && replica.getLeader())
+            .map(_ -> status.getId());
+    return Stream.concat(shardMap.getReplicas(ShardMap.CONTROLLER_GROUP).stream(), localLeader)
+        .distinct()
+        .toList();
   }
 
   /** Yields the first of {@code nodes} that accepts {@code heartbeat}, if any does. */

@@ -24,7 +24,7 @@ class FaultScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 8972})
+  @ValueSource(longs = {1, 2, 3, 4, 8972, 35806})
   void promisesHoldWhileATableIsRecreated(long seed) {
     ScenarioResult result = FaultScenario.runLifecycleSeed(seed);
 
