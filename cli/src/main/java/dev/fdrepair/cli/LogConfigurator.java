@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends the log to stderr. It is configured in code because parsing XML would slow every command's
@@ -16,6 +17,11 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
   /** The system property that holds the lowest level to log. */
   public static final String LEVEL_PROPERTY = "fdrepair.log.level";
+
+  /** Discards all later records, so that an error message can be the last line of stderr. */
+  public static void stopLogging() {
+    ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).detachAndStopAllAppenders();
+  }
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {

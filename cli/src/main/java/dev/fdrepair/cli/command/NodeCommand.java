@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.LogConfigurator;
 import dev.fdrepair.cli.cluster.NodeJvm;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.cli.export.NodeExportService;
@@ -8,6 +9,7 @@ import dev.fdrepair.cli.file.NodeListings;
 import dev.fdrepair.cli.process.ProcessImage;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
@@ -77,6 +79,16 @@ final class NodeCommand implements Callable<Integer> {
     Files.createDirectories(
         dataDirectory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    try {
+      throw startNode(directory).awaitReplacement();
+    } catch (FdRepairException failure) {
+      // LocalNode reports the log's last line, and the replicas log while they close.
+      LogConfigurator.stopLogging();
+      throw failure;
+    }
+  }
+
+  private NodeProcess startNode(ClusterDirectory directory) {
     NodeProcess node =
         NodeProcess.start(directory, nodeId, dataDirectory.toAbsolutePath(), trustsDisk);
     NodeExportService.registerHandlers(node.getDispatcher(), node.getClient());
@@ -88,7 +100,7 @@ final class NodeCommand implements Callable<Integer> {
     if (exitsOnStdinClose) {
       Thread.ofPlatform().daemon().start(NodeCommand::haltAtEndOfInput);
     }
-    throw node.awaitReplacement();
+    return node;
   }
 
   private static void haltAtEndOfInput() {
