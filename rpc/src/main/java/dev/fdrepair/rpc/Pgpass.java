@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,11 +16,25 @@ final class Pgpass {
   private static final List<String> LOOPBACK_NAMES = List.of("127.0.0.1", "localhost");
   private static final List<Role> CLIENT_ROLES = List.of(Role.READER, Role.WRITER, Role.ADMIN);
 
+  /** The three lines that release 0.2.0 generated. */
+  private static final Pattern WILDCARD_BLOCK =
+      Pattern.compile(
+          CLIENT_ROLES.stream()
+              .map(role -> Pattern.quote("*:*" + formatInfix(role)) + "[0-9a-f]{48}")
+              .collect(Collectors.joining("\\R", "(?m)^", "$")));
+
   private final List<String> lines;
+
+  /** The lines of each {@link #WILDCARD_BLOCK} that has one of this cluster's passwords. */
+  private final List<String> wildcardLines;
+
   private final Map<Role, String> passwords;
 
   /** Every node's {@code HOST:PORT}, because libpq offers a password to any matching server. */
   private final List<String> addresses = new ArrayList<>();
+
+  /** Whether a node has no line, which is the only sign that the file has a former address. */
+  private final boolean hasNewAddress;
 
   /** By role, the escaped passwords with which the file names this cluster. */
   private final Map<Role, List<String>> storedPasswords = new EnumMap<>(Role.class);
@@ -30,12 +45,26 @@ final class Pgpass {
   Pgpass(String text, ClusterConfig config, Map<Role, String> passwords) {
     this.lines = text.lines().toList();
     this.passwords = passwords;
+    this.wildcardLines =
+        WILDCARD_BLOCK
+            .matcher(text)
+            .results()
+            .map(match -> match.group().lines().toList())
+            .filter(block -> hasCurrentPassword(block, "*:*"))
+            .flatMap(List::stream)
+            .toList();
     for (NodeConfig node : config.nodes()) {
       String nodeHost = escapeField(node.address().host());
       for (String host : LOOPBACK_NAMES.contains(nodeHost) ? LOOPBACK_NAMES : List.of(nodeHost)) {
         addresses.add(host + ":" + node.address().getSqlPort());
       }
     }
+    hasNewAddress =
+        !lines.stream()
+            .flatMap(line -> CLIENT_ROLES.stream().flatMap(role -> parseEntry(line, role)))
+            .map(Entry::address)
+            .collect(Collectors.toSet())
+            .containsAll(addresses);
     for (Role role : CLIENT_ROLES) {
       storedPasswords.put(role, findStoredPasswords(role));
     }
@@ -85,23 +114,44 @@ final class Pgpass {
     return CLIENT_ROLES.stream()
         .anyMatch(role ->
             parseEntry(line, role)
-                .map(Entry::password)
-                .anyMatch(getStoredPasswords(role)::contains));
+                .anyMatch(entry ->
+                    getStoredPasswords(role).contains(entry.password)
+                        && isClusterAddress(entry.address)));
   }
 
   /**
-   * The cluster's lines have a node's address or the role's password. A file without such a line is
-   * one of release 0.2.0, or one in a directory without the password whose nodes have all moved.
+   * A former address has the lines of all stored roles. Another server may share some passwords.
+   */
+  private boolean isClusterAddress(String address) {
+    return addresses.contains(address)
+        || (hasNewAddress
+            && listStoredRoles().stream()
+                .allMatch(role ->
+                    getStoredPasswords(role).stream()
+                        .anyMatch(
+                            password -> lines.contains(address + formatInfix(role) + password))));
+  }
+
+  /**
+   * The cluster's lines have a node's address or the role's password. A file without such a line
+   * may be one of release 0.2.0, or one in a directory without the password whose nodes have all
+   * moved.
    */
   private List<String> findStoredPasswords(Role role) {
     List<Entry> entries = lines.stream().flatMap(line -> parseEntry(line, role)).toList();
     String password = passwords.get(role);
+    boolean mayHaveMoved =
+        password == null
+            && addresses.stream().noneMatch(address -> hasCurrentPassword(lines, address));
     return Stream.<Predicate<Entry>>of(
             entry ->
                 addresses.contains(entry.address)
                     || (password != null && entry.password.equals(escapeField(password))),
-            entry -> entry.address.equals("*:*"),
-            entry -> password == null && hasCurrentPassword(entry.address))
+            entry -> wildcardLines.contains(entry.address + formatInfix(role) + entry.password),
+            entry ->
+                mayHaveMoved
+                    && !entry.address.contains("*")
+                    && hasCurrentPassword(lines, entry.address))
         .map(filter -> entries.stream().filter(filter).map(Entry::password).distinct().toList())
         .filter(matches -> !matches.isEmpty())
         .findFirst()
@@ -109,9 +159,10 @@ final class Pgpass {
   }
 
   /** Whether a line for {@code address} has the password of one of the cluster's roles. */
-  private boolean hasCurrentPassword(String address) {
+  private boolean hasCurrentPassword(List<String> candidateLines, String address) {
     return passwords.keySet().stream()
-        .anyMatch(role -> lines.contains(address + formatInfix(role) + formatPassword(role)));
+        .anyMatch(
+            role -> candidateLines.contains(address + formatInfix(role) + formatPassword(role)));
   }
 
   /** Yields nothing unless {@code line} is for {@code role} and every database. */

@@ -15,6 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterDirectoryTest {
   private ClusterDirectory cluster;
@@ -98,9 +100,10 @@ class ClusterDirectoryTest {
     cluster.migratePgpass();
 
     assertThat(Files.readAllLines(pgpassFile))
-        .hasSize(4)
+        .hasSize(5)
         .filteredOn(line -> !line.startsWith("db2:7401:"))
-        .containsExactly("# comment");
+        .containsExactly(
+            "# comment", "balancer:5432:*:reader:" + cluster.readPassword(Role.READER));
   }
 
   @Test
@@ -126,6 +129,71 @@ class ClusterDirectoryTest {
     cluster.migratePgpass();
     assertThat(Files.readAllLines(pgpassFile))
         .containsExactly("db1" + readerSuffix, "db1:7401:*:writer:w1", otherLine);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"db1:7401,false", "db1:7401,true", "*:*,false", "*:*,true"})
+  void pgpassKeepsAWildcardLineOfARoleThatHasNoOtherLine(
+      String readerAddress, boolean hasPasswordFile) throws IOException {
+    String readerSuffix = ":*:reader:" + cluster.readPassword(Role.READER);
+    String otherLine = "*:*:*:admin:" + "ab".repeat(24);
+    if (!hasPasswordFile) {
+      Files.delete(cluster.path().resolve("admin.password"));
+    }
+    Files.write(pgpassFile, List.of(readerAddress + readerSuffix, otherLine));
+
+    cluster.migratePgpass();
+
+    assertThat(Files.readAllLines(pgpassFile))
+        .containsExactly("db1:7401" + readerSuffix, otherLine);
+  }
+
+  @Test
+  void onePasswordIdentifiesAllThreeGeneratedWildcardLines() throws IOException {
+    String expected = Files.readString(pgpassFile) + "*:*:*:admin:secret\n";
+    Files.writeString(pgpassFile, expected.replace("db1:7401", "*:*"));
+    Files.delete(cluster.path().resolve("reader.password"));
+    Files.delete(cluster.path().resolve("admin.password"));
+
+    cluster.migratePgpass();
+
+    assertThat(pgpassFile).hasContent(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*:*", "*:5432", "other:5432"})
+  void pgpassKeepsTheLineOfAServerWithTheSamePassword(String address) throws IOException {
+    String otherLine = address + ":*:admin:" + cluster.readPassword(Role.ADMIN);
+    Files.write(pgpassFile, List.of(otherLine), StandardOpenOption.APPEND);
+
+    cluster.writeConfig(cluster.readConfig().withAddress(0, NodeAddress.parse("db2:7400")));
+
+    assertThat(Files.readAllLines(pgpassFile)).hasSize(4).endsWith(otherLine);
+  }
+
+  @Test
+  void serverThatSharesOnePasswordKeepsItsOtherPasswords() throws IOException {
+    String readerSuffix = ":*:reader:" + cluster.readPassword(Role.READER);
+    List<String> expected =
+        List.of(
+            "db1:7401" + readerSuffix, "other:5432" + readerSuffix, "other:5432:*:admin:secret");
+    Files.delete(cluster.path().resolve("admin.password"));
+    Files.write(pgpassFile, expected);
+
+    cluster.migratePgpass();
+
+    assertThat(Files.readAllLines(pgpassFile)).isEqualTo(expected);
+  }
+
+  @Test
+  void changedPasswordKeepsTheLinesOfOtherAddresses() throws IOException {
+    String otherLines = Files.readString(pgpassFile).replace("db1:", "copy:");
+    Files.writeString(pgpassFile, otherLines, StandardOpenOption.APPEND);
+    Files.writeString(cluster.path().resolve("admin.password"), "changed");
+
+    cluster.migratePgpass();
+
+    assertThat(pgpassFile).content().endsWith("db1:7401:*:admin:changed\n" + otherLines);
   }
 
   @Test
