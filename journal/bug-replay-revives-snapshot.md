@@ -12,6 +12,9 @@ flag would have given the old rules to the commands of 45a04ebf. A replay still 
 no later command's result depends on.
 
 **Limit.** A checkpoint that 45a04ebf took after replaying older commands keeps the result of that replay. The catalog cannot tell such a pass from
-one with a snapshot, until five later repairs release it.
+one with a snapshot, until five later repairs release it: reviews have no `data_version`, and that replay gave them a `snapshot_time_millis`.
+Clearing the flag of every older repair with five later reviews would drop snapshots that exist. The shards know, so `report` shows the live
+rows if they answer that a committed pass's snapshot has expired. **Open:** `snapshot_retained` stays true for such a pass.
 
-**Test.** `CatalogReplayTest`.
+**Tests.** `CatalogReplayTest`. `ReleasedSnapshotTest.reportShowsTheLiveRows` failed without the change of `report`, and
+`passIsListedWithoutASnapshot` is an expected failure.

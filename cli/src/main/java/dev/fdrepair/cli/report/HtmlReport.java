@@ -19,6 +19,8 @@ import dev.fdrepair.client.admin.proto.PhaseTime;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -60,7 +62,7 @@ public final class HtmlReport {
     var report = new HtmlReport(log);
     Map<String, Object> model = report.createModel(summary);
     model.put("showsCommands", showsCommands);
-    model.put("topics", report.createTopics(scheduler, decisions, summary));
+    model.putAll(report.createTopicModel(scheduler, decisions, summary));
     var page = new StringWriter();
     new DefaultMustacheFactory().compile(TEMPLATE).execute(page, model);
     try (StagedOutput output = StagedOutput.createFile(file)) {
@@ -79,7 +81,6 @@ public final class HtmlReport {
     model.put("kind", PassText.describeKind(pass));
     model.put("policy", TerminalText.formatConstant(pass.getOptions().getPolicy()));
     model.put("duration", formatSeconds(pass.getSeconds()));
-    model.put("hasSnapshot", pass.getSnapshotRetained());
     model.put("rulesVersion", pass.getRulesVersion());
     model.put("startTime", TerminalText.formatTime(pass.getStartTimeMillis()));
     model.put("limitViolations", List.copyOf(statistics.getLimitViolationsList()));
@@ -104,11 +105,38 @@ public final class HtmlReport {
     return model;
   }
 
-  private List<TopicSection> createTopics(
+  /** The shards may have released a committed pass's snapshot that the catalog still lists. */
+  private Map<String, Object> createTopicModel(
       Scheduler scheduler, ListMultimap<Topic, DecisionRecord> decisions, LogSummary summary) {
+    if (pass.getSnapshotRetained()) {
+      try {
+        return Map.of(
+            "hasSnapshot",
+            true,
+            "topics",
+            createTopics(scheduler, decisions, summary, /* hasSnapshot= */ true));
+      } catch (FdRepairException failure) {
+        if (failure.getCode() != ErrorCode.VERSION_EXPIRED
+            || pass.getState() != Pass.State.COMMITTED) {
+          throw failure;
+        }
+      }
+    }
+    return Map.of(
+        "hasSnapshot",
+        false,
+        "topics",
+        createTopics(scheduler, decisions, summary, /* hasSnapshot= */ false));
+  }
+
+  private List<TopicSection> createTopics(
+      Scheduler scheduler,
+      ListMultimap<Topic, DecisionRecord> decisions,
+      LogSummary summary,
+      boolean hasSnapshot) {
     List<TopicSection> sections = new ArrayList<>();
-    try (TableView before = openView(log.table()::openBeforePass);
-        TableView after = openView(log.table()::openAfterPass)) {
+    try (TableView before = openView(log.table()::openBeforePass, hasSnapshot);
+        TableView after = openView(log.table()::openAfterPass, hasSnapshot)) {
       for (Topic topic : new TreeSet<>(decisions.keySet())) {
         List<DecisionCard> cards =
             scheduler.mapInParallel(
@@ -134,10 +162,8 @@ public final class HtmlReport {
    * Without the pass's snapshot, the cells that a decision did not rewrite come from the live
    * table.
    */
-  private TableView openView(IntFunction<TableView> snapshotOpener) {
-    return pass.getSnapshotRetained()
-        ? snapshotOpener.apply(pass.getNumber())
-        : log.table().pinVersion();
+  private TableView openView(IntFunction<TableView> snapshotOpener, boolean hasSnapshot) {
+    return hasSnapshot ? snapshotOpener.apply(pass.getNumber()) : log.table().pinVersion();
   }
 
   private List<Total> createTotals() {
