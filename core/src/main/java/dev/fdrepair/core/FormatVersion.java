@@ -22,7 +22,7 @@ public enum FormatVersion {
   CATALOG(4),
   TABLE_MANIFEST(4),
   /** Segments, deltas, indexes, memtables, patches, lists and archives. */
-  STORAGE_FILE(6);
+  STORAGE_FILE(7);
 
   private final int current;
 

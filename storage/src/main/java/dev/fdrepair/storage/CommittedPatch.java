@@ -6,6 +6,7 @@ import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) implemen
     if (row != null) {
       row.setFormatVersion(formatVersion);
       for (Patch.Entry entry : patch.findEntries(key)) {
-        row.rewriteCell(PatchFormat.readEffect(entry.segment(), entry.row()), stamp);
+        applyEntry(row, entry.segment(), entry.row());
       }
     }
     return row;
@@ -72,7 +73,7 @@ record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) implemen
           MergedRow row = MergedRow.forMerge(new RowLocation(target, targetRow));
           row.setFormatVersion(formatVersion);
           for (; pair < matches.getCount() && matches.getTargetRow(pair) == targetRow; pair++) {
-            row.rewriteCell(PatchFormat.readEffect(entries, matches.getSourceRow(pair)), stamp);
+            applyEntry(row, entries, matches.getSourceRow(pair));
           }
           merger.addRow(row);
         }
@@ -106,6 +107,21 @@ record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) implemen
       entries.set(index, isSuperseded(patch.getEntry(index), layers));
     }
     return entries;
+  }
+
+  private void applyEntry(MergedRow row, Segment entries, int entryRow) {
+    CellEffect effect = PatchFormat.readEffect(entries, entryRow);
+    boolean marksWrittenRow =
+        effect.exception() != null && row.getHistory().getWritePosition() > stamp.position();
+    row.rewriteCell(
+        effect, stamp, marksWrittenRow ? listRestorations(entries.getKey(entryRow)) : List.of());
+  }
+
+  private List<CellEffect> listRestorations(PrimaryKey key) {
+    return patch.findEntries(key).stream()
+        .map(entry -> PatchFormat.readEffect(entry.segment(), entry.row()))
+        .filter(CellEffect::isUndo)
+        .toList();
   }
 
   /** Returns the entries whose row {@code base} lacks, or has with a write after the marker. */

@@ -28,6 +28,9 @@ final class MergedRow {
   /** A {@link Cell}, its {@link Value} and the header of the value's array. */
   private static final long CELL_OVERHEAD_BYTES = 72;
 
+  /** Before this version, a reject compares a written determinant with the pass's value. */
+  private static final int RESTORED_VALUE_VERSION = 7;
+
   private final @Nullable RowLocation source;
   private final int columnCount;
 
@@ -194,10 +197,13 @@ final class MergedRow {
    * Applies a patch's entry, unless the cell has a later write.
    *
    * @param stamp the position of the patch's marker and the time of its commit
+   * @param restorations the row's entries that restore a cell; only a mark in a written row needs
+   *     them
    */
-  void rewriteCell(CellEffect effect, WriteStamp stamp) {
+  void rewriteCell(CellEffect effect, WriteStamp stamp, List<CellEffect> restorations) {
     int column = effect.column();
-    if (isWrittenAfter(column, stamp.position()) && !marksUnchangedCell(effect, stamp.position())) {
+    if (isWrittenAfter(column, stamp.position())
+        && !marksUnchangedCell(effect, stamp.position(), restorations)) {
       getHistory().recordSupersededRewrite(column, stamp.position());
       return;
     }
@@ -211,7 +217,12 @@ final class MergedRow {
       writeCell(cell, CellOrigin.REWRITE, stamp);
     }
     if (effect.exception() != null || effect.clearsException()) {
-      getHistory().setException(column, effect.exception(), stamp.position());
+      getHistory()
+          .setException(
+              column,
+              effect.exception(),
+              stamp.position(),
+              other -> isChangedAfterReject(other, stamp.position(), restorations));
     }
   }
 
@@ -224,10 +235,27 @@ final class MergedRow {
     changedByteCount += CELL_OVERHEAD_BYTES + cell.getByteCount();
   }
 
-  private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {
+  private boolean marksUnchangedCell(
+      CellEffect effect, long markerPosition, List<CellEffect> restorations) {
     return effect.exception() != null
         && Objects.equals(getValue(effect.column()), effect.newValue())
-        && getHistory().canMarkWrittenCell(effect.column(), markerPosition, effect.isUndo());
+        && getHistory().canMarkWrittenCell(effect.column(), markerPosition, effect.isUndo())
+        && (formatVersion < RESTORED_VALUE_VERSION
+            || !isChangedAfterReject(effect.column(), markerPosition, restorations));
+  }
+
+  /** A reject is ordered at its marker, so a later write replaces the value that it restores. */
+  private boolean isChangedAfterReject(
+      int column, long markerPosition, List<CellEffect> restorations) {
+    if (formatVersion >= RESTORED_VALUE_VERSION && isWrittenAfter(column, markerPosition)) {
+      for (CellEffect restoration : restorations) {
+        if (restoration.column() == column) {
+          return !Objects.equals(getValue(column), restoration.newValue())
+              || getHistory().hasIntermediateValue(column, markerPosition);
+        }
+      }
+    }
+    return getHistory().isChangedAfter(column, markerPosition);
   }
 
   private void restoreCell(Cell cell, WriteStamp stamp) {

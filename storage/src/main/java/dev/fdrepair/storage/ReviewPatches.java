@@ -113,37 +113,55 @@ public final class ReviewPatches {
         .toArray();
   }
 
-  /**
-   * A pass that has corrected a determinant itself has judged the row with both its values. A
-   * determinant that the same reject restores has not changed.
-   */
   private boolean hasChangedDeterminant(
       MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
     visitedColumns.set(rewrite.column());
     long markerPosition = log.getMarkerPosition();
     for (int column : determinants.apply(rewrite.column())) {
-      if ((row.getHistory().isChangedAfter(column, markerPosition)
-              && (isDryRun || !restoresCell(row, rewrite.key(), column, log, visitedColumns)))
-          || (row.getHistory().differsByRepeatedLoad(column, row.getValue(column), markerPosition)
-              && log.findEntries(rewrite.key()).stream()
-                  .noneMatch(entry -> entry.rewrite().column() == column))) {
+      Value value = row.getValue(column);
+      Optional<CellRewrite> correction = findRewrite(log, rewrite.key(), column);
+      boolean isChanged =
+          correction.isPresent()
+              ? isChangedSinceRewrite(row, correction.get(), log, isDryRun, visitedColumns)
+              : row.getHistory().isChangedAfter(column, markerPosition)
+                  || row.getHistory().differsByRepeatedLoad(column, value, markerPosition);
+      if (isChanged) {
         return true;
       }
     }
     return false;
   }
 
-  /** {@code visitedColumns} ends the recursion under cyclic rules. */
-  private boolean restoresCell(
-      MergedRow row, List<Value> key, int column, RewriteLog log, BitSet visitedColumns) {
+  /**
+   * A pass that has corrected a determinant itself has judged the row with both its values, and
+   * with no other. A determinant that the same reject restores has not changed.
+   */
+  private boolean isChangedSinceRewrite(
+      MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
+    int column = rewrite.column();
+    Value value = row.getValue(column);
+    if (!Objects.equals(value, rewrite.oldValue()) && !Objects.equals(value, rewrite.newValue())) {
+      return true;
+    }
+    return row.getHistory().isChangedAfter(column, log.getMarkerPosition())
+        && !row.getHistory().hasLegacyRepeatedWrite(column, value, log.getMarkerPosition())
+        && (isDryRun || !restoresCell(row, rewrite, log, visitedColumns));
+  }
+
+  private static Optional<CellRewrite> findRewrite(RewriteLog log, List<Value> key, int column) {
     return log.findEntries(key).stream()
         .map(LogEntry::rewrite)
-        .filter(rewrite -> rewrite.column() == column && decisionIds.contains(rewrite.decisionId()))
-        .anyMatch(rewrite ->
-            isRestorable(row, rewrite, log.getMarkerPosition())
-                && (visitedColumns.get(column)
-                    || !hasChangedDeterminant(
-                        row, rewrite, log, /* isDryRun= */ false, visitedColumns)));
+        .filter(rewrite -> rewrite.column() == column)
+        .findFirst();
+  }
+
+  /** {@code visitedColumns} ends the recursion under cyclic rules. */
+  private boolean restoresCell(
+      MergedRow row, CellRewrite rewrite, RewriteLog log, BitSet visitedColumns) {
+    return decisionIds.contains(rewrite.decisionId())
+        && isRestorable(row, rewrite, log.getMarkerPosition())
+        && (visitedColumns.get(rewrite.column())
+            || !hasChangedDeterminant(row, rewrite, log, /* isDryRun= */ false, visitedColumns));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */

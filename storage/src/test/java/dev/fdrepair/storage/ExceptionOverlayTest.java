@@ -72,6 +72,21 @@ class ExceptionOverlayTest {
     assertThat(findMark() != null).isEqualTo(isInForce);
   }
 
+  @ParameterizedTest
+  @CsvSource({"6,true", "7,false"})
+  void rejectWithTwoConcurrentChangesKeepsTheEffectOfItsVersion(int version, boolean isInForce)
+      throws InvalidProtocolBufferException {
+    loadRow("02134");
+    long rejectId = stageReject(List.of(ZIP));
+
+    fixture.putCell("1", CITY, "Austin");
+    fixture.putCell("1", CITY, "Bostn");
+    fixture.commitOperation(rejectId);
+    restoreWithLastOverlayVersion(version);
+
+    assertThat(findMark() != null).isEqualTo(isInForce);
+  }
+
   @Test
   void markRecordsAColumnThatChangedDuringTheReject() {
     loadRow("02134");

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -203,19 +204,54 @@ final class TableModel {
       log.add(new LogEntry(rewrite, isSuperseded(rewrite, markerPosition)));
       List<ModelCell> row = rows.get(rewrite.key());
       if (row != null) {
-        row.set(rewrite.column(), applyRewrite(row, rewrite, markerPosition, time));
+        row.set(
+            rewrite.column(),
+            applyRewrite(
+                row,
+                rewrite,
+                markerPosition,
+                time,
+                column -> isChangedAfterPatch(rewrite.key(), column, rewrites, markerPosition)));
       }
     }
     return log;
   }
 
+  /** A write after the marker follows the restoration of its cell, if {@code rewrites} has one. */
+  private boolean isChangedAfterPatch(
+      List<Value> key, int column, List<CellRewrite> rewrites, long markerPosition) {
+    List<ModelCell> row = rows.get(key);
+    ModelCell cell = row.get(column);
+    boolean isReinserted = row.get(schema.keyColumns().getFirst()).isChangedAfter(markerPosition);
+    long writtenChangeCount =
+        cell.history().changes().stream()
+            .takeWhile(change -> !change.origin().isMadeByPass())
+            .count();
+    return rewrites.stream()
+        .filter(rewrite ->
+            rewrite.key().equals(key)
+                && rewrite.column() == column
+                && rewrite.reason() == RewriteReason.UNDO
+                && cell.writePosition() > markerPosition)
+        .findFirst()
+        .map(rewrite ->
+            isReinserted
+                || writtenChangeCount > 1
+                || !Objects.equals(Value.ofNullable(cell.value()), rewrite.newValue()))
+        .orElse(cell.isChangedAfter(markerPosition));
+  }
+
   private static ModelCell applyRewrite(
-      List<ModelCell> row, CellRewrite rewrite, long markerPosition, long time) {
+      List<ModelCell> row,
+      CellRewrite rewrite,
+      long markerPosition,
+      long time,
+      IntPredicate isChangedColumn) {
     ModelCell cell = row.get(rewrite.column());
     boolean marksUnchangedCell =
         rewrite.exception() != null
             && Objects.equals(Value.ofNullable(cell.value()), rewrite.newValue())
-            && (rewrite.reason() == RewriteReason.UNDO || !cell.isChangedAfter(markerPosition));
+            && !isChangedColumn.test(rewrite.column());
     if (cell.writePosition() > markerPosition && !marksUnchangedCell) {
       return cell.withChangePosition(markerPosition + 1);
     }
@@ -232,12 +268,11 @@ final class TableModel {
         IntStream.range(0, row.size())
             .filter(column ->
                 column != rewrite.column()
-                    && row.get(column).isChangedAfter(markerPosition)
+                    && isChangedColumn.test(column)
                     && !row.get(column).history().changes().isEmpty())
             .boxed()
             .toList();
-    return mark.determinantColumns().stream()
-            .anyMatch(column -> row.get(column).isChangedAfter(markerPosition))
+    return mark.determinantColumns().stream().anyMatch(isChangedColumn::test)
         ? cell.withChangePosition(markerPosition + 1)
         : cell.withException(
             new ExceptionMark(mark.id(), mark.determinantColumns(), changedColumns),

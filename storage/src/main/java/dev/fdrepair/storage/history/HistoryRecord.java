@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -226,9 +227,10 @@ public final class HistoryRecord {
 
   /**
    * Sets or clears a mark. It lapses at once if a determinant was changed after {@code
-   * markerPosition}.
+   * markerPosition}, according to {@code isChangedColumn}.
    */
-  public void setException(int column, @Nullable ExceptionMark mark, long markerPosition) {
+  public void setException(
+      int column, @Nullable ExceptionMark mark, long markerPosition, IntPredicate isChangedColumn) {
     CellRecord cell = decodeCell(column, null);
     boolean hasLapsed =
         mark != null
@@ -236,7 +238,7 @@ public final class HistoryRecord {
                 .anyMatch(determinant ->
                     formatVersion <= LEGACY_EXCEPTION_VERSION
                         ? isWrittenAfter(determinant, markerPosition)
-                        : isChangedAfter(determinant, markerPosition));
+                        : isChangedColumn.test(determinant));
     ExceptionMark current = cell.history.exception();
     // An applied dry run repeats the mark of a reject, which may have changed columns by then.
     boolean isSetSinceMarker =
@@ -253,7 +255,7 @@ public final class HistoryRecord {
         if (formatVersion >= DIGEST_VERSION
             && other.getColumn() != column
             && other.getChangesCount() > 0
-            && isChangedAfter(other.getColumn(), markerPosition)) {
+            && isChangedColumn.test(other.getColumn())) {
           cell.history = cell.history.withChangedDeterminant(other.getColumn());
         }
       }
@@ -272,6 +274,17 @@ public final class HistoryRecord {
             || !isChangedAfter(column, markerPosition));
   }
 
+  /**
+   * For a cell that had a pass's value at {@code position}, whether writes have changed it more
+   * than once since, or have reinserted its row.
+   */
+  public boolean hasIntermediateValue(int column, long position) {
+    List<CellChange> changes = decodeCell(column, null).history.changes();
+    return insertPosition > position
+        || (changes.size() > 1
+            && changes.stream().limit(2).noneMatch(change -> change.origin().isMadeByPass()));
+  }
+
   /** Applies a client's write of any value to the marks. See {@link #LEGACY_EXCEPTION_VERSION}. */
   public void endLegacyExceptions(int column, long position) {
     if (formatVersion <= LEGACY_EXCEPTION_VERSION) {
@@ -287,6 +300,20 @@ public final class HistoryRecord {
   public boolean isChangedAfter(int column, long position) {
     CellRecord cell = decodeCell(column, null);
     return insertPosition > position || cell.valuePositions.isChangedAfter(position);
+  }
+
+  /**
+   * Whether the cell's changes contradict {@link #isChangedAfter}. A history that was merged up to
+   * {@link #LEGACY_EXCEPTION_VERSION} has only a change position, which a repeated load and the end
+   * of the cell's exception advance too.
+   */
+  public boolean hasLegacyRepeatedWrite(int column, @Nullable Value value, long position) {
+    CellRecord cell = decodeCell(column, value);
+    return insertPosition <= position
+        && cell.changePosition > position
+        && cell.valuePositions.position() == cell.changePosition
+        && (cell.history.isRepeatedLoad()
+            || Iterables.all(cell.history.changes(), change -> change.origin().isMadeByPass()));
   }
 
   /**

@@ -75,7 +75,7 @@ class HistoryRecordTest {
   void exceptionLapsesWhenAUserChangesTheCellOrItsDeterminant(
       CellOrigin origin, int column, boolean lapses) {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
-    history.setException(CITY, MARK, 2);
+    markCity(history);
 
     history.recordChange(column, AUSTIN, new CellChange(origin, 4, AUSTIN, BOSTON), 4);
 
@@ -91,7 +91,7 @@ class HistoryRecordTest {
   @Test
   void changeOfAnotherColumnIsNoChangeOfAMarkedCell() {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
-    history.setException(CITY, MARK, 2);
+    markCity(history);
 
     history.recordChange(3, AUSTIN, new CellChange(CellOrigin.LOAD, 4, AUSTIN, BOSTON), 4);
     history.recordWrite(BitSet.valueOf(new byte[] {1 << CITY}), 4);
@@ -152,7 +152,7 @@ class HistoryRecordTest {
   @CsvSource({"2", "3", "9"})
   void repeatedLoadEndsNoExceptionAfterAnyNumberOfRewrites(int rewriteCount) {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
-    history.setException(CITY, MARK, 2);
+    markCity(history);
     Value value = AUSTIN;
     for (int position = 3; position < 3 + rewriteCount; position++) {
       Value newValue = Value.of("zip" + position);
@@ -183,9 +183,13 @@ class HistoryRecordTest {
 
     history.recordChange(ZIP, AUSTIN, new CellChange(CellOrigin.EDIT, 3, AUSTIN, BOSTON), 3);
 
-    history.setException(CITY, MARK, 2);
+    markCity(history);
 
     assertThat(readCity(history).exception()).isNull();
+  }
+
+  private static void markCity(HistoryRecord history) {
+    history.setException(CITY, MARK, 2, column -> history.isChangedAfter(column, 2));
   }
 
   private static HistoryRecord decodeVersion1(long writePosition, int rewriteCount) {

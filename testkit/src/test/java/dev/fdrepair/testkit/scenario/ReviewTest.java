@@ -18,6 +18,7 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import java.time.Duration;
 import java.util.Collections;
@@ -186,14 +187,7 @@ class ReviewTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void upsertOfTheStoredValuesDuringARejectKeepsTheException(boolean isDryRun) {
-    Pass pass = runPass(isDryRun ? DRY_RUN : REPAIR);
-    long decisionId = findDecisionIds(pass, "0").getFirst();
-    fixture
-        .simulation
-        .getNetwork()
-        .setRequestDelays(method -> Duration.ofMillis(method.equals("shard.stageUndo") ? 500 : 0));
-    int number = fixture.passes.startReject(TABLE, pass.getNumber(), List.of(decisionId));
-    fixture.simulation.runFor(Duration.ofMillis(200));
+    int number = startDelayedReject(runPass(isDryRun ? DRY_RUN : REPAIR));
 
     table.put(Key.of("0"), Map.of("zip", "zip0", "city", "wrong"));
 
@@ -360,6 +354,53 @@ class ReviewTest {
     rejectRow(pass, "0");
 
     assertThat(getCity("0")).isEqualTo(isSamePass ? "Salm" : "Salem");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedDeterminantIsAChangeIfTheRejectedPassCorrectedAnotherValue(boolean loadsCity) {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nort");
+    fixture.admin.setRules(TABLE, "zip -> branch");
+    runPass(REPAIR);
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city\nprefer edits for branch");
+    table.put(Key.of("1"), Map.of("branch", "South"));
+    Pass second = runPass(REPAIR);
+    assertThat(findDecisionIds(second, "0")).hasSize(2);
+    int columnCount = loadsCity ? 3 : 2;
+    fixture.loadRows(
+        List.of("id", "branch", "city").subList(0, columnCount),
+        List.of(List.of("0", "Nort", "Salm").subList(0, columnCount)));
+
+    assertThat(rejectRow(second, "0").getStatistics().getCellsSkipped()).isEqualTo(2);
+
+    assertThat(getCity("0")).isEqualTo(loadsCity ? "Salm" : "Salem");
+    assertThat(table.getReviewReader().listExceptions())
+        .flatMap(ExceptionRecord::getCellsList)
+        .map(cell -> cell.getKey(0))
+        .containsExactlyInAnyOrder("2", "3", "4", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Nort,2", "Nort Nort,2", "North,0", "South,0", "South Nort,0"})
+  void determinantWrittenDuringARejectIsComparedWithItsRestoredValue(
+      String branches, long expectedCellCount) {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nort");
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city");
+    int number = startDelayedReject(runPass(REPAIR));
+
+    for (String branch : branches.split(" ", -1)) {
+      table.put(Key.of("0"), Map.of("branch", branch));
+    }
+
+    assertThat(fixture.awaitPass(number).getStatistics().getRewritesSuperseded()).isOne();
+    assertThat(getCity("0")).isEqualTo("Salm");
+    assertThat(
+            table.getReviewReader().listExceptions().stream()
+                .mapToLong(ExceptionRecord::getCellCount)
+                .sum())
+        .isEqualTo(expectedCellCount);
   }
 
   @Test
@@ -580,6 +621,17 @@ class ReviewTest {
         fixture.awaitPass(fixture.passes.startReject(TABLE, pass.getNumber(), decisionIds));
     assertThat(reject.getState()).isEqualTo(Pass.State.COMMITTED);
     return reject;
+  }
+
+  /** Rejects the decisions of row 0, and returns its pass number between marker and commit. */
+  private int startDelayedReject(Pass pass) {
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("shard.stageUndo") ? 500 : 0));
+    int number = fixture.passes.startReject(TABLE, pass.getNumber(), findDecisionIds(pass, "0"));
+    fixture.simulation.runFor(Duration.ofMillis(200));
+    return number;
   }
 
   private List<DecisionRecord> readDecisions(Pass pass) {
