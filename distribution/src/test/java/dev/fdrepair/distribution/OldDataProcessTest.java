@@ -48,7 +48,8 @@ class OldDataProcessTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf"})
+  @ValueSource(
+      strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96"})
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -80,7 +81,8 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf"})
+  @ValueSource(
+      strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96"})
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -98,7 +100,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf"})
+  @ValueSource(strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96"})
   void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
