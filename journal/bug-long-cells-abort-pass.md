@@ -28,7 +28,7 @@ with four long groups left as little as 0.2 MiB. A worker with several batches r
 
 The lower charge exposed another mistake, and a dry run of `LONG_VALUE_WINS_A_LARGE_GROUP` ended a node in 5 of 12 runs.
 A `MessageWriter` that grew from 32 to 64 MiB reserved only the difference. A large one requires room for both buffers
-(`MessageWriterMemoryTest`). That dry run aborts, as it did before: each batch gets its own copy of the group's reply.
+(`MessageWriterMemoryTest`). That dry run then aborted, for [another reason](bug-long-winner-aborts-pass.md).
 
 The table commits on one and on three nodes of 128 MiB. An ordinary pass pays two additions per rewritten row, one
 length per selected row, and a scan of the first few requests of each message.

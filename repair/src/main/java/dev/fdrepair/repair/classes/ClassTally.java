@@ -126,6 +126,10 @@ record ClassTally(
             .toList());
   }
 
+  long countValueBytes() {
+    return candidates.stream().mapToLong(candidate -> candidate.value().getLength()).sum();
+  }
+
   @Nullable Value getWinner() {
     if (preferred.recency() != Recency.NONE) {
       return preferred.value();

@@ -37,6 +37,12 @@ public final class ColumnMerger {
 
   private static final long MAX_RANGE_BYTES = 512 << 20;
 
+  /** A value range takes this fraction of the available memory. Its messages need as much again. */
+  private static final int VALUE_RANGE_MEMORY_DIVISOR = 3;
+
+  /** Bounds the rounds: a value range may always take this fraction of a range of classes. */
+  private static final int MAX_VALUE_RANGE_DIVISOR = 8;
+
   /** A row's index, label and vertex, and its entries in the union-find and in pointer jumping. */
   private static final long BYTES_PER_ROW = 80;
 
@@ -96,7 +102,9 @@ public final class ColumnMerger {
       for (int range = 0; range < rangeCount; range++) {
         try (MemoryAccount rangeMemory = memory.openChild()) {
           int[] members = selectMembers(range, rangeCount);
-          applyWinners(members, tallyClasses(members, states, rangeMemory), states);
+          List<int[]> valueRanges =
+              rangeCount == 1 ? List.of(members) : splitByValue(members, memory);
+          applyWinners(members, tallyClasses(valueRanges, states, rangeMemory), states);
         }
       }
     }
@@ -112,9 +120,12 @@ public final class ColumnMerger {
       }
       byteCount += entryBytes;
     }
-    long rangeBytes = Math.clamp(limitBytes / RANGE_MEMORY_DIVISOR, 1, MAX_RANGE_BYTES);
-    long[] rangeCount = {Math.ceilDiv(byteCount, rangeBytes)};
+    long[] rangeCount = {Math.ceilDiv(byteCount, computeRangeBytes(limitBytes))};
     return (int) exchange.reduceLongs(rangeCount, Math::max)[0];
+  }
+
+  private static long computeRangeBytes(long limitBytes) {
+    return Math.clamp(limitBytes / RANGE_MEMORY_DIVISOR, 1, MAX_RANGE_BYTES);
   }
 
   static long estimateEntryBytes(@Nullable Value value) {
@@ -151,11 +162,85 @@ public final class ColumnMerger {
         .toArray();
   }
 
+  /**
+   * Divides {@code members} into hash ranges of their class and value, because the distinct values
+   * of one class can exceed the memory of a range. Collective.
+   */
+  private List<int[]> splitByValue(int[] members, MemoryAccount memory) {
+    long maxBytes = computeRangeBytes(memory.getLimitBytes());
+    long rangeBytes =
+        Math.clamp(
+            memory.getAvailableBytes() / VALUE_RANGE_MEMORY_DIVISOR,
+            maxBytes / MAX_VALUE_RANGE_DIVISOR,
+            maxBytes);
+    // Each entry is a hash above a member.
+    long[] entries =
+        Arrays.stream(members)
+            .mapToLong(member -> (hashClassAndValue(member) << Integer.SIZE) | member)
+            .toArray();
+    Arrays.sort(entries);
+    List<int[]> ranges = new ArrayList<>();
+    int end = 0;
+    for (long endHash = 0; endHash != Long.MAX_VALUE; ) {
+      int start = end;
+      long[] localEndHash = {findEndHash(entries, start, rangeBytes)};
+      endHash = exchange.reduceLongs(localEndHash, Math::min)[0];
+      while (end < entries.length && (entries[end] >> Integer.SIZE) < endHash) {
+        end++;
+      }
+      ranges.add(Arrays.stream(entries, start, end).mapToInt(entry -> (int) entry).toArray());
+    }
+    return ranges;
+  }
+
+  /**
+   * Returns the first hash after {@code rangeBytes} of distinct entries, or {@link Long#MAX_VALUE}.
+   * It exceeds the hash at {@code start}, so each range has an entry of at least one worker.
+   */
+  private long findEndHash(long[] entries, int start, long rangeBytes) {
+    long byteCount = 0;
+    for (int index = start; index < entries.length; index++) {
+      long hash = entries[index] >> Integer.SIZE;
+      if (index == start || hash != (entries[index - 1] >> Integer.SIZE)) {
+        if (byteCount > rangeBytes) {
+          return hash;
+        }
+        byteCount += estimateEntryBytes(table.getValue(rows[(int) entries[index]], column));
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private long hashClassAndValue(int member) {
+    return Hashes.mixBits(
+        Hashes.mixBits(labels[member]) + Objects.hashCode(table.getValue(rows[member], column)));
+  }
+
   /** Returns the complete tally of each member's class, by encoded label. */
   private Map<Value, ClassTally> tallyClasses(
-      int[] members, CellStates states, MemoryAccount memory) {
-    Map<Value, ClassTally> talliesByValue = new HashMap<>();
+      List<int[]> valueRanges, CellStates states, MemoryAccount memory) {
     Map<Value, ClassTally> talliesByClass = new HashMap<>();
+    for (int[] members : valueRanges) {
+      try (MemoryAccount valueMemory = memory.openChild()) {
+        tallyValues(members, states, valueMemory, talliesByClass);
+      }
+      memory.resizeTo(
+          talliesByClass.values().stream()
+              .mapToLong(tally -> BYTES_PER_ENTRY + tally.countValueBytes())
+              .sum());
+    }
+    new Reduction<>(ClassTally.CODEC, ClassTally::addOtherValues)
+        .reduceByKey(exchange, talliesByClass);
+    return talliesByClass;
+  }
+
+  /** Adds the classes of {@code members}, and the values of their range that this worker owns. */
+  private void tallyValues(
+      int[] members,
+      CellStates states,
+      MemoryAccount memory,
+      Map<Value, ClassTally> talliesByClass) {
+    Map<Value, ClassTally> talliesByValue = new HashMap<>();
     var keyWriter = new MessageWriter();
     for (int member : members) {
       int row = rows[member];
@@ -178,11 +263,10 @@ public final class ColumnMerger {
               table.hashPrimaryKey(row),
               recency),
           ClassTally::addSameValue);
-      // One class with many distinct values can exceed the share of its range.
       if (talliesByValue.size() > entryCount) {
         memory.reserveBytes(estimateEntryBytes(value));
       }
-      talliesByClass.put(encodeLabel(labels[member]), ClassTally.EMPTY);
+      talliesByClass.putIfAbsent(encodeLabel(labels[member]), ClassTally.EMPTY);
     }
     new Reduction<>(ClassTally.CODEC, ClassTally::addSameValue)
         .reduceAtOwners(exchange, talliesByValue)
@@ -190,9 +274,6 @@ public final class ColumnMerger {
           long label = new MessageReader(key.getBytes()).readFixedLong();
           talliesByClass.merge(encodeLabel(label), tally, ClassTally::addOtherValues);
         });
-    new Reduction<>(ClassTally.CODEC, ClassTally::addOtherValues)
-        .reduceByKey(exchange, talliesByClass);
-    return talliesByClass;
   }
 
   /** A rewritten cell no longer holds the value that its timestamp or edit time refers to. */

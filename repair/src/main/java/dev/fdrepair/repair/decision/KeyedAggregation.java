@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,11 @@ final class KeyedAggregation<T> implements AutoCloseable {
   private static final class OwnedKey {
     final List<ByteSlice> lists = new ArrayList<>(2);
     ByteSlice reply = ByteSlice.EMPTY;
+
+    /** The latest worker whose message has the reply, and the reply's index in that message. */
+    int lastReceiver = GroupRows.NO_WORKER;
+
+    int replyIndex;
   }
 
   private final EngineContext context;
@@ -291,14 +297,52 @@ final class KeyedAggregation<T> implements AutoCloseable {
             OwnedKey owned = entries.get(index).getValue();
             owned.reply = aggregateLists(entries.get(index).getKey(), owned);
           });
-      for (int index = 0; index < senders.size(); index++) {
-        outbox.getWriter(senders.getInt(index)).writeByteString(receivedKeys.get(index).reply);
-      }
+      writeReplies(receivedKeys, senders, outbox);
     }
-    // An owner replies in the order of the requests, so a reply does not repeat its key.
-    MessageReader[] messages = outbox.exchangeMessages(reductions.attachTo(context.exchange()));
+    readReplies(
+        range, rangeCount, outbox.exchangeMessages(reductions.attachTo(context.exchange())));
+  }
+
+  /**
+   * Replies in the order of the requests, so a reply does not repeat its key. Each batch of a
+   * worker may request the same key. The further replies are an empty string and the first's index.
+   */
+  private void writeReplies(List<OwnedKey> receivedKeys, IntArrayList senders, Outbox outbox) {
+    int[] replyCounts = new int[context.exchange().getWorkerCount()];
+    for (int index = 0; index < senders.size(); index++) {
+      int sender = senders.getInt(index);
+      OwnedKey owned = receivedKeys.get(index);
+      MessageWriter writer = outbox.getWriter(sender);
+      if (owned.lastReceiver == sender) {
+        writer.writeByteString(ByteSlice.EMPTY);
+        writer.writeVarint(owned.replyIndex);
+      } else {
+        writer.writeByteString(owned.reply);
+        owned.lastReceiver = sender;
+        owned.replyIndex = replyCounts[sender];
+      }
+      replyCounts[sender]++;
+    }
+  }
+
+  private void readReplies(int range, int rangeCount, MessageReader[] messages) {
+    List<IntArrayList> requestsByResolver =
+        Stream.generate(IntArrayList::new).limit(messages.length).toList();
     visitRequests(
-        range, rangeCount, index -> addReply(index, messages[getResolver(index)].readSlice()));
+        range,
+        rangeCount,
+        index -> {
+          int resolver = getResolver(index);
+          IntArrayList answeredRequests = requestsByResolver.get(resolver);
+          ByteSlice reply = messages[resolver].readSlice();
+          if (reply.getLength() == 0) {
+            replyIndexes.set(
+                index, replyIndexes.get(answeredRequests.getInt(messages[resolver].readInt())));
+          } else {
+            addReply(index, reply);
+          }
+          answeredRequests.add(index);
+        });
   }
 
   /**
