@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pass ends, but not before its votes have stopped making progress. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -104,7 +105,9 @@ class TerminationTest {
                             row / 5,
                             row == 0 ? 99 : row / 5));
 
-    assertThatThrownBy(table::runPass).hasMessageContaining("zip -> city");
+    assertThatThrownBy(table::runPass)
+        .hasMessageContainingAll(
+            "the pass found no repair", "zip -> city", "row (0)", "set its column \"deleted\"");
   }
 
   @Test
@@ -114,7 +117,41 @@ class TerminationTest {
                 "email name deleted", "email -> name where deleted is null", "protect email, name")
             .addRows("a@b.org Ann -", "a@b.org Bob -", "a@b.org Cy 2026-01-01");
 
-    assertThatThrownBy(table::runPass).hasMessageContainingAll("email -> name", "(0)", "(1)");
+    assertThatThrownBy(table::runPass)
+        .hasMessageContainingAll(
+            "email -> name",
+            "(0)",
+            "(1)",
+            "all its columns outside \"is null\" are protected",
+            "set its column \"deleted\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceValuesConflictUnderIsNullUntilTheUserSetsTheColumn(boolean hasState) {
+    var table =
+        new VersionedTable(
+                "code zip city state",
+                "code -> city from master",
+                "zip -> city where state is null",
+                "code -> state",
+                "protect code, zip")
+            .addRows(
+                "a 01970 Salem -", "b 01970 Lynn " + (hasState ? "MA" : "-"), "c 01970 Salem MA");
+    table.setReferenceValue(0, "a", "Salem");
+    table.setReferenceValue(0, "b", "Lynn");
+
+    if (hasState) {
+      assertThat(table.runPass()).isEmpty();
+    } else {
+      assertThatThrownBy(table::runPass)
+          .hasMessageContainingAll(
+              "the pass found no repair",
+              "rule \"zip -> city where state is null\"",
+              "row (0)",
+              "row (1)",
+              "correct or delete a conflicting row, or set its column \"state\"");
+    }
   }
 
   @ParameterizedTest

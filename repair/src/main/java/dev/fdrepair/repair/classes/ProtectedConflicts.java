@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -58,36 +59,55 @@ public final class ProtectedConflicts {
   }
 
   /**
-   * Aborts if no repair exists. Setting every unprotected cell to NULL satisfies each rule that has
-   * an unprotected column, so only a rule whose columns are all protected can prevent a repair. The
-   * fallback judges a rule that rows can leave by gaining a value.
+   * Aborts if no repair exists that invents no value. Setting every unprotected cell to NULL
+   * satisfies each rule that has an unprotected column, so only a rule whose columns are all
+   * protected can prevent a repair. The fallback judges a rule that rows can leave by gaining a
+   * value.
    */
   public void checkRepairExists() {
     checkRules(
         table.getRuleSet().rules().stream()
             .filter(rule -> protection.isRigid(rule) && !hasFillableCondition(rule))
             .toList(),
-        "all its columns are protected or part of the primary key");
+        rule ->
+            "all its columns%s are protected or part of the primary key"
+                .formatted(listFillableColumns(rule).isEmpty() ? "" : " outside \"is null\""));
+  }
+
+  /** Returns what the user can do about a row that conflicts under {@code rule}. */
+  public String describeRemedy(Rule rule) {
+    List<Integer> columns = listFillableColumns(rule);
+    return "correct or delete a conflicting row"
+        + (columns.isEmpty()
+            ? ""
+            : ", or set its column \"%s\", for which a pass invents no value"
+                .formatted(table.getSchema().getColumnName(columns.getFirst())));
   }
 
   /** Aborts if one of {@code rules} is violated and has a protected dependent. */
   void checkDependentsWritable(List<Rule> rules) {
     checkRules(
         rules,
-        "its dependent is protected or part of the primary key, and policy merge never detaches a row");
+        _ ->
+            "its dependent is protected or part of the primary key, and policy merge never detaches a row");
   }
 
   /** Whether {@code rule} has {@code is null} on a column that another rule may fill. */
   private boolean hasFillableCondition(Rule rule) {
+    List<Integer> columns = listFillableColumns(rule);
+    return table.getRuleSet().rules().stream().map(Rule::dependent).anyMatch(columns::contains);
+  }
+
+  /** Returns the unprotected columns on which {@code rule} has {@code is null}. */
+  private List<Integer> listFillableColumns(Rule rule) {
     return rule.conditions().stream()
         .filter(
             condition -> condition.matchesCell(null) && !protection.isProtected(condition.column()))
-        .anyMatch(condition ->
-            table.getRuleSet().rules().stream()
-                .anyMatch(other -> other.dependent() == condition.column()));
+        .map(condition -> condition.column())
+        .toList();
   }
 
-  private void checkRules(List<Rule> rules, String reason) {
+  private void checkRules(List<Rule> rules, Function<Rule, String> reasonsByRule) {
     List<Rule> protectedRules =
         rules.stream()
             .filter(rule -> protection.isProtected(rule.dependent()) && !rule.isApproximate())
@@ -104,12 +124,13 @@ public final class ProtectedConflicts {
             ErrorCode.ABORTED,
             String.format(
                 Locale.ROOT,
-                "rule \"%s\" cannot be repaired, because %s: rows (%s) and (%s) conflict; violating groups: %d",
+                "rule \"%s\" cannot be repaired, because %s: rows (%s) and (%s) conflict; violating groups: %d; %s",
                 rule.text(),
-                reason,
+                reasonsByRule.apply(rule),
                 selectRow(streamWitnesses(rule, violations), DEPENDENT_ORDER),
                 selectRow(streamWitnesses(rule, violations), DEPENDENT_ORDER.reversed()),
-                groupCount));
+                groupCount,
+                describeRemedy(rule)));
       }
     }
   }

@@ -9,6 +9,7 @@ import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.classes.CellState;
 import dev.fdrepair.repair.classes.ColumnMerger;
+import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.decision.FallbackConstraints.Constraint;
@@ -67,6 +68,7 @@ final class DetachFallback {
   private final RuleIndex rules;
   private final DetachCut cut;
   private final FallbackStates states;
+  private final ProtectedConflicts protectedConflicts;
 
   /**
    * Describes the first conflict of forced values that a step has found since the latest rewrite.
@@ -78,6 +80,8 @@ final class DetachFallback {
     this.cut = cut;
     rules = context.rules();
     states = new FallbackStates(context);
+    protectedConflicts =
+        new ProtectedConflicts(rules.getTable(), context.counter(), context.exchange());
   }
 
   /**
@@ -206,9 +210,12 @@ final class DetachFallback {
             ? "table \"%s\"".formatted(rule.referenceTable())
             : "row (%s)".formatted(constraint.primaryKey());
     String message =
-        "%s: row (%s) conflicts with %s"
+        "%s: row (%s) conflicts with %s; %s"
             .formatted(
-                rule.toMessageSubject(), rules.getTable().formatPrimaryKey(row.getIndex()), rival);
+                rule.toMessageSubject(),
+                rules.getTable().formatPrimaryKey(row.getIndex()),
+                rival,
+                protectedConflicts.describeRemedy(rule));
     conflictMessage =
         SortedLists.LEAST_VALUE.combiner().apply(conflictMessage, List.of(Value.of(message)));
   }
