@@ -9,3 +9,4 @@
 **Fix.** A node reads the passwords at start-up, and the certificate too if its address requires TLS.
 
 **Tests.** `EndpointsProcessTest.bothEndpointsKeepTheirPasswordsUntilARestart`; `bothEndpointsRequireTlsBeyondLoopback` deletes the key after the start.
+`TlsFilesTest` does so for the transport and for the listeners, before any connection can have read it.

@@ -10,4 +10,5 @@ heap in proportion to a segment.
 **Fix.** A batch is bounded by its count of cells. Hashes without an inserted key are joined only if the load would
 otherwise be refused. The index sorts at most 131,072 rows at a time, and survives a join that is refused memory.
 
-**Test.** `KeySpellingTest.readsStoredSpellingsOnlyAfterAConflictAndInBoundedBatches`, `CanonicalKeyIndexTest`.
+**Test.** `KeySpellingTest.readsStoredSpellingsOnlyAfterAConflictAndInBoundedBatches`, `CanonicalKeyIndexTest`,
+`KeyCheckOverloadTest.joinThatIsRefusedMemoryIsRetriedWithTheSameIndex`.

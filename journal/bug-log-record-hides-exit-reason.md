@@ -8,4 +8,5 @@
 
 **Fix.** A node stops logging before it prints the error with which it exits.
 
-**Test.** `ReplacedNodeProcessTest.copyWithAnOutdatedClusterDirectoryNamesTheMissingProperty`, which failed in one of three runs. No test forces the race.
+**Test.** `ReplacedNodeProcessTest.copyWithAnOutdatedClusterDirectoryNamesTheMissingProperty`, which failed in one of three runs.
+`NodeExitLogTest.errorStaysTheLastLineIfAnotherThreadLogsAfterIt` forces that order with a shutdown hook that logs.

@@ -11,4 +11,5 @@
 be written. `decisions` is unchanged: a pass
 stores its values as shortened text for display, which is always valid UTF-8.
 
-**Test.** `CommandsProcessTest.exportRefusesAStoredCellThatIsNotUtf8`.
+**Test.** `CommandsProcessTest.exportRefusesAStoredCellThatIsNotUtf8`. Its assertion on CSV passed without the replacement, because
+the CSV writer decodes each cell itself. It therefore also writes the log as Parquet, and loads that file.

@@ -41,3 +41,5 @@ host aliases. After a move, a node refuses callers that know of it until its nex
 
 **Tests.** `ReplacedNodeProcessTest.copyThatMovesToTheRetiredAddressRefusesOutdatedClients` and `copyThatPredatesTheMoveRefusesOutdatedClients`;
 `ClusterIdentityTest`; `PeerCheckTest`.
+Their cases fail if `checkCaller` or the second check of an open connection does nothing, if proxies and former addresses are not
+recognized, if a caller misreports its moves, or if the handshake has a fixed size limit.

@@ -26,3 +26,4 @@ Accepted queries cost nothing more.
 
 `WireProtocolProcessTest.refusalAfterBeginInOneQueryFailsTheTransaction`, `tooManyTokensAfterBeginFailTheTransaction` and
 `MessageDecoderTest`. A first test through pgjdbc passed without a fix.
+`MessageDecoderTest` fails if a refused message loses its prefix.

@@ -14,3 +14,4 @@ lookup instead, and a known address stays usable. Starting a virtual thread with
 
 **Test.** `EndpointsProcessTest.neitherEndpointStartsTheVirtualThreadScheduler` and `HostResolverTest`. No test sets the real
 limit, which does not apply to root.
+`HostResolverTest` ends with its injected `OutOfMemoryError` if the resolver does not catch it.

@@ -14,7 +14,8 @@ that matter, `HeapLimitProcessTest` ran with the shapes `MOST_RULES`, `MANY_COLU
 
 **Fixed: buffers per column.** With `MANY_COLUMNS`, a node ended while all kinds of request ran at once. Parquet's dictionaries had 16 KiB
 for each column, 42 MB in all, so a writer with less than 64 KiB per column uses none (`ParquetWriterMemoryTest`). Another 33 MB were
-the emptied hash tables of finished `ReadScope`s, which sections retain. A scope drops its table; no test shows that alone.
+the emptied hash tables of finished `ReadScope`s, which sections retain. A scope drops its table
+(`WideTableHeapTest.sectionsDoNotRetainTheTablesOfFinishedScopes`).
 
 **Not repeated: frames between nodes.** Five nodes of 128 MiB took writes of 30 kB and 1 MB from 12 connections, and loads of 30 MB, for
 70 s. Two nodes were paused in turn, for 20 s each. No node ended, and at most 98 MiB were live. Unsent and incomplete frames are in

@@ -20,4 +20,4 @@ timer.
 
 ## Test
 
-`HeapLimitProcessTest.verificationOfWideRowsOnManyCoresSucceeds`.
+`HeapLimitProcessTest.verificationOfWideRowsOnManyCoresSucceeds`, and `LeaderRouterTest.retryThatStartsAtOnceLeavesNoTimer`.

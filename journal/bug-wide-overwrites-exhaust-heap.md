@@ -17,4 +17,5 @@ columns of deltas. A delta of more than 128 columns keeps them through a soft re
 
 **Cost.** A merge loops over each changed row's cell histories once or twice more. Groups are smaller on heaps below 800 MiB.
 
-**Test.** `WideRowMergeTest.writerCountsAndBoundsTheDecodedHistoriesOfItsGroup`. The deltas and the lookup have no test of their memory.
+**Test.** `WideRowMergeTest.writerCountsAndBoundsTheDecodedHistoriesOfItsGroup` and
+`WideTableHeapTest.openColumnsOfWideDeltasAreCollectedAndReopened`. The lookup has no test of its memory.

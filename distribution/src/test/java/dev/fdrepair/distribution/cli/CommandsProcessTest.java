@@ -168,6 +168,10 @@ class CommandsProcessTest {
     assertThat(CLUSTER.resolvePath("latin1.csv"))
         .binaryContent()
         .containsSequence("K\uFFFDln,Ulm".getBytes(StandardCharsets.UTF_8));
+    // The CSV writer replaces such bytes by itself, but the Parquet writer copies them.
+    CLUSTER.runCommand(0, "log latin1 --pass 1 --output DIR/latin1.parquet");
+    CLUSTER.runJson("load latin1_log DIR/latin1.parquet --key id");
+    assertThat(CLUSTER.runCommand(0, "get latin1_log 1").stdout()).contains("K\uFFFDln");
   }
 
   @Test

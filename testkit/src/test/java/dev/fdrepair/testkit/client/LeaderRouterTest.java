@@ -3,18 +3,25 @@ package dev.fdrepair.testkit.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.Int32Value;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.proto.LeaderClaim;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,6 +118,52 @@ class LeaderRouterTest {
     leaderError = ErrorCode.INVALID_INPUT;
     assertWriteFails(ErrorCode.INVALID_INPUT);
     assertThat(executedRequests).hasSize(1);
+  }
+
+  /** A pending timer would retain the response until the call's deadline. */
+  @Test
+  void retryThatStartsAtOnceLeavesNoTimer() {
+    Set<Scheduler.Timer> pendingTimers = new HashSet<>();
+    Queue<CompletableFuture<?>> responses =
+        new ArrayDeque<>(
+            List.of(
+                CompletableFuture.failedFuture(
+                    new FdRepairException(ErrorCode.OVERLOADED, "an injected error")),
+                CompletableFuture.completedFuture(LeaderClaim.newBuilder().setLeader(true).build()),
+                CompletableFuture.completedFuture(RETRY)));
+    var synchronousRouter =
+        new LeaderRouter(
+            createTrackingScheduler(pendingTimers),
+            Reflection.newProxy(Transport.class, (_, _, _) -> responses.remove()),
+            _ -> List.of(0),
+            () -> CompletableFuture.completedFuture(true));
+
+    CompletableFuture<Int32Value> response =
+        synchronousRouter.callLeader(0, GET_NODE_ID, FIRST_ATTEMPT, TIMEOUT);
+    assertThat(pendingTimers).isNotEmpty();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(response).isCompletedWithValue(RETRY);
+    assertThat(pendingTimers).isEmpty();
+  }
+
+  private Scheduler createTrackingScheduler(Set<Scheduler.Timer> pendingTimers) {
+    Scheduler scheduler = client.getScheduler();
+    return Reflection.newProxy(
+        Scheduler.class,
+        (_, method, arguments) -> {
+          Object result = method.invoke(scheduler, arguments);
+          if (!(result instanceof Scheduler.Timer timer)) {
+            return result;
+          }
+          pendingTimers.add(timer);
+          scheduler.schedule((Duration) arguments[0], () -> pendingTimers.remove(timer));
+          return (Scheduler.Timer)
+              () -> {
+                pendingTimers.remove(timer);
+                timer.cancel();
+              };
+        });
   }
 
   private void assertWriteFails(ErrorCode expectedCode) {
