@@ -13,7 +13,7 @@ public enum FormatVersion {
    * The layout of a node's data directory. An earlier release checks this before any other file, so
    * it is raised together with every other format, and with the protocol.
    */
-  DATA_DIRECTORY(6),
+  DATA_DIRECTORY(7),
   /** A frame of a Raft log, of a replica's metadata, of a placement or of the shard map. */
   RAFT_FRAME(3),
   /** A shard's commands and checkpoints. */
