@@ -16,9 +16,8 @@ The pass then aborts and names the key: `ignore` declares it a default, and `--m
 Applying the directive without asking was dropped before any code. A pass accepts a default key too while it has fewer than 8
 values, and a later load would then get one value copied over its rows. Both cases have the same cells and histories.
 
-**Cost.** A default key with several accepted rows aborts a pass instead of being cleared, and follows the directive under
-`--max-rewrite-share 1`. A pass takes one more round if a directive selects among 8 or more values. An id such as 11111 with
-at most one accepted row is cleared if it is nearly the only key with a history: nothing tells it from a default.
+**Cost.** A default key with several accepted rows aborts a pass instead of being cleared. A pass takes one more
+round if a directive selects among 8 or more values. [A later fix](bug-default-key-replaces-real-keys.md) adds the neighboring ids as evidence.
 
 **Test.** `DirectiveInvariantTest.acceptedIdWithTheOnlyHistoryTripsAGuardAndKeepsItsKey` and
 `acceptedDefaultKeyTripsAGuardBelowTheValueLimits`.

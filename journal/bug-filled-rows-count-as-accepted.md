@@ -1,13 +1,12 @@
-# A default key counts as accepted once its NULL dependents are filled
+# Rows with filled dependents made a default key an accepted one
 
-**Open.** Found by the tester of default keys. `06095eaa` clears the key and keeps all streets.
+**Found by** the tester of default keys. `06095eaa` clears the key and keeps all streets.
 
-**Symptom.** Under `phone -> street` and `prefer latest`, two rows have the phone 99999 and no street during a pass. A load then
-gives them and 58 more such rows different streets. The next pass aborts, or overwrites 59 streets under `--max-rewrite-share 1`.
+**Symptom.** Two customers had the phone 99999 and no street in one pass. A load then gave 60 such customers 60 streets. The next pass
+aborted, and with `--max-rewrite-share 1` it overwrote 59 streets.
 
-**Cause.** `AcceptedRows.countRows` counts a row with a changed dependent whatever its previous value, so `isOneEntity` holds
-without any agreeing value.
+**Cause.** `AcceptedRows.countRows` counted a row with a changed dependent whatever its previous value was.
 
-**Untried remedy.** Judge a changed dependent by its previous value, and skip a missing one.
+**Fix.** It skips the row if that value was missing or ignored.
 
-**Test.** `RepairDecisionTest.filledStreetsOfADefaultPhoneDoNotAbortAPass` is an expected failure.
+**Test.** `RepairDecisionTest.filledStreetsOfADefaultPhoneDoNotAbortAPass`.

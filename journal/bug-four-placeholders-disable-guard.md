@@ -11,7 +11,6 @@ abort if four keys had half as many values. The placeholders satisfied that for 
 **Fix.** The abort has no such exemption. The comparison only keeps an id such as 11111 from being cleared.
 
 **Cost.** A pass also aborts on a few real histories of over 24 values among far smaller groups, since they have the same
-counts. `--max-rewrite-share 1` permits them. Beside four placeholders of at most 24 values that resemble no default, a key
-such as `123-456-7890` follows the directive as they do.
+counts. `--max-rewrite-share 1` permits them.
 
 **Test.** `DirectiveInvariantTest.severalPlaceholdersWithManyValuesTripAGuard`.

@@ -1,12 +1,13 @@
-# `prefer latest` clears the id 11111 if nearly no other key has a history
+# `prefer latest` cleared the id 11111 if nearly no other key had a history
 
-**Open.** Noted during [the fix for accepted ids](bug-accepted-id-is-cleared.md), which needs two accepted rows.
+**Found by** its developer during [the fix for accepted ids](bug-accepted-id-is-cleared.md), which needs two accepted rows.
 
 **Symptom.** The SKUs 11111 and 11112 have 12 prices each, and 60 others have one row. The first pass commits and sets the
 SKU to NULL in all rows of 11111.
 
 **Cause.** The key resembles a default, and its group has the counts of one. `DefaultKeyDetector` has no other evidence.
 
-**Untried remedy.** Abort and name the key, as for an accepted id. Each real default key would then need an `ignore` line.
+**Fix.** A key that [lies among other ids](bug-default-key-replaces-real-keys.md) is ambiguous, so the pass aborts and names it. With
+`--max-rewrite-share 1` it is still cleared, since a default is more probable than the only history of a table.
 
-**Test.** `RepairDecisionTest.idThatResemblesADefaultKeepsOneOfTwoHistories` is an expected failure.
+**Test.** `RepairDecisionTest.idThatResemblesADefaultKeepsOneOfTwoHistories`.

@@ -11,9 +11,8 @@ than two rewrites. `CandidateGenerator.keepsKey` hid this for a single dependent
 **Fix.** The workers share the keys that the detector takes as real, and `NullMarkers.isMarker` excludes them for that
 column during the pass. This costs one more round if a directive selects among 8 or more values.
 
-**Open.** The detector judges only groups with at least 8 values and no dominant one. With five versions, the rows of 11111
-are still detached. Taking every such key as real was dropped before any code: five customers with the default phone 99999
-have the same counts, and would get one name and street. A detach loses no dependent.
+That fix covered only groups with at least 8 values. Taking every such key of a smaller group as real would give five customers with the
+default phone 99999 one name and street. It is real if it [lies among other ids](bug-default-key-replaces-real-keys.md).
 
 **Test.** `DirectiveInvariantTest.idThatResemblesADefaultKeepsAHistoryOfTwoDependents`, and `defaultKeyKeepsTwoDependents`
-for the default phone. `idThatResemblesADefaultKeepsAShortHistoryOfTwoDependents` is an expected failure.
+for the default phone. `idThatResemblesADefaultKeepsAShortHistoryOfTwoDependents` covers five versions.

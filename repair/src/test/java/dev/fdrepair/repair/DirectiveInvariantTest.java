@@ -137,10 +137,34 @@ class DirectiveInvariantTest {
     assertThat(table.getCell(0, "city")).isEqualTo("Salem");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "11111, 11112, 50000",
+    "11111, 11000, 11200",
+    "99999, 500, 100000",
+    "11-111, 11-110, 5"
+  })
+  void sequentialIdKeepsItsPriceHistory(String id, String secondId, String thirdId) {
+    VersionedTable table =
+        createPriceHistory(id, "prefer latest month for price")
+            .addRows(secondId + " 7.00 1", thirdId + " 8.00 1");
+
+    assertThat(listLimitBreaches(table, 0.1)).isEmpty();
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 12)).allMatch(row -> row.startsWith(id + " 20.77 "));
+  }
+
   @Test
-  void sequentialIdKeepsItsPriceHistory() {
+  void isolatedIdWithAUsualRowCountTripsAGuardUnlessItIsProtected() {
     VersionedTable table = createPriceHistory("11111", "prefer latest month for price");
 
+    assertThat(listLimitBreaches(table, 0.1))
+        .singleElement()
+        .asString()
+        .contains("ignore sku = '11111'", "`protect sku`");
+    table.setRules("sku -> price", "prefer latest month for price", "protect sku");
+    assertThat(listLimitBreaches(table, 0.1)).isEmpty();
     table.runPass();
 
     assertThat(table.getRows().subList(0, 12)).allMatch(row -> row.startsWith("11111 20.77 "));

@@ -43,9 +43,7 @@ public final class RulesFormatter {
     List<String> lines = new ArrayList<>();
     ruleSet.rules().forEach(rule -> lines.add(ruleFormatter.apply(rule)));
     ruleSet.ignoredValues().forEach(ignored -> lines.add(formatIgnore(schema, ignored)));
-    ruleSet
-        .protectedColumns()
-        .forEach(column -> lines.add("protect " + formatColumn(schema, column)));
+    ruleSet.protectedColumns().forEach(column -> lines.add(formatProtect(schema, column)));
     for (Trust trust : ruleSet.trusts()) {
       lines.add(
           "trust " + formatCondition(schema, trust.condition()) + " weight " + trust.weight());
@@ -57,6 +55,11 @@ public final class RulesFormatter {
   /** Returns the statement that declares {@code placeholder} an ignored value. */
   public static String formatIgnore(Schema schema, Condition placeholder) {
     return "ignore " + formatCondition(schema, placeholder);
+  }
+
+  /** Returns the statement that protects {@code column}. */
+  public static String formatProtect(Schema schema, int column) {
+    return "protect " + formatColumn(schema, column);
   }
 
   /** Returns the statement that declares {@code rule} with {@code ~>}. */

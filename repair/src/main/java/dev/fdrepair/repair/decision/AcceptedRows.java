@@ -3,6 +3,8 @@ package dev.fdrepair.repair.decision;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
@@ -12,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one group that had its key when the last pass committed.
  *
- * @param rowCount excludes the rows whose dependent is unchanged and missing or ignored
+ * @param rowCount excludes the rows whose dependent was missing or ignored
  * @param minValueHash the least hash of an unchanged dependent; above {@code maxValueHash} if there
  *     is none
  */
@@ -51,11 +54,13 @@ record AcceptedRows(long keyHash, long rowCount, long minValueHash, long maxValu
         continue;
       }
       Value value = table.getValue(row, rule.dependent());
-      if (history.getCell(rule.dependent()).isNew()) {
-        rowCount++;
-      } else if (value != null
-          && !NullMarkers.isMissingValue(value)
-          && !table.isIgnored(rule.dependent(), value)) {
+      CellHistory dependent = history.getCell(rule.dependent());
+      if (dependent.isNew()) {
+        List<CellChange> changes = dependent.changes();
+        if (changes.isEmpty() || isPresent(table, rule, changes.getFirst().oldValue())) {
+          rowCount++;
+        }
+      } else if (value != null && isPresent(table, rule, value)) {
         rowCount++;
         long hash = Hashes.hashStable(value.getBytes(), 0, value.getLength());
         minValueHash = Math.min(minValueHash, hash);
@@ -63,6 +68,10 @@ record AcceptedRows(long keyHash, long rowCount, long minValueHash, long maxValu
       }
     }
     return new AcceptedRows(keyHash, rowCount, minValueHash, maxValueHash);
+  }
+
+  private static boolean isPresent(WorkingTable table, Rule rule, @Nullable Value value) {
+    return !NullMarkers.isMissingValue(value) && !table.isIgnored(rule.dependent(), value);
   }
 
   /** Whether several rows agreed. They may differ if the last pass did not have the rule. */

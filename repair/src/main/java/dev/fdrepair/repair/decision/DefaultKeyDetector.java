@@ -30,8 +30,9 @@ import java.util.stream.Stream;
 
 /**
  * Tells a default key from one with a long history, if a directive selects one of its many values.
- * Both have the same counts, so the group is compared with a sample of the rule's other groups.
- * Immutable, and equal on all workers.
+ * Both have the same counts. A real key lies among other ids, and other groups of the rule have
+ * similar histories. A default key has neither property, and the last pass accepted at most one of
+ * its rows. Every other key is ambiguous. Immutable, and equal on all workers.
  */
 public final class DefaultKeyDetector {
   private static final int SAMPLE_SIZE = 1024;
@@ -46,7 +47,7 @@ public final class DefaultKeyDetector {
   private static final int MIN_SIMILAR_HISTORY_COUNT = 2;
 
   private static final DefaultKeyDetector EMPTY =
-      new DefaultKeyDetector(List.of(), List.of(), Set.of());
+      new DefaultKeyDetector(List.of(), List.of(), Set.of(), Set.of());
 
   private static final Reduction<List<SampledGroup>> UNION =
       new Reduction<>(
@@ -83,10 +84,15 @@ public final class DefaultKeyDetector {
   /** The keys that resemble a default, and whose rows the last pass accepted as one entity. */
   private final Set<Long> acceptedKeyHashes;
 
+  /** The keys that resemble a default, and {@linkplain IdSequences lie among other ids}. */
+  private final Set<Condition> sequenceKeys;
+
   private DefaultKeyDetector(
       List<SampledGroup> samples,
       List<SampledGroup> longestHistories,
-      Set<Long> acceptedKeyHashes) {
+      Set<Long> acceptedKeyHashes,
+      Set<Condition> sequenceKeys) {
+    this.sequenceKeys = sequenceKeys;
     this.acceptedKeyHashes = acceptedKeyHashes;
     this.longestHistories = longestHistories;
     samplesByRule =
@@ -98,7 +104,7 @@ public final class DefaultKeyDetector {
 
   /**
    * Samples the rules under which one of {@code groups} may be a history. Collective. It takes one
-   * round if there is none, and no round without a directive.
+   * round if there is none and no key resembles a default, and no round without a directive.
    *
    * @param groups this worker's groups under {@code RowSelection.DISSENTING_OR_DISPERSED}
    */
@@ -107,12 +113,20 @@ public final class DefaultKeyDetector {
     if (table.getRuleSet().preferences().isEmpty() && table.getRuleSet().trusts().isEmpty()) {
       return EMPTY;
     }
-    long[] localCounts = new long[table.getRuleSet().rules().size()];
+    int ruleCount = table.getRuleSet().rules().size();
+    // The last element counts the keys that resemble a default.
+    long[] localCounts = new long[ruleCount + 1];
+    List<GroupKey> candidateKeys = new ArrayList<>();
     for (GroupRows group : groups) {
       for (Rule rule : group.determinant().rules()) {
         localCounts[rule.index()] += mayBeHistory(group, rule) ? 1 : 0;
       }
+      if (isCandidate(group)) {
+        Grouping grouping = group.determinant().grouping().withValueColumns(List.of());
+        candidateKeys.add(new GroupKey(grouping, group.key().values()));
+      }
     }
+    localCounts[ruleCount] = candidateKeys.size();
     long[] groupCounts = exchange.sumLongs(localCounts);
     if (Arrays.stream(groupCounts).sum() == 0) {
       return EMPTY;
@@ -135,7 +149,25 @@ public final class DefaultKeyDetector {
     return new DefaultKeyDetector(
         UNION.reduceAll(exchange, measureGroups(counter, keys, rules, groups)),
         LONGEST_HISTORIES.reduceAll(exchange, findLongestHistories(groups)),
-        findAcceptedKeyHashes(table, exchange, groups));
+        findAcceptedKeyHashes(table, exchange, groups),
+        groupCounts[ruleCount] == 0
+            ? Set.of()
+            : IdSequences.shareKeys(exchange, IdSequences.selectMembers(counter, candidateKeys)));
+  }
+
+  /**
+   * Whether the key of {@code group} resembles a default, and a directive selects a value for it.
+   */
+  private static boolean isCandidate(GroupRows group) {
+    List<Value> key = group.key().values();
+    return key.size() == 1
+        && NullMarkers.resemblesDefaultKey(key.getFirst())
+        && !NullMarkers.isMissingValue(key.getFirst())
+        && group.determinant().rules().stream()
+            .anyMatch(rule ->
+                mayBeHistory(group, rule)
+                    || (group.summary().isViolated(rule.dependent())
+                        && group.summary().decodeColumn(rule.dependent()).preferred() != null));
   }
 
   /** Whether only a directive keeps {@code group} from indicating a placeholder. */
@@ -155,45 +187,51 @@ public final class DefaultKeyDetector {
   public boolean isPlaceholder(GroupRows group, Rule rule) {
     List<Value> key = group.key().values();
     return mayBeHistory(group, rule)
-        ? resemblesDefaultGroup(group, rule) && !isAccepted(group, rule)
+        ? NullMarkers.resemblesDefaultKey(key.getFirst())
+            && !(isInSequence(group)
+                && (resemblesOtherGroups(group, rule) || isAccepted(group, rule)))
         : group.summary().indicatesPlaceholder(key, rule.dependent());
   }
 
   /**
-   * Whether only its accepted rows keep {@code group} from being a placeholder's. A pass accepts
-   * the first few rows of a default key too.
+   * Whether {@code group} may be a history, and the evidence on its key disagrees. Accepted rows
+   * prove nothing, since a pass accepts the first few rows of a default key too.
    */
-  boolean isAmbiguous(GroupRows group, Rule rule) {
-    return isAccepted(group, rule) && resemblesDefaultGroup(group, rule);
+  boolean isAmbiguous(GroupRows group, Rule rule, TableSample sample) {
+    if (!mayBeHistory(group, rule) || !isCandidate(group)) {
+      return false;
+    }
+    boolean hasSimilarGroups =
+        resemblesOtherGroups(group, rule) || Placeholders.isNoisy(rule, sample);
+    return isInSequence(group) ? !hasSimilarGroups : hasSimilarGroups || isAccepted(group, rule);
+  }
+
+  /** Whether {@code group} may be a history, and its key resembles a default far from other ids. */
+  boolean isIsolated(GroupRows group, Rule rule) {
+    return mayBeHistory(group, rule) && isCandidate(group) && !isInSequence(group);
   }
 
   /** Returns the keys that resemble a default, but whose groups are histories. Collective. */
   Set<Condition> findRealKeys(Exchange exchange, List<GroupRows> groups) {
-    if (equals(EMPTY)) {
+    if (sequenceKeys.isEmpty()) {
       return Set.of();
     }
-    List<Condition> keys = new ArrayList<>();
-    for (GroupRows group : groups) {
-      for (Rule rule : group.determinant().rules()) {
-        if (Placeholders.mayHavePlaceholder(rule) && mayBeHistory(group, rule)) {
-          Value key = group.key().values().getFirst();
-          if (NullMarkers.resemblesDefaultKey(key) && !isPlaceholder(group, rule)) {
-            keys.add(new Condition(rule.determinant().getFirst(), key));
-          }
-        }
-      }
-    }
-    return Set.copyOf(
-        Placeholders.KEY_UNION.reduceAll(exchange, Placeholders.mergeLists(keys, List.of())));
+    return IdSequences.shareKeys(
+        exchange,
+        groups.stream()
+            .filter(group -> isCandidate(group) && isInSequence(group))
+            .filter(group ->
+                group.determinant().rules().stream().noneMatch(rule -> isPlaceholder(group, rule)))
+            .map(GroupRows::key)
+            .toList());
+  }
+
+  private boolean isInSequence(GroupRows group) {
+    return sequenceKeys.contains(IdSequences.toCondition(group.key()));
   }
 
   private boolean isAccepted(GroupRows group, Rule rule) {
     return acceptedKeyHashes.contains(hashKey(rule, group.key()));
-  }
-
-  private boolean resemblesDefaultGroup(GroupRows group, Rule rule) {
-    return NullMarkers.resemblesDefaultKey(group.key().values().getFirst())
-        && !resemblesOtherGroups(group, rule);
   }
 
   /** Whether {@code valueCount} is far above the row count of each usual group of {@code rule}. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.MinMaxPriorityQueue;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
@@ -29,24 +30,23 @@ final class DispersedGroupLimit {
   /** Adds the message for one such group of any worker to {@code reduction}. */
   static Supplier<List<Value>> findBreach(
       WorkingTable table,
-      List<GroupRows> groups,
+      Placeholders placeholders,
       DefaultKeyDetector defaultKeys,
       TableSample sample,
       ReductionBatch reduction) {
-    List<Value> message = List.of();
+    MinMaxPriorityQueue<Value> leastMessage = MinMaxPriorityQueue.maximumSize(1).create();
     if (!table.getRuleSet().preferences().isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
-      for (GroupRows group : groups) {
+      placeholders.forEachAmbiguousGroup(
+          sample, (group, rule) -> leastMessage.add(describeAmbiguousKey(table, group, rule)));
+      for (GroupRows group : placeholders.getOtherGroups()) {
         for (Rule rule : group.determinant().rules()) {
           if (exceedsLimit(table, group, rule, defaultKeys, sample)) {
-            message =
-                SortedLists.LEAST_VALUE
-                    .combiner()
-                    .apply(message, List.of(describeBreach(table, group, rule)));
+            leastMessage.add(describeBreach(table, group, rule, "pass --max-rewrite-share 1"));
           }
         }
       }
     }
-    return reduction.addRecord(SortedLists.LEAST_VALUE, message);
+    return reduction.addRecord(SortedLists.LEAST_VALUE, List.copyOf(leastMessage));
   }
 
   private static boolean exceedsLimit(
@@ -62,19 +62,29 @@ final class DispersedGroupLimit {
     }
     long valueCount = group.summary().getColumn(rule.dependent()).distinctCount();
     return valueCount > MAX_VALUE_COUNT
-        || (valueCount > MAX_OUTLIER_VALUE_COUNT && defaultKeys.isOutlier(rule, valueCount))
-        || (defaultKeys.isAmbiguous(group, rule) && !Placeholders.isNoisy(rule, sample));
+        || (valueCount > MAX_OUTLIER_VALUE_COUNT
+            && defaultKeys.isOutlier(rule, valueCount)
+            && !Placeholders.isNoisy(rule, sample))
+        || defaultKeys.isAmbiguous(group, rule, sample);
   }
 
-  private static Value describeBreach(WorkingTable table, GroupRows group, Rule rule) {
+  private static Value describeAmbiguousKey(WorkingTable table, GroupRows group, Rule rule) {
+    String directive =
+        RulesFormatter.formatProtect(table.getSchema(), rule.determinant().getFirst());
+    return describeBreach(table, group, rule, "add `" + directive + "` if it is a real key");
+  }
+
+  private static Value describeBreach(
+      WorkingTable table, GroupRows group, Rule rule, String realKeyRemedy) {
     var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
     return Value.of(
         String.format(
             Locale.ROOT,
             "%s would replace %,d different values of one key because of a directive; add `%s` if that key is a placeholder,"
-                + " or pass --max-rewrite-share 1",
+                + " or %s",
             rule.toMessageSubject(),
             group.summary().getColumn(rule.dependent()).distinctCount(),
-            RulesFormatter.formatIgnore(table.getSchema(), key)));
+            RulesFormatter.formatIgnore(table.getSchema(), key),
+            realKeyRemedy));
   }
 }

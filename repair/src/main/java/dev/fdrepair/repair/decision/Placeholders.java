@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -113,11 +114,27 @@ final class Placeholders {
 
   /**
    * Moves the groups of false and noisy rules to the other groups, and returns whether there were
-   * any.
+   * any. An {@linkplain DefaultKeyDetector#isIsolated isolated} key stands out under any rule.
    */
   boolean rejectNoisyKeys(TableSample sample) {
-    return dispersedIndexes.removeIf(
-        index -> isNoisy(listDispersedRules(groups.get(index)).getFirst(), sample));
+    return dispersedIndexes.removeIf(index -> {
+      GroupRows group = groups.get(index);
+      Rule rule = listDispersedRules(group).getFirst();
+      return isNoisy(rule, sample) && !defaultKeys.isIsolated(group, rule);
+    });
+  }
+
+  /** Passes each group that only an ambiguous verdict makes a placeholder's to {@code action}. */
+  void forEachAmbiguousGroup(TableSample sample, BiConsumer<GroupRows, Rule> action) {
+    for (int index : dispersedIndexes.toIntArray()) {
+      GroupRows group = groups.get(index);
+      List<Rule> rules = listDispersedRules(group);
+      if (rules.stream()
+          .allMatch(
+              rule -> defaultKeys.isAmbiguous(group, rule, sample) || isNoisy(rule, sample))) {
+        action.accept(group, rules.getFirst());
+      }
+    }
   }
 
   /** Sets the placeholders to NULL, and adds the first ones of all workers to {@code reduction}. */

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
@@ -145,6 +146,28 @@ final class RowEvaluation {
   }
 
   /**
+   * Whether the conflict with {@code index} is with a {@linkplain Dispute#isTiedDefault tied
+   * default}, and no other conflict questions the row's real value. The rows that share a default
+   * are no witnesses for it.
+   */
+  boolean outranksDefault(int index) {
+    Conflict conflict = conflicts.get(index);
+    int column = conflict.column();
+    return isWithTiedDefault(conflict)
+        && NullMarkers.isRealValue(rules.getTable(), column, conflict.own().value())
+        && conflicts.stream()
+            .allMatch(other ->
+                other.column() == column
+                    ? isWithTiedDefault(other)
+                    : rules.prefersNewest(other.column())
+                        || !Ints.contains(rules.getInputs(other.group().getDeterminant()), column));
+  }
+
+  private static boolean isWithTiedDefault(Conflict conflict) {
+    return conflict.getDispute().isTiedDefault(conflict.rival().value());
+  }
+
+  /**
    * Whether the conflict with {@code index} is too close to decide without the rows of its
    * majority.
    */
@@ -153,7 +176,7 @@ final class RowEvaluation {
     if (isLeftToVote) {
       return false;
     }
-    if (conflict.getDispute().isOutranked(conflict.rival().value())) {
+    if (conflict.getDispute().isOutranked(conflict.rival().value()) || outranksDefault(index)) {
       return true;
     }
     RowTimeline timeline = row.getTimeline();

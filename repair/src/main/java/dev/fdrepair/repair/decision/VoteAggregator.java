@@ -19,11 +19,15 @@ final class VoteAggregator implements AutoCloseable {
   /** Leads are rounded to this many parts of 1, so that equal evidence is a tie. */
   private static final double LEAD_SCALE = 1024;
 
+  /** Exceeds all evidence, but no directive or exception. It adds nothing to the confidence. */
+  private static final long TIED_DEFAULT_RANK =
+      Math.round(LEAD_SCALE * DirectiveTerm.DIRECTIVE_COST / 4);
+
   /**
    * A tie goes to the row with the least primary key hash, which is the same row in every dispute.
    */
   private static final Comparator<Vote> ORDER =
-      Comparator.<Vote>comparingLong(vote -> -vote.scaledLead()).thenComparingLong(Vote::rowHash);
+      Comparator.<Vote>comparingLong(vote -> -vote.computeRank()).thenComparingLong(Vote::rowHash);
 
   private static final RecordCodec<Vote> CODEC =
       new RecordCodec<>(
@@ -31,11 +35,21 @@ final class VoteAggregator implements AutoCloseable {
             writer.writeValue(vote.value());
             writer.writeSignedVarint(vote.scaledLead());
             writer.writeFixedLong(vote.rowHash());
+            writer.writeBoolean(vote.outranksDefault());
           },
           reader ->
-              new Vote(reader.readValue(), reader.readSignedVarint(), reader.readFixedLong()));
+              new Vote(
+                  reader.readValue(),
+                  reader.readSignedVarint(),
+                  reader.readFixedLong(),
+                  reader.readBoolean()));
 
-  private record Vote(@Nullable Value value, long scaledLead, long rowHash) {
+  private record Vote(
+      @Nullable Value value, long scaledLead, long rowHash, boolean outranksDefault) {
+    long computeRank() {
+      return scaledLead + (outranksDefault ? TIED_DEFAULT_RANK : 0);
+    }
+
     double getLead() {
       return scaledLead / LEAD_SCALE;
     }
@@ -79,7 +93,8 @@ final class VoteAggregator implements AutoCloseable {
   /**
    * Returns the verdict of each dispute of {@code batch} by index, or null if it is not yet clear.
    *
-   * @param defersColumns whether a group's close columns wait for its clearest one
+   * @param defersColumns whether a group's close columns wait for its clearest one, and the
+   *     contested columns of an isolated key wait too
    */
   Dispute.@Nullable Verdict[] listVerdicts(int batch, DisputeSet disputes, boolean defersColumns) {
     var verdicts = new Dispute.@Nullable Verdict[disputes.getDisputes().size()];
@@ -88,6 +103,7 @@ final class VoteAggregator implements AutoCloseable {
         group -> {
           List<Ballot> contested = new ArrayList<>();
           for (Dispute dispute : disputes.getDisputesByGroup().get(group)) {
+
             List<Vote> votes = aggregation.getResult(batch, dispute);
             if (dispute.isPrescribed()) {
               verdicts[dispute.getIndex()] = dispute.getVerdict();
@@ -99,6 +115,8 @@ final class VoteAggregator implements AutoCloseable {
               contested.add(new Ballot(dispute, votes.getFirst(), computeTopMargin(votes)));
             }
           }
+          // The votes on an isolated key may move the rows out of its group.
+          contested.removeIf(ballot -> defersColumns && hasIsolatedKey(ballot.dispute()));
           decideColumns(contested, defersColumns, verdicts);
         });
     return verdicts;
@@ -145,9 +163,18 @@ final class VoteAggregator implements AutoCloseable {
             new Vote(
                 conflict.own().value(),
                 Math.round(lead * LEAD_SCALE),
-                evaluation.getRow().hashPrimaryKey()));
+                evaluation.getRow().hashPrimaryKey(),
+                evaluation.outranksDefault(index)));
       }
     }
+  }
+
+  private boolean hasIsolatedKey(Dispute dispute) {
+    List<Integer> columns = dispute.getRule().determinant();
+    return columns.size() == 1
+        && context
+            .getTable()
+            .isIsolatedKey(columns.getFirst(), dispute.getGroup().getKey().values().getFirst());
   }
 
   /** Returns the best vote, and the best one for another value. */

@@ -59,6 +59,7 @@ public final class WorkingTable {
   private final MessageWriter valueWriter = new MessageWriter();
 
   private Set<Condition> realKeys = Set.of();
+  private Set<Condition> isolatedKeys = Set.of();
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
@@ -377,6 +378,15 @@ public final class WorkingTable {
 
   boolean isRealKey(int column, Value value) {
     return realKeys.contains(new Condition(column, value));
+  }
+
+  /** Sets the disputed markers, such as 99999, that lie far from the other ids of a determinant. */
+  public void setIsolatedKeys(Set<Condition> keys) {
+    isolatedKeys = keys;
+  }
+
+  public boolean isIsolatedKey(int column, Value value) {
+    return !isolatedKeys.isEmpty() && isolatedKeys.contains(new Condition(column, value));
   }
 
   public void setMixedTimeColumn(int dependent, int timeColumn) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables on which a pass can easily make a wrong decision. */
@@ -92,13 +93,23 @@ class RepairDecisionTest {
     assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
 
     assertThat(countMatchingCells("sku", "11112")).isEqualTo(5);
-    expectFailure("but was: 1L", () -> assertThat(countMatchingCells("sku", "11111")).isEqualTo(5));
+    assertThat(countMatchingCells("sku", "11111")).isEqualTo(5);
   }
 
-  @Test
-  void realKeyWinsATieWithADefaultKeyBesideUnrelatedHistories() {
+  @ParameterizedTest
+  @CsvSource({
+    "12, 5, true",
+    "12, 3000, true",
+    "12, 0, false",
+    "2, 0, false",
+    "5, 0, false",
+    "5, 5, false",
+    "5, 3000, false"
+  })
+  void realKeyWinsATieWithADefaultKeyBesideUnrelatedHistories(
+      int tieCount, int historyCount, boolean isAmbiguous) {
     List<String> lines = new ArrayList<>();
-    for (int index = 0; index < 12; index++) {
+    for (int index = 0; index < tieCount; index++) {
       for (int sku : List.of(40000 + index * 13, 99999)) {
         lines.add(
             "%d,B%d,%d,%d.95,%d"
@@ -106,7 +117,7 @@ class RepairDecisionTest {
       }
     }
     for (int index = 0; index < 3000; index++) {
-      boolean hasHistory = index < 5;
+      boolean hasHistory = index < historyCount;
       for (int day = 1; day <= (hasHistory ? 12 : 4); day++) {
         int price = 10 + index % 500 + (hasHistory ? day : 0);
         lines.add(
@@ -117,30 +128,34 @@ class RepairDecisionTest {
     loadLines("id,barcode,sku,price,day", lines);
     fixture.admin.setRules(TABLE, "barcode -> sku\nsku -> price\nprefer latest day for price");
 
-    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+    if (isAmbiguous) {
+      assertThat(runPass(0.99).getAbortReason()).contains("ignore sku = '99999'");
+    }
+    assertThat(runPass(isAmbiguous ? 1 : 0.99).getAbortReason()).isEmpty();
 
-    expectFailure("but was: 24L", () -> assertThat(countMatchingCells("sku", "99999")).isZero());
+    assertThat(countMatchingCells("sku", "40[0-9]{3}")).isEqualTo(2L * tieCount);
+    assertThat(countMatchingCells("price", "15.95")).isEqualTo(2);
   }
 
   @Test
   void idThatResemblesADefaultKeepsOneOfTwoHistories() {
     loadPriceHistories(List.of(11111, 11112), 12, 1);
 
+    assertThat(runPass().getAbortReason()).contains("ignore sku = '11111'", "`protect sku`");
+    fixture.admin.setRules(TABLE, "sku -> price\nprefer latest day for price\nprotect sku");
     assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
 
-    assertThat(countMatchingCells("sku", "11112")).isEqualTo(12);
-    expectFailure(
-        "but was: 0L", () -> assertThat(countMatchingCells("sku", "11111")).isEqualTo(12));
+    assertThat(countMatchingCells("sku", "11111")).isEqualTo(12);
+    assertThat(countMatchingCells("price", "211.49")).isEqualTo(12);
   }
 
   @Test
   void longHistoryAmongShortOnesDoesNotAbortAPass() {
     loadPriceHistories(List.of(60000), 30, 3);
 
-    String abortReason = runPass().getAbortReason();
+    assertThat(runPass().getAbortReason()).isEmpty();
 
-    expectFailure(
-        "would replace 30 different values of one key", () -> assertThat(abortReason).isEmpty());
+    assertThat(countMatchingCells("price", "229.49")).isEqualTo(30);
   }
 
   @Test
@@ -155,10 +170,10 @@ class RepairDecisionTest {
     loadConsistentPhones();
     loadLines("id,phone,street,day", lines);
 
-    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(runPass().getAbortReason()).contains("ignore phone = '123-456-7890'");
+    assertThat(runPass(1).getState()).isEqualTo(Pass.State.COMMITTED);
 
-    expectFailure(
-        "but was: 24L", () -> assertThat(countMatchingCells("street", "Elm" + 23 * 37)).isOne());
+    assertThat(countMatchingCells("street", "Elm" + 23 * 37)).isOne();
   }
 
   @Test
@@ -174,10 +189,9 @@ class RepairDecisionTest {
             .mapToObj(row -> "%d,99999,Elm%d,%d".formatted(row, row * 37, 10 + row))
             .toList());
 
-    String abortReason = runPass().getAbortReason();
+    assertThat(runPass().getAbortReason()).isEmpty();
 
-    expectFailure(
-        "would replace 60 different values of one key", () -> assertThat(abortReason).isEmpty());
+    assertThat(countMatchingCells("street", "Elm" + 59 * 37)).isOne();
   }
 
   @Test
@@ -258,6 +272,11 @@ class RepairDecisionTest {
 
   private Pass runPass() {
     return fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
+  }
+
+  private Pass runPass(double maxRewriteShare) {
+    return fixture.passes.repairTable(
+        TABLE, PassOptions.newBuilder().setMaxRewriteShare(maxRewriteShare).build());
   }
 
   private long countMatchingCells(String column, String regex) {
