@@ -8,10 +8,11 @@ a cell that ends with an escaped CR, and in later splits after any escaped CRLF.
 **Cause.** Every CR before an escaped LF was data. The translation put a quote between a CR and its LF, and the splitter
 saw the escape character between them.
 
-**Fix.** That CR is data unless the earlier lines end with a CR alone. `EscapedLines` subtracts the lines that the
-translation adds, and the splitter skips the escape character. In a header, which has no earlier line, the CR ends
-the line: reading it as data refused a file whose first row starts with an escaped LF. Under `--columns`, it is data
-in the first row.
+**Fix.** That CR is data if the file's first other line end is LF or CRLF; the reader probes for it first. `EscapedLines` subtracts
+the lines that the translation adds, and the splitter skips the escape character. Deciding by the earlier lines failed twice,
+because the first line has none: a CR file was refused if its second line started with an escaped LF, first with a header and
+then under `--columns`.
 
 **Test.** `InputFilesTest.readsAnEscapedLineFeedAfterACarriageReturnThatEndsALine`,
-`readsAnEscapedLineFeedAfterACarriageReturnThatEndsTheHeader` and `countsAnEscapedCrLfAsOneLine`.
+`readsAnEscapedLineFeedAfterACarriageReturnThatEndsTheHeader`, `readsACarriageReturnInTheFirstRowByTheLaterLineEnds` and
+`countsAnEscapedCrLfAsOneLine`.

@@ -7,9 +7,8 @@ of a cell that holds TSV text.
 
 **Cause.** The check for literal quotes tolerated one malformed line per eight.
 
-**Fix.** A file is refused only if all lines of the field are complete rows, because only then is it valid without
-quoting. With two such lines it gets a notice. The writer quotes all values of a row that could be ambiguous, and the
+**Fix.** A field with a line of text that is no row is one cell, with a notice.
+The writer quotes all values of a row that could be ambiguous, and the
 reader takes that as proof of quoting.
 
-**Test.** `FeedProcessTest.loadsAQuotedTsvCellThatContainsAList`; `InputFilesTest.readsAnExportOfACellWithTsvText` and
-`namesLiteralQuotesAroundAMalformedRow`.
+**Test.** `FeedProcessTest.loadsAQuotedTsvCellThatContainsAList`; `InputFilesTest.readsAnExportOfACellWithTsvText`.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Translates CSV with an escape character to CSV with doubled quotes, which the CSV library parses.
  * An unquoted field with an escape sequence becomes quoted. Before a character that is not special,
  * the escape character is literal. A CR before an escaped LF is data, because MySQL escapes only
- * the LF, unless it ends the header or all earlier lines end with only a CR.
+ * the LF, unless the lines end with only a CR.
  */
 final class CsvEscapeReader extends Reader {
   private enum State {
@@ -17,6 +17,8 @@ final class CsvEscapeReader extends Reader {
     QUOTED,
     AFTER_QUOTE
   }
+
+  private static final int MAX_PROBE_LENGTH = 16 << 20;
 
   private final Reader input;
   private final CsvDialect dialect;
@@ -27,7 +29,6 @@ final class CsvEscapeReader extends Reader {
   private final StringBuilder lookahead = new StringBuilder();
 
   private final @Nullable EscapedLines escapedLines;
-  private final boolean startsWithHeader;
   private State state = State.FIELD_START;
   private long line = 1;
   private long recordLine = 1;
@@ -35,19 +36,34 @@ final class CsvEscapeReader extends Reader {
   private boolean followsEscape;
   private boolean needsQuotes;
   private boolean isAtEnd;
-  private boolean hasCarriageReturnLineEnd;
+  private char lastLineEnd;
   private boolean hasLineFeedLineEnd;
 
   CsvEscapeReader(
       Reader input,
       CsvDialect dialect,
       @Nullable EscapedLines escapedLines,
-      boolean startsWithHeader) {
+      boolean hasLineFeedLineEnd) {
     this.input = input;
     this.dialect = dialect;
     this.escapedLines = escapedLines;
-    this.startsWithHeader = startsWithHeader;
+    this.hasLineFeedLineEnd = hasLineFeedLineEnd;
     startRecord();
+  }
+
+  /** Whether the first line end of {@code input} that precedes no escaped LF is LF or CRLF. */
+  static boolean endsLinesWithLineFeed(Reader input, CsvDialect dialect) throws IOException {
+    var probe = new CsvEscapeReader(input, dialect, null, /* hasLineFeedLineEnd= */ true);
+    for (int length = 0; length < MAX_PROBE_LENGTH && probe.lastLineEnd != '\n'; length++) {
+      int character = input.read();
+      if (character < 0 || probe.lastLineEnd == '\r') {
+        return false;
+      }
+      probe.acceptCharacter((char) character);
+      probe.output.setLength(0);
+      probe.unquotedField.setLength(0);
+    }
+    return true;
   }
 
   @Override
@@ -87,9 +103,7 @@ final class CsvEscapeReader extends Reader {
       translateCharacter('\n');
     } else {
       flushLookahead();
-      if (character == '\r'
-          && !followsEscape
-          && (hasLineFeedLineEnd || !(startsWithHeader || hasCarriageReturnLineEnd))) {
+      if (character == '\r' && !followsEscape && hasLineFeedLineEnd) {
         lookahead.append(character);
       } else {
         translateCharacter(character);
@@ -128,7 +142,7 @@ final class CsvEscapeReader extends Reader {
     } else {
       endField();
       output.append(character);
-      hasCarriageReturnLineEnd |= character == '\r';
+      lastLineEnd = character == dialect.delimiter() ? lastLineEnd : character;
       hasLineFeedLineEnd |= character == '\n';
     }
   }
@@ -147,12 +161,12 @@ final class CsvEscapeReader extends Reader {
     if (followsEscape) {
       return;
     }
-    if (state == State.QUOTED) {
-      lines.addQuotedCharacter(character);
-    } else if (character == dialect.delimiter()) {
-      lines.startField();
+    if (state == State.QUOTED || !(isLineBreak || character == dialect.delimiter())) {
+      lines.addCharacter(character);
     } else if (isLineBreak) {
       startRecord();
+    } else {
+      lines.startField();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.RowSink;
@@ -7,7 +8,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
@@ -27,6 +31,7 @@ final class CsvFile implements TableFile {
   private final LongAccumulator firstRepeatedHeaderLine =
       new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstAmbiguousLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final Supplier<Boolean> usesQuoting = Suppliers.memoize(this::detectQuoting);
 
   CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -67,7 +72,57 @@ final class CsvFile implements TableFile {
 
   @Override
   public void readSplit(int split, RowSink sink) {
-    CsvRange range = splitter.findRange(split);
+    var firstMergedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
+    visitRows(
+        splitter.findRange(split),
+        row -> {
+          UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
+          if (ambiguity == UnquotedLines.Ambiguity.LIKELY_ROWS && !row.quotesAllValues()) {
+            firstMergedLine.accumulate(row.getLine());
+          }
+          if (ambiguity == UnquotedLines.Ambiguity.LIKELY_ROWS
+              || ambiguity == UnquotedLines.Ambiguity.UNLIKELY_ROWS) {
+            firstAmbiguousLine.accumulate(row.getLine());
+          }
+          checkFields(row);
+          if (row.isHeader()) {
+            firstRepeatedHeaderLine.accumulate(row.getLine());
+          }
+          if (!row.isHeader() || !skipsRepeatedHeaders()) {
+            row.buildRecord().emitRow(sink, row.getLine());
+          }
+          return true;
+        });
+    if (firstMergedLine.get() != Long.MAX_VALUE && !hasQuoteOption() && !usesQuoting.get()) {
+      throw FileErrors.createError(
+          input.describeLine(firstMergedLine.get()),
+          "a quoted field spans several lines that are also complete rows"
+              + QUOTE_HINT
+              + ", and otherwise --quote '\"'");
+    }
+  }
+
+  private boolean hasQuoteOption() {
+    return input.options().hasOption(CsvOptions.QUOTE);
+  }
+
+  /** Reads the file up to the first row that a writer without quoting would not produce. */
+  private boolean detectQuoting() {
+    var hasQuoting = new AtomicBoolean();
+    visitRows(
+        new CsvRange(0, Long.MAX_VALUE, input.getSkippedLineCount()),
+        row -> {
+          UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
+          hasQuoting.set(
+              ambiguity == UnquotedLines.Ambiguity.NEEDS_QUOTING
+                  || (ambiguity != UnquotedLines.Ambiguity.NONE && row.quotesAllValues()));
+          return !hasQuoting.get();
+        });
+    return hasQuoting.get();
+  }
+
+  /** Passes the rows that are not blank for as long as {@code visitor} returns true. */
+  private void visitRows(CsvRange range, Predicate<CsvRowHandler> visitor) {
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
@@ -86,19 +141,7 @@ final class CsvFile implements TableFile {
           MAX_FIELD_LENGTH,
           handler,
           handler.getEscapedLines(),
-          row -> {
-            if (handler.getLine() > header.line() && !handler.isBlank()) {
-              checkQuoting(handler);
-              checkFields(handler);
-              if (handler.isHeader()) {
-                firstRepeatedHeaderLine.accumulate(handler.getLine());
-              }
-              if (!handler.isHeader() || !skipsRepeatedHeaders()) {
-                row.emitRow(sink, handler.getLine());
-              }
-            }
-            return true;
-          });
+          _ -> handler.getLine() <= header.line() || handler.isBlank() || visitor.test(handler));
     } catch (CsvParseException failure) {
       // The parser counts lines from the start of the range.
       String cause = String.valueOf(failure.getMessage()).replaceFirst(" \\(record starting.*", "");
@@ -152,7 +195,7 @@ final class CsvFile implements TableFile {
     if (line != Long.MAX_VALUE) {
       notices.add(input.describeLine(line) + notice);
     }
-    if (firstAmbiguousLine.get() != Long.MAX_VALUE) {
+    if (firstAmbiguousLine.get() != Long.MAX_VALUE && !hasQuoteOption()) {
       notices.add(
           input.describeLine(firstAmbiguousLine.get())
               + ": a quoted field spans lines that are also complete rows; this and any later one is read as one cell"
@@ -164,28 +207,6 @@ final class CsvFile implements TableFile {
   /** In a single column, a value can well equal the name. */
   private boolean skipsRepeatedHeaders() {
     return header.fields().size() > 1;
-  }
-
-  /** Files with tabs or bars are often written without quoting. */
-  static boolean isQuotingUncertain(char delimiter) {
-    return delimiter != ',' && delimiter != ';';
-  }
-
-  private void checkQuoting(CsvRowHandler row) {
-    UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
-    if (ambiguity == UnquotedLines.Ambiguity.NONE || input.options().hasOption(CsvOptions.QUOTE)) {
-      return;
-    }
-    if (ambiguity == UnquotedLines.Ambiguity.ALL_LINES
-        && isQuotingUncertain(header.delimiter())
-        && row.hasUnquotedValue()) {
-      throw FileErrors.createError(
-          input.describeLine(row.getLine()),
-          "a quoted field spans several lines, all of which are also complete rows"
-              + QUOTE_HINT
-              + ", and otherwise --quote '\"'");
-    }
-    firstAmbiguousLine.accumulate(row.getLine());
   }
 
   private void checkFields(CsvRowHandler row) {

@@ -84,20 +84,7 @@ record CsvInput(
       @Nullable EscapedLines escapedLines,
       Predicate<T> visitor) {
     try (InputStream bytes = TextFiles.openStream(path)) {
-      bytes.skipNBytes(range.start());
-      var text =
-          new BufferedReader(
-              new InputStreamReader(
-                  ByteStreams.limit(bytes, range.end() - range.start()), encoding.newDecoder()));
-      if (range.start() == 0) {
-        skipByteOrderMark(text);
-        int remainingLineCount = getSkippedLineCount();
-        while (remainingLineCount > 0 && text.readLine() != null) {
-          remainingLineCount--;
-        }
-      }
-
-      boolean startsWithHeader = range.start() == 0 && !options.hasOption(CsvOptions.COLUMNS);
+      BufferedReader text = decodeRange(bytes, range);
       CsvReader<T> reader =
           createParser(dialect.delimiter())
               .quoteCharacter(dialect.quote())
@@ -105,7 +92,8 @@ record CsvInput(
               .build(
                   handler,
                   dialect.hasEscape()
-                      ? new CsvEscapeReader(text, dialect, escapedLines, startsWithHeader)
+                      ? new CsvEscapeReader(
+                          text, dialect, escapedLines, endsLinesWithLineFeed(range, dialect))
                       : text);
       Iterator<T> records = reader.iterator();
       while (hasNextRecord(records)) {
@@ -116,6 +104,31 @@ record CsvInput(
     } catch (IOException failure) {
       throw createReadError(failure);
     }
+  }
+
+  private boolean endsLinesWithLineFeed(CsvRange range, CsvDialect dialect) throws IOException {
+    if (range.start() > 0) {
+      return true;
+    }
+    try (InputStream bytes = TextFiles.openStream(path)) {
+      return CsvEscapeReader.endsLinesWithLineFeed(decodeRange(bytes, range), dialect);
+    }
+  }
+
+  private BufferedReader decodeRange(InputStream bytes, CsvRange range) throws IOException {
+    bytes.skipNBytes(range.start());
+    var text =
+        new BufferedReader(
+            new InputStreamReader(
+                ByteStreams.limit(bytes, range.end() - range.start()), encoding.newDecoder()));
+    if (range.start() == 0) {
+      skipByteOrderMark(text);
+      int remainingLineCount = getSkippedLineCount();
+      while (remainingLineCount > 0 && text.readLine() != null) {
+        remainingLineCount--;
+      }
+    }
+    return text;
   }
 
   /** Whether the first field of an uncompressed file's last line is a word such as "Total". */

@@ -37,6 +37,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private boolean isBlank;
   private boolean hasExtraValue;
   private boolean hasUnquotedValue;
+  private int quotedFieldCount;
 
   CsvRowHandler(
       int firstFieldIndex,
@@ -89,9 +90,9 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return hasExtraValue;
   }
 
-  /** Whether a field has no quotes and differs from the text of NULL. */
-  boolean hasUnquotedValue() {
-    return hasUnquotedValue;
+  /** Whether several fields have quotes, and all others have the text of NULL. */
+  boolean quotesAllValues() {
+    return quotedFieldCount > 1 && !hasUnquotedValue;
   }
 
   /** Call it once for each record. */
@@ -113,12 +114,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     isFullyQuoted = true;
     hasExtraValue = false;
     hasUnquotedValue = false;
+    quotedFieldCount = 0;
   }
 
   @Override
   protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
     if (unquotedLines != null) {
-      unquotedLines.addField(buffer, offset, isQuoted ? length : 0);
+      unquotedLines.addField(buffer, offset, length, isQuoted);
     }
     rowLength += length;
     if (rowLength > MAX_ORDINARY_ROW_LENGTH && !hasLargeRowPermit) {
@@ -137,6 +139,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     boolean hasNullText =
         Arrays.equals(buffer, offset, offset + length, nullValue, 0, nullValue.length);
     hasUnquotedValue |= !isQuoted && !hasNullText;
+    quotedFieldCount += isQuoted ? 1 : 0;
     if (index < firstFieldIndex) {
       return;
     }

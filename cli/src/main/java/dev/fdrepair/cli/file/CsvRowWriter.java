@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.file;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Range;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
@@ -50,7 +51,7 @@ final class CsvRowWriter implements RowWriter {
           cells, 0, "the row would be read as a repeated header; write Parquet instead");
     }
     formatRow(cells, _ -> equalsHeader);
-    if (CsvFile.isQuotingUncertain(dialect.delimiter()) && couldBeSeveralRows()) {
+    if (couldBeSeveralRows(cells)) {
       formatRow(cells, column -> !dialect.getNullText().equals(String.valueOf(cells.get(column))));
     }
     if (blankCharacters.matchesAllOf(line) && cells.stream().anyMatch(Objects::nonNull)) {
@@ -69,9 +70,17 @@ final class CsvRowWriter implements RowWriter {
   }
 
   /** Quotes around all values of such a {@code line} show a reader that they are not literal. */
-  private boolean couldBeSeveralRows() {
-    return CharMatcher.anyOf("\r\n").countIn(line) > 1
-        && CharMatcher.is(dialect.delimiter()).countIn(line) >= columnNames.size();
+  private boolean couldBeSeveralRows(List<@Nullable Value> cells) {
+    if (line.indexOf("\n") == line.length() - 1 && line.indexOf("\r") < 0) {
+      return false;
+    }
+    var lines = new UnquotedLines(dialect.delimiter(), Range.singleton(cells.size()));
+    for (Value cell : cells) {
+      char[] text =
+          dialect.removeMarks(Objects.toString(cell, dialect.getNullText())).toCharArray();
+      lines.addField(text, 0, text.length, /* isQuoted= */ true);
+    }
+    return lines.getAmbiguity() == UnquotedLines.Ambiguity.LIKELY_ROWS;
   }
 
   private boolean equalsHeader(List<@Nullable Value> cells) {

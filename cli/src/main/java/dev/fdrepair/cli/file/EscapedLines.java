@@ -26,8 +26,9 @@ final class EscapedLines {
   }
 
   void endRecord(long firstLine) {
-    if (currentRecord.getAmbiguity() != UnquotedLines.Ambiguity.NONE) {
-      ambiguitiesByLine.put(firstLine, currentRecord.getAmbiguity());
+    UnquotedLines.Ambiguity ambiguity = currentRecord.getAmbiguity();
+    if (ambiguity != UnquotedLines.Ambiguity.NONE) {
+      ambiguitiesByLine.put(firstLine, ambiguity);
     }
     currentRecord.clear();
     currentRecord.startField();

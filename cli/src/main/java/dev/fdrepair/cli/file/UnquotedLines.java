@@ -3,25 +3,42 @@ package dev.fdrepair.cli.file;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Range;
 
-/** Counts the fields on each line of one CSV record as if its quotes were ordinary characters. */
+/** Reads the lines of one CSV record as if its quotes were ordinary characters. */
 final class UnquotedLines {
-  /** Which lines of a record with a line break would be complete rows. */
+  /** Whether the record could be several rows with literal quotes. */
   enum Ambiguity {
-    /** At most one. */
+    /** No delimiter or line break is quoted. */
     NONE,
-    SOME_LINES,
-    /** All that are not blank, so the file is also valid without quoting. */
-    ALL_LINES
+    /** The record is valid only with quoting. */
+    NEEDS_QUOTING,
+    /** Several lines are complete rows, but they are more like the text of a cell. */
+    UNLIKELY_ROWS,
+    LIKELY_ROWS
   }
+
+  /** A signature is a set of these bits. Punctuation counts only in a field without letters. */
+  private static final int DIGIT = 1;
+
+  private static final int LETTER = 2;
+  private static final int PUNCTUATION = 4;
+  private static final int SPACE_AFTER_DELIMITER = 8;
 
   private final char delimiter;
   private final Range<Integer> validFieldCounts;
-  private int fieldCount;
-  private boolean hasLineBreak;
   private boolean hasQuotedDelimiter;
+
+  /** The lines are compared by their first field, unless the quoted text starts in it. */
+  private boolean comparesLastField;
+
+  private int lineCount;
   private int completeRowCount;
-  private int malformedLineCount;
+  private int similarRowCount;
+  private boolean hasTextLine;
+  private int firstSignature;
+  private int signature;
+  private int fieldCount;
   private boolean isLineBlank;
+  private boolean followsQuotedDelimiter;
 
   UnquotedLines(char delimiter, Range<Integer> validFieldCounts) {
     this.delimiter = delimiter;
@@ -29,54 +46,106 @@ final class UnquotedLines {
   }
 
   void clear() {
+    hasQuotedDelimiter = false;
+    comparesLastField = false;
+    lineCount = 0;
+    completeRowCount = 0;
+    similarRowCount = 0;
+    hasTextLine = false;
+    signature = 0;
     fieldCount = 0;
     isLineBlank = false;
-    hasLineBreak = false;
-    hasQuotedDelimiter = false;
-    completeRowCount = 0;
-    malformedLineCount = 0;
   }
 
-  /** Adds a field with {@code quotedLength} characters between quotes. */
-  void addField(char[] buffer, int offset, int quotedLength) {
+  void addField(char[] buffer, int offset, int length, boolean isQuoted) {
     startField();
-    for (int index = offset; index < offset + quotedLength; index++) {
-      addQuotedCharacter(buffer[index]);
+    if (isQuoted || isFieldCompared()) {
+      for (int index = offset; index < offset + length; index++) {
+        addCharacter(buffer[index]);
+      }
     }
   }
 
   void startField() {
-    fieldCount++;
+    addDelimiter();
+    followsQuotedDelimiter = false;
     isLineBlank = false;
   }
 
-  /** Adds a character between quotes that is not escaped. */
-  void addQuotedCharacter(char character) {
+  /** Adds a character of a field that is not escaped. */
+  void addCharacter(char character) {
     if (character == delimiter) {
+      comparesLastField |= lineCount == 0 && fieldCount == 1;
       hasQuotedDelimiter = true;
-      fieldCount++;
-    } else if (character != '\n' && character != '\r') {
-      isLineBlank &= CharMatcher.whitespace().matches(character);
+      addDelimiter();
+    } else if (character == '\n' || character == '\r') {
+      endLine();
+    } else if (CharMatcher.whitespace().matches(character)) {
+      signature |= followsQuotedDelimiter ? SPACE_AFTER_DELIMITER : 0;
     } else {
-      hasLineBreak = true;
-      if (!isLineBlank && !validFieldCounts.contains(fieldCount)) {
-        malformedLineCount++;
-      } else if (!isLineBlank) {
-        completeRowCount++;
-      }
-      fieldCount = 1;
-      isLineBlank = true;
+      isLineBlank = false;
+      signature |= isFieldCompared() ? classifyCharacter(character) : 0;
+    }
+    followsQuotedDelimiter = character == delimiter;
+  }
+
+  /** Call it once, at the end of the record. */
+  Ambiguity getAmbiguity() {
+    if (lineCount == 0) {
+      return hasQuotedDelimiter ? Ambiguity.NEEDS_QUOTING : Ambiguity.NONE;
+    }
+    // The last line has at least the closing quote.
+    isLineBlank = false;
+    endLine();
+    if (completeRowCount < 2 || !(hasQuotedDelimiter || validFieldCounts.contains(1))) {
+      return Ambiguity.NEEDS_QUOTING;
+    }
+    // Files with tabs or bars are often written without quoting.
+    boolean isUnquotedTable = completeRowCount == lineCount && delimiter != ',' && delimiter != ';';
+    return isUnquotedTable
+            || (hasQuotedDelimiter && !hasTextLine && 2 * similarRowCount > lineCount)
+        ? Ambiguity.LIKELY_ROWS
+        : Ambiguity.UNLIKELY_ROWS;
+  }
+
+  private boolean isFieldCompared() {
+    return comparesLastField || fieldCount == 1;
+  }
+
+  private void addDelimiter() {
+    fieldCount++;
+    if (comparesLastField) {
+      signature &= SPACE_AFTER_DELIMITER;
     }
   }
 
-  Ambiguity getAmbiguity() {
-    if (!hasLineBreak || !(hasQuotedDelimiter || validFieldCounts.contains(1))) {
-      return Ambiguity.NONE;
+  private void endLine() {
+    if (!isLineBlank) {
+      if ((signature & LETTER) != 0) {
+        signature &= ~PUNCTUATION;
+      }
+      if (lineCount == 0) {
+        firstSignature = signature;
+      }
+      boolean isSimilar = signature == firstSignature;
+      if (validFieldCounts.contains(fieldCount)) {
+        completeRowCount++;
+        similarRowCount += isSimilar ? 1 : 0;
+      } else {
+        // A later line that has a similar id is a malformed row.
+        hasTextLine |= lineCount == 0 || !isSimilar || (signature & DIGIT) == 0;
+      }
+      lineCount++;
     }
-    boolean endsWithRow = validFieldCounts.contains(fieldCount);
-    if (endsWithRow && malformedLineCount == 0) {
-      return Ambiguity.ALL_LINES;
+    signature = 0;
+    fieldCount = 1;
+    isLineBlank = true;
+  }
+
+  private static int classifyCharacter(char character) {
+    if (Character.isLetterOrDigit(character)) {
+      return Character.isDigit(character) ? DIGIT : LETTER;
     }
-    return completeRowCount + (endsWithRow ? 1 : 0) > 1 ? Ambiguity.SOME_LINES : Ambiguity.NONE;
+    return character == '"' || character == '\\' ? 0 : PUNCTUATION;
   }
 }

@@ -159,15 +159,77 @@ class InputFilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"2\n3", "2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n3\n4"})
-  void namesLiteralQuotesAroundAMalformedRow(String innerLines) throws IOException {
+  void literalQuotesAroundOneMalformedRowNeedTheQuoteOption(String innerLines) throws IOException {
     Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + innerLines + "\tc\"\n");
-    var input = new CsvFile(file, CsvOptions.DEFAULT, CsvFile.DEFAULT_SPLIT_BYTES);
-    input.readSplit(0, (_, _, _, _) -> {});
 
-    assertThat(input.getRowNotices())
-        .singleElement()
-        .asString()
-        .contains("items.tsv:2:", "--quote none");
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tname\n\"a\t1\nb\t2\nc\"\t\n",
+        "id,name\n1,\"a\n2,b\n3,c\"\n4,\"Heroes\"\n",
+        "id;name;price\nA-1;\"Deluxe;1,5\nA-2;monitor 27\";2\n",
+        "name,id\n\"Deluxe,1\nmonitor 27\",2\n",
+        "user,note\nBob,\"a\nMary O'Neil,b\"\n"
+      })
+  void literalQuotesAroundSimilarRowsNeedTheQuoteOption(String text) throws IOException {
+    Path file = writeFile("items.csv", text);
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), options)))
+          .hasMessageContainingAll("items.csv:2:", "--quote none");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,\"12 Main St\nSpringfield,IL\"",
+        "Alice,\"12 Main St\nSpringfield, IL\"",
+        "Alice,\"Hello\nThanks,\nBob\"",
+        "\"Smith, John\nSales\",Acme",
+        "1,\"x,y\n2,3\n4,5\""
+      })
+  void readsTextWhoseLinesHaveTheFieldCountOfARow(String row) throws IOException {
+    assertThat(readRows(writeFile("items.csv", "id,text\n" + row + "\n"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', '\t'})
+  void readsACellWithRowsIfAnotherSplitNeedsQuoting(char delimiter) throws IOException {
+    String text = "id,text\n1,\"a\n2,b\"\n3,plain\n4,\"c,d\"\n".replace(',', delimiter);
+    var input = new CsvFile(writeFile("items.csv", text), CsvOptions.DEFAULT, 4);
+    List<Long> lines = new ArrayList<>();
+    for (int split = 0; split < input.getSplitCount(); split++) {
+      input.readSplit(split, (_, _, _, line) -> lines.add(line));
+    }
+
+    assertThat(lines).containsExactly(2L, 4L, 5L);
+  }
+
+  @Test
+  void readsAnExportOfACellWithCsvText() {
+    Path file = directory.resolve("export.csv");
+    List<List<String>> rows = List.of(createRow("id", "text"), createRow("1", "a\n2,b\n3,c"));
+    FileRows.writeRows(file, FileFormats.chooseFormat(file, CsvOptions.DEFAULT), rows);
+
+    assertThat(readRows(file)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\r"})
+  void readsACarriageReturnInTheFirstRowByTheLaterLineEnds(String lastLineEnd) throws IOException {
+    CsvOptions options = ESCAPED.withOption(CsvOptions.COLUMNS, "name,id");
+    Path carriageReturnFile = writeFile("cr.csv", "a,1\r\\\nb,2" + lastLineEnd);
+    Path lineFeedFile = writeFile("lf.csv", "a,1\r\\\nb" + lastLineEnd + "\n");
+
+    assertThat(readRows(new InputFiles(List.of(carriageReturnFile), options)))
+        .endsWith(createRow("a", "1"), createRow("\nb", "2"));
+    assertThat(readRows(new InputFiles(List.of(lineFeedFile), options)))
+        .endsWith(createRow("a", "1\r\nb"));
   }
 
   @ParameterizedTest

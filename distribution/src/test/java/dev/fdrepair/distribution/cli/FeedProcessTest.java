@@ -400,12 +400,16 @@ class FeedProcessTest {
 
   @ParameterizedTest
   @ValueSource(chars = {',', ';'})
-  void namesAQuotedCsvFieldThatCouldBeSeveralRows(char delimiter) throws IOException {
+  void literalQuotesInCsvMergeNoRows(char delimiter) throws IOException {
     CLUSTER.writeFile("feed.csv", "id,name\n1,\"a\n2,b\n3,c\"\n".replace(',', delimiter));
 
-    assertThat(CLUSTER.runCommand(0, "load " + table + " DIR/feed.csv --key id").stderr())
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv --key id").stderr())
         .contains("feed.csv:2:", "--quote none");
-    assertThat(CLUSTER.runJson("load " + table + " DIR/feed.csv --quote none").get("rows").asInt())
+    assertThat(
+            CLUSTER
+                .runJson("load " + table + " DIR/feed.csv --key id --quote none")
+                .get("rows")
+                .asInt())
         .isEqualTo(3);
   }
 

@@ -1,0 +1,12 @@
+# Literal quotes before an empty field merged the rows of a TSV file
+
+**Found by** a review of the file fixes. `06095eaa` refuses the file.
+
+**Symptom.** The lines `"a<TAB>1`, `b<TAB>2` and `c"<TAB>` were loaded as one row, with a notice.
+
+**Cause.** A row without an unquoted value counted as proof of quoting, even if the suspect field was its only value.
+
+**Fix.** The proof needs a second quoted field, or another row that needs quoting. The export of a key that holds TSV rows, with
+NULL in all other columns, has the same bytes. If no other row is quoted, loading it needs `--quote '"'`, as with `06095eaa`.
+
+**Test.** `InputFilesTest.literalQuotesAroundSimilarRowsNeedTheQuoteOption`.
