@@ -10,4 +10,6 @@
 are a notice. The rows need 8 distinct cells, so that a frequent placeholder such as `12/31/9999` does not disable the
 check. A column whose codes are all valid dates is ambiguous, and the refusal names the date reading.
 
-**Test.** `KeySpellingTest.acceptsACodeThatCanBeReadAsAStoredDate` and `acceptsAtMostOneDateConflictPerNonDateRow`.
+[A count per layout](bug-padded-codes-refused-as-dates.md) later replaced this count.
+
+**Test.** `KeySpellingTest.acceptsACodeThatCanBeReadAsAStoredDate`.

@@ -7,9 +7,7 @@ with only a notice. `22.2.26` duplicated `22.02.26` in one step.
 
 **Cause.** Any number of possible matches was accepted once one stored cell had the input's layout.
 
-**Fix.** The join records the field orders in which each conflict is one date. The exception for a column with both
-layouts applies only if the column's order is known and no conflict matches in it. A bound on the number of conflicts
-was rejected: each accepted feed would raise it for the next.
+**Fix.** A match in a column with both layouts is accepted only if the column's field order contradicts it. A bound on the
+number of conflicts was rejected: each accepted feed would raise it for the next.
 
-**Test.** `KeySpellingTest.refusesAnotherSpelling`. `refusesARareDateFormatInSomeRows` is the expected failure for the
-formats that are not compared.
+**Test.** `KeySpellingTest.refusesAnotherSpelling`.

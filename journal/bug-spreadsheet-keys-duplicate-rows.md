@@ -13,10 +13,7 @@ That missed a change between two other formats, or in only some rows. `KeyDate` 
 and the index hashes what they share: the year without its century, the day and the month in either order, and the time.
 Two cells of one format are read in one order, so `1/2/2026` never matches `2/1/2026`. A match that depends on a guess
 is a notice if the column's field order or its codes contradict the guess. Refusing every
-possible match was rejected: a table with both formats could not take a new day. Month names are English only, and dates
-with points have the day first. A two-digit year is read only as the last field. `31JAN2026`, `Jan-26`, and a time with a
-fraction or a lower-case `am` are not parsed. `20260131` is not compared with `46053`, since integer keys have both.
-`KeySpellingTest.refusesARareDateFormatInSomeRows` is the expected failure for these.
+possible match was rejected: a table with both formats could not take a new day. [More formats](bug-rare-date-formats.md) followed.
 
 **Test.** `KeySpellingTest.refusesAnotherSpelling`, `KeyNotationTest`.
 `FeedProcessTest.storedKeyInAnotherLocalDateFormatIsNotDuplicated`.

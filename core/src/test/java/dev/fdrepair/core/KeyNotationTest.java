@@ -43,6 +43,9 @@ class KeyNotationTest {
         "000|007|100|1000",
         "0.00|1.10|1.25|-3.00",
         "1970-01-01T00:00:01Z|1970-01-01T00:00:01.25Z",
+        "7|46053|20260131|20260132",
+        "31.01.2026|01.02.2026|02.01.2026",
+        "SKU-10|SKU-1000|item12|7",
         "True|False"
       })
   void distinctValuesOfOneFormatAreUniform(String texts) {

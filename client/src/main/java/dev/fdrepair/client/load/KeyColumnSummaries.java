@@ -1,12 +1,12 @@
 package dev.fdrepair.client.load;
 
+import dev.fdrepair.client.load.proto.DateLayoutSummary;
 import dev.fdrepair.client.load.proto.KeyColumnSummary;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.KeyDate;
 import dev.fdrepair.core.table.KeySpellings;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Builds and interprets the summary of the numbers in one key column of a table or a load. */
 public final class KeyColumnSummaries {
@@ -14,9 +14,6 @@ public final class KeyColumnSummaries {
   private static final Pattern FLOATING_POINT_INTEGER = Pattern.compile("-?\\d++\\.0++");
   private static final Pattern SMALL_FRACTION = Pattern.compile("\\d++\\.0\\d++");
   private static final int RADIX = 10;
-
-  /** Fewer distinct cells that are no dates can be placeholders, such as 0 or 12/31/9999. */
-  private static final int MIN_DISTINCT_CODES = 8;
 
   private KeyColumnSummaries() {}
 
@@ -27,18 +24,13 @@ public final class KeyColumnSummaries {
     }
     KeyDate date = KeyDate.parseCell(cell);
     if (date != null) {
-      summary
-          .setDateLayouts(summary.getDateLayouts() | (1L << date.layout()))
-          .setDateFieldOrders(summary.getDateFieldOrders() | date.fieldOrder());
-    }
-    if (date == null || !date.hasPlausibleYear()) {
-      summary.setNonDateRowCount(summary.getNonDateRowCount() + rowCount);
-      if (summary.getNonDateCellsCount() < MIN_DISTINCT_CODES) {
-        long hash = KeySpellings.hashCell(cell);
-        if (!summary.getNonDateCellsList().contains(hash)) {
-          summary.addNonDateCells(hash);
-        }
-      }
+      DateLayoutSummary.Builder layout =
+          DateLayoutSummary.newBuilder()
+              .setRowCount(rowCount)
+              .setCodeRowCount(date.isCode() ? rowCount : 0)
+              .setExcludedOrders(date.getExcludedOrders());
+      date.fields().forEach(value -> layout.addFieldValues(1L << value));
+      addLayout(summary, date.layout(), layout.build());
     }
     summary
         .setHasNonIsoDate(
@@ -70,22 +62,29 @@ public final class KeyColumnSummaries {
   }
 
   static KeyColumnSummary mergeSummaries(KeyColumnSummary first, KeyColumnSummary second) {
-    return first.toBuilder()
-        .mergeFrom(second)
-        .setNonDateRowCount(first.getNonDateRowCount() + second.getNonDateRowCount())
-        .clearNonDateCells()
-        .addAllNonDateCells(
-            Stream.concat(
-                    first.getNonDateCellsList().stream(), second.getNonDateCellsList().stream())
-                .distinct()
-                .limit(MIN_DISTINCT_CODES)
-                .toList())
-        .setDateLayouts(first.getDateLayouts() | second.getDateLayouts())
-        .setDateFieldOrders(first.getDateFieldOrders() | second.getDateFieldOrders())
+    KeyColumnSummary.Builder merged =
+        first.toBuilder().mergeFrom(second.toBuilder().clearDateLayouts().build());
+    second.getDateLayoutsMap().forEach((layout, cells) -> addLayout(merged, layout, cells));
+    return merged
         .setCounterLengths(first.getCounterLengths() | second.getCounterLengths())
         .setRoundCounterLengths(first.getRoundCounterLengths() | second.getRoundCounterLengths())
         .setMaxRoundSuccessor(Math.max(first.getMaxRoundSuccessor(), second.getMaxRoundSuccessor()))
         .build();
+  }
+
+  private static void addLayout(
+      KeyColumnSummary.Builder summary, int layout, DateLayoutSummary cells) {
+    DateLayoutSummary.Builder total = summary.putDateLayoutsBuilderIfAbsent(layout);
+    total
+        .setRowCount(total.getRowCount() + cells.getRowCount())
+        .setCodeRowCount(total.getCodeRowCount() + cells.getCodeRowCount())
+        .setExcludedOrders(total.getExcludedOrders() | cells.getExcludedOrders());
+    if (total.getFieldValuesCount() == 0) {
+      total.addAllFieldValues(cells.getFieldValuesList());
+    }
+    for (int index = 0; index < cells.getFieldValuesCount(); index++) {
+      total.setFieldValues(index, total.getFieldValues(index) | cells.getFieldValues(index));
+    }
   }
 
   /** Whether all cells of {@code first} are like 1, and all of {@code second} like 1.0. */
@@ -99,23 +98,6 @@ public final class KeyColumnSummaries {
    */
   static boolean reformatsIsoDates(KeyColumnSummary first, KeyColumnSummary second) {
     return !first.getHasNonIsoDate() && !second.getHasNonSpreadsheetDate();
-  }
-
-  /** Returns the number of rows whose cell is no date, or 0 if these can be placeholders. */
-  static long countCodeRows(KeyColumnSummary summary) {
-    return summary.getNonDateCellsCount() < MIN_DISTINCT_CODES ? 0 : summary.getNonDateRowCount();
-  }
-
-  /**
-   * Whether the load has only stored date layouts, and their field order is known and not in the
-   * bit set {@code fieldOrders}.
-   */
-  static boolean excludesFieldOrders(
-      KeyColumnSummary stored, KeyColumnSummary loaded, int fieldOrders) {
-    int columnOrders = stored.getDateFieldOrders() | loaded.getDateFieldOrders();
-    return (loaded.getDateLayouts() & ~stored.getDateLayouts()) == 0
-        && columnOrders != 0
-        && (columnOrders & fieldOrders) == 0;
   }
 
   /**

@@ -74,7 +74,10 @@ public record KeySpellingCheck(
     List<KeyColumnSummary> loaded = mergeColumns(summaries, KeyCheckResponse::getLoadedColumnsList);
     var differences = new SpellingDifferences();
     KeyCheckRequest.Builder join =
-        KeyCheckRequest.newBuilder().setJoinedKeyCount(storedCount + insertedCount);
+        KeyCheckRequest.newBuilder()
+            .setJoinedKeyCount(storedCount + insertedCount)
+            .addAllStoredColumns(stored)
+            .addAllLoadedColumns(loaded);
     runJoin(join, differences);
     if (differences.toList().stream()
         .anyMatch(difference -> isRefused(difference, stored, loaded))) {
@@ -93,7 +96,7 @@ public record KeySpellingCheck(
                     formatKey(difference.getInsertedKey()),
                     formatKey(difference.getStoredKey()),
                     getKeyColumnName(difference.getKeyIndex()),
-                    difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
+                    difference.getKind() == SpellingDifference.Kind.UNLIKELY_DATE
                         ? "suggests that they differ, but they could be one date"
                         : "distinguishes such texts",
                     difference.getConflictCount()));
@@ -117,13 +120,9 @@ public record KeySpellingCheck(
       List<KeyColumnSummary> loadedColumns) {
     KeyColumnSummary stored = storedColumns.get(difference.getKeyIndex());
     KeyColumnSummary loaded = loadedColumns.get(difference.getKeyIndex());
-    if (difference.getConflictCount() == 0 || continuesCounters(difference, stored, loaded)) {
-      return false;
-    }
-    if (difference.getKind() == SpellingDifference.Kind.AMBIGUOUS_DATE
-        && (difference.getConflictCount() <= KeyColumnSummaries.countCodeRows(stored)
-            || KeyColumnSummaries.excludesFieldOrders(
-                stored, loaded, difference.getMatchingFieldOrders()))) {
+    if (difference.getConflictCount() == 0
+        || difference.getKind() == SpellingDifference.Kind.UNLIKELY_DATE
+        || continuesCounters(difference, stored, loaded)) {
       return false;
     }
     int factor =

@@ -49,8 +49,6 @@ public final class SpellingDifferences {
           .setConflictCount(total.getConflictCount() + difference.getConflictCount())
           .setInsertsShorterText(
               total.getInsertsShorterText() || difference.getInsertsShorterText())
-          .setMatchingFieldOrders(
-              total.getMatchingFieldOrders() | difference.getMatchingFieldOrders())
           .setHasStoredPair(total.getHasStoredPair() || difference.getHasStoredPair())
           .setHasLoadedPair(total.getHasLoadedPair() || difference.getHasLoadedPair());
       addCellPairs(distinctCellPairs, difference.getDistinctCellPairsList());

@@ -1,62 +1,75 @@
 package dev.fdrepair.core.table;
 
-import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.Month;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The dates that a key cell can denote.
+ * A key cell that has the form of a date or of a month.
  *
- * @param layout identifies the separator and the kinds of fields, from 0 to 63
- * @param fieldOrder {@link #DAY_FIRST} or {@link #MONTH_FIRST} if the layout has both orders and
- *     the cell fits only one, and otherwise 0
- * @param candidates has several elements if the field order or the century is unknown, and starts
- *     with those of {@link #DAY_FIRST}
+ * @param layout identifies the separator and the kinds of fields
+ * @param fields the numbers of a delimited date, in the order of the text
+ * @param readings one for each valid field order and century
+ * @param isCode whether the cell is neither a plausible date nor a placeholder, like 13/13/01
  */
-public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates) {
-  public static final int DAY_FIRST = 1;
-  public static final int MONTH_FIRST = 2;
+public record KeyDate(int layout, List<Integer> fields, List<Reading> readings, boolean isCode) {
+  static final int DAY_FIRST = 1;
+  static final int MONTH_FIRST = 2;
+  static final int YEAR_FIRST = 4;
+  static final int ALL_ORDERS = DAY_FIRST | MONTH_FIRST | YEAR_FIRST;
 
-  /** Three fields and an optional time, unless they are ISO 8601. */
+  /** The digit counts of 46053 and 20260131. */
+  static final int SERIAL_DIGITS = 5;
+
+  static final int COMPACT_DIGITS = 8;
+
+  /** Two or three fields and an optional time, unless they are ISO 8601. */
   static final Pattern DELIMITED_DATE =
       Pattern.compile(
-          "(?!\\d{4}-\\d\\d-\\d\\d)(?<first>\\d{1,4}|[ADFJMNOS]\\p{Alpha}{2,8})(?<separator>[-/. ])"
-              + "(?<second>\\d\\d?|\\p{Alpha}{3,9}),?\\k<separator>(?<third>\\d{1,4})"
-              + "(?: (?<hour>\\d\\d?):(?<minute>\\d\\d)(?::(?<seconds>\\d\\d))?(?: (?<period>[AP])M)?)?");
+          "(?!\\d{4}-\\d\\d-\\d\\d(?!.*[AaPp]\\.?[Mm]| \\d:))"
+              + "(?<first>\\d{1,4}+(?!\\d)|\\p{L}{3,12}+)(?<separator>[-/. ]{0,2}+)"
+              + "(?:(?<middle>\\d\\d?+(?!\\d)|\\p{L}{3,12}+)(?<lastSeparator>[-/., ]{0,2}+))?"
+              + "(?<last>\\d{1,4}+)"
+              + "(?:(?:,? |[T:])(?<hour>\\d\\d?)[:.](?<minute>\\d\\d)"
+              + "(?:[:.](?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9}))?)?"
+              + "(?:\\h?(?<period>[AaPp])\\.?[Mm]\\.?)?)?");
+
+  /** Finds the field of a default or an unknown date, as in 0, 12/31/9999 or 00/00/1950. */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("^(?:0+|-1)$|(?<!\\d)(?:0+\\D|0001|99)");
 
   private static final LocalDate SERIAL_EPOCH = LocalDate.of(1899, 12, 30);
-  private static final String SEPARATORS = "-/. ";
-  private static final int YEAR_FIRST_FLAG = 4;
-  private static final int SHORT_YEAR_FLAG = 8;
-  private static final int FIRST_NAMED_FLAG = 16;
-  private static final int SECOND_NAMED_FLAG = 32;
+  private static final int MIN_PLAUSIBLE_YEAR = 1500;
+  private static final int MAX_PLAUSIBLE_YEAR = 2100;
 
-  /** No delimited date has both flags. */
-  private static final int ISO_LAYOUT = YEAR_FIRST_FLAG | SHORT_YEAR_FLAG;
+  /** A layout is an index of this string, or one of the next three values, plus flags. */
+  private static final String SEPARATORS = "-/. \0";
 
-  private static final int INTEGER_LAYOUT = ISO_LAYOUT + 1;
+  private static final int ISO_LAYOUT = 5;
+  private static final int SERIAL_LAYOUT = 6;
+  private static final int COMPACT_LAYOUT = 7;
+  private static final int LONG_FIRST_FLAG = 8;
+  private static final int LONG_LAST_FLAG = 16;
+  private static final int NAMED_FIRST_FLAG = 32;
+  private static final int NAMED_MIDDLE_FLAG = 64;
+  private static final int NO_DAY_FLAG = 128;
 
-  /** Whether two cells denote one date. */
-  public enum Match {
-    NONE,
-    POSSIBLE,
-    CERTAIN
-  }
+  /** The value of a cell in one field order, which is a single bit. */
+  public record Reading(int order, LocalDateTime time) {}
 
-  /** Returns null unless {@code cell} can be a date with a time in whole seconds. */
+  /** Returns null unless {@code cell} is an integer or has the fields of a date, valid or not. */
   public static @Nullable KeyDate parseCell(Value cell) {
     if (cell.getLength() > KeySpellings.MAX_TEXT_BYTES) {
       return null;
@@ -64,155 +77,156 @@ public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates
     String text = cell.toString().trim();
     BigDecimal number = KeySpellings.parseNumber(text);
     if (number != null) {
-      return parseInteger(number);
+      return number.scale() > 0 ? null : parseInteger(number, text);
     }
-    Matcher fields = DELIMITED_DATE.matcher(text);
-    if (fields.matches()) {
-      return parseFields(fields);
+    Matcher match = DELIMITED_DATE.matcher(text);
+    if (match.matches()) {
+      return parseFields(match);
     }
     return SequenceValue.tryParse(cell)
         .filter(value -> value.kind() == SequenceValue.Kind.TIMESTAMP)
         .map(value -> value.number().stripTrailingZeros())
-        .filter(seconds -> seconds.scale() <= 0)
-        .map(BigDecimal::longValue)
-        .map(seconds -> LocalDateTime.ofEpochSecond(seconds, 0, ZoneOffset.UTC))
-        .map(time -> new KeyDate(ISO_LAYOUT, 0, List.of(time)))
+        .filter(seconds -> seconds.scale() <= 9)
+        .map(seconds ->
+            LocalDateTime.ofEpochSecond(seconds.longValue(), 0, ZoneOffset.UTC)
+                .plusNanos(seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue()))
+        .map(
+            time -> createDate(ISO_LAYOUT, List.of(), List.of(new Reading(YEAR_FIRST, time)), text))
         .orElse(null);
   }
 
-  /** Compares two cells whose {@linkplain KeySpellings#canonicalizeCell canonical texts} differ. */
-  public static Match compareCells(Value firstCell, Value secondCell) {
-    KeyDate first = parseCell(firstCell);
-    KeyDate second = parseCell(secondCell);
-    if (first == null
-        || second == null
-        || Collections.disjoint(first.candidates, second.candidates)) {
-      return Match.NONE;
+  /** Whether both cells can be one date. Cells of one layout share a field order if they can. */
+  public boolean canEqual(KeyDate other) {
+    return hasEqualReading(other, layout == other.layout && (getOrders() & other.getOrders()) != 0);
+  }
+
+  public boolean hasEqualReading(KeyDate other, boolean requiresEqualOrder) {
+    for (Reading reading : readings) {
+      for (Reading otherReading : other.readings) {
+        if (requiresEqualOrder
+            ? reading.equals(otherReading)
+            : reading.time.equals(otherReading.time)) {
+          return (layout & NO_DAY_FLAG) == (other.layout & NO_DAY_FLAG);
+        }
+      }
     }
-    if (first.layout != second.layout) {
-      return first.isUnambiguous() && second.isUnambiguous() ? Match.CERTAIN : Match.POSSIBLE;
-    }
-    // 1/2/2026 and 2/1/2026 list their candidates in opposite orders.
-    if (first.layout == INTEGER_LAYOUT || !first.candidates.equals(second.candidates)) {
-      return Match.NONE;
-    }
-    boolean canBeCode =
-        first.layout == (SHORT_YEAR_FLAG | SEPARATORS.indexOf('-'))
-            || first.layout == (SHORT_YEAR_FLAG | SEPARATORS.indexOf('.'));
-    return first.fieldOrder == second.fieldOrder && !canBeCode ? Match.CERTAIN : Match.POSSIBLE;
+    return false;
   }
 
   /**
-   * Returns a bit set of the field orders in which two cells can be one date. A cell that fits only
-   * one order is always read in that order.
+   * Removes the readings in the bit set {@code orders}. If none would remain, it removes only those
+   * with the year first, because a column can mix the other two orders.
    */
-  public static int computeMatchingOrders(Value firstCell, Value secondCell) {
-    KeyDate first = parseCell(firstCell);
-    KeyDate second = parseCell(secondCell);
-    if (first == null || second == null) {
-      return 0;
-    }
-    return IntStream.of(DAY_FIRST, MONTH_FIRST)
-        .filter(order ->
-            !Collections.disjoint(first.listCandidates(order), second.listCandidates(order)))
-        .sum();
+  public KeyDate excludeOrders(int orders) {
+    int excluded = (getOrders() & ~orders) == 0 ? orders & YEAR_FIRST : orders;
+    List<Reading> remaining =
+        readings.stream().filter(reading -> (reading.order & excluded) == 0).toList();
+    return new KeyDate(layout, fields, remaining, isCode);
   }
 
-  /** Whether the year is from 1900 to 2099. */
-  public boolean hasPlausibleYear() {
-    int year = candidates.getFirst().getYear();
-    return year >= 1900 && year < 2100;
+  /** Returns the bit set of the field orders that do not fit, or 0 if the cell is no date. */
+  public int getExcludedOrders() {
+    return readings.isEmpty() ? 0 : ALL_ORDERS & ~getOrders();
   }
 
-  private List<LocalDateTime> listCandidates(int order) {
-    Month month = (order == DAY_FIRST ? candidates.getFirst() : candidates.getLast()).getMonth();
-    return candidates.stream().filter(time -> time.getMonth() == month).toList();
+  public boolean isInteger() {
+    return layout == SERIAL_LAYOUT || layout == COMPACT_LAYOUT;
   }
 
-  /** Returns a text that all candidates share: it omits the century and the field order. */
+  public boolean hasName() {
+    return (layout & (NAMED_FIRST_FLAG | NAMED_MIDDLE_FLAG)) != 0;
+  }
+
+  /** Returns a text that all readings share: it omits the century and the field order. */
   String formatInvariant() {
-    LocalDateTime time = candidates.getFirst();
-    int day = time.getDayOfMonth();
-    int month = time.getMonthValue();
-    return "\0date "
-        + (time.getYear() % 100)
-        + " "
-        + Math.min(day, month)
-        + " "
-        + Math.max(day, month)
-        + " "
-        + time.toLocalTime();
+    LocalDateTime time = readings.getFirst().time;
+    int[] numbers = {time.getYear() % 100, time.getMonthValue(), time.getDayOfMonth()};
+    Arrays.sort(numbers);
+    return "\0date " + Arrays.toString(numbers) + time.toLocalTime();
   }
 
-  /** {@code fields} is a match of {@link #DELIMITED_DATE}, which need not be a valid date. */
-  static int computeLayout(Matcher fields) {
-    int layout =
-        SEPARATORS.indexOf(fields.group("separator"))
-            | (isName(fields.group("first")) ? FIRST_NAMED_FLAG : 0)
-            | (isName(fields.group("second")) ? SECOND_NAMED_FLAG : 0);
-    if (fields.group("first").length() == 4 && !isName(fields.group("first"))) {
-      return layout | YEAR_FIRST_FLAG;
+  private int getOrders() {
+    int orders = 0;
+    for (Reading reading : readings) {
+      orders |= reading.order;
     }
-    return fields.group("third").length() == 4 ? layout : layout | SHORT_YEAR_FLAG;
+    return orders;
   }
 
-  private boolean isUnambiguous() {
-    return candidates.size() == 1 && layout != INTEGER_LAYOUT;
-  }
-
-  /** Excludes 1-13-20 and 13-1-20, which are more likely two codes. */
-  private static boolean hasBothOrders(int layout) {
-    return layout == SEPARATORS.indexOf('-')
-        || (layout & ~SHORT_YEAR_FLAG) == SEPARATORS.indexOf('/');
-  }
-
-  /** Reads a serial number such as 46053, or 20260131. */
-  private static @Nullable KeyDate parseInteger(BigDecimal value) {
-    int digitCount = value.precision() - value.scale();
-    if (value.scale() > 0 || (digitCount != 5 && digitCount != 8)) {
-      return null;
-    }
+  private static KeyDate parseInteger(BigDecimal value, String text) {
+    int digitCount = value.signum() > 0 ? value.precision() - value.scale() : 0;
     int number = value.intValue();
-    if (digitCount == 8 && (number < 1900_00_00 || number >= 2100_00_00)) {
+    List<Reading> readings = List.of();
+    if (digitCount == SERIAL_DIGITS) {
+      readings = List.of(new Reading(YEAR_FIRST, SERIAL_EPOCH.plusDays(number).atStartOfDay()));
+    } else if (digitCount == COMPACT_DIGITS && isPlausibleYear(number / 10_000)) {
+      String year = Integer.toString(number / 10_000);
+      readings = listReadings(YEAR_FIRST, year, number / 100 % 100, number % 100, Duration.ZERO);
+    }
+    return createDate(
+        digitCount == COMPACT_DIGITS ? COMPACT_LAYOUT : SERIAL_LAYOUT, List.of(), readings, text);
+  }
+
+  /** {@code match} is a match of {@link #DELIMITED_DATE}. */
+  static @Nullable KeyDate parseFields(Matcher match) {
+    String first = match.group("first");
+    String middle = Strings.nullToEmpty(match.group("middle"));
+    String last = match.group("last");
+    String separator = match.group("separator");
+    boolean hasName = isName(first) || isName(middle);
+    boolean startsWithYear = first.length() == 4 && !isName(first);
+    boolean hasLongYear = startsWithYear || last.length() == 4;
+    if (!hasName
+        && !(middle.isEmpty() ? hasLongYear : separator.equals(match.group("lastSeparator")))) {
       return null;
     }
-    List<LocalDate> dates =
-        digitCount == 5
-            ? List.of(SERIAL_EPOCH.plusDays(number))
-            : listValidDates(List.of(number / 10_000), number / 100 % 100, number % 100);
-    return createDate(INTEGER_LAYOUT, 0, dates, 0);
-  }
-
-  private static @Nullable KeyDate parseFields(Matcher fields) {
-    int layout = computeLayout(fields);
-    boolean isYearFirst = (layout & YEAR_FIRST_FLAG) != 0;
-    List<Integer> years = listYears(fields.group(isYearFirst ? "first" : "third"));
-    int left = parseField(fields.group(isYearFirst ? "second" : "first"));
-    int right = parseField(fields.group(isYearFirst ? "third" : "second"));
-    List<LocalDate> dayFirst = listValidDates(years, right, left);
-    List<LocalDate> monthFirst = listValidDates(years, left, right);
-    if (!hasBothOrders(layout)) {
-      boolean isMonthFirst = isYearFirst || (layout & FIRST_NAMED_FLAG) != 0;
-      return createDate(layout, 0, isMonthFirst ? monthFirst : dayFirst, parseTime(fields));
+    List<Integer> fields = List.of(parseField(first), parseField(middle), parseField(last));
+    Duration time = parseTime(match);
+    List<Reading> readings = new ArrayList<>();
+    if (middle.isEmpty()) {
+      readings.addAll(
+          startsWithYear
+              ? listReadings(YEAR_FIRST, first, fields.get(2), 1, time)
+              : listReadings(MONTH_FIRST, last, fields.get(0), 1, time));
     }
-    List<LocalDate> dates = new ArrayList<>(dayFirst);
-    dates.addAll(monthFirst);
-    int fieldOrder =
-        (monthFirst.isEmpty() ? DAY_FIRST : 0) | (dayFirst.isEmpty() ? MONTH_FIRST : 0);
-    return createDate(layout, fieldOrder, dates, parseTime(fields));
+    if (startsWithYear || (!hasName && last.length() == 2)) {
+      readings.addAll(listReadings(YEAR_FIRST, first, fields.get(1), fields.get(2), time));
+    }
+    if (!startsWithYear && !isName(first)) {
+      readings.addAll(listReadings(DAY_FIRST, last, fields.get(1), fields.get(0), time));
+    }
+    if (!startsWithYear && !isName(middle)) {
+      readings.addAll(listReadings(MONTH_FIRST, last, fields.get(0), fields.get(1), time));
+    }
+    int layout =
+        SEPARATORS.indexOf(separator.isEmpty() ? '\0' : separator.charAt(separator.length() - 1))
+            | (startsWithYear ? LONG_FIRST_FLAG : 0)
+            | (last.length() == 4 ? LONG_LAST_FLAG : 0)
+            | (isName(first) ? NAMED_FIRST_FLAG : 0)
+            | (isName(middle) ? NAMED_MIDDLE_FLAG : 0)
+            | (middle.isEmpty() ? NO_DAY_FLAG : 0);
+    return createDate(layout, fields, readings, match.group().substring(0, match.end("last")));
   }
 
-  private static @Nullable KeyDate createDate(
-      int layout, int fieldOrder, List<LocalDate> dates, int secondOfDay) {
-    return dates.isEmpty()
-        ? null
-        : new KeyDate(
-            layout,
-            fieldOrder,
-            dates.stream()
-                .distinct()
-                .map(date -> date.atStartOfDay().plusSeconds(secondOfDay))
-                .toList());
+  private static KeyDate createDate(
+      int layout, List<Integer> fields, List<Reading> readings, String text) {
+    boolean isDate = !readings.isEmpty() && isPlausibleYear(readings.getFirst().time.getYear());
+    return new KeyDate(layout, fields, readings, !isDate && !PLACEHOLDER.matcher(text).find());
+  }
+
+  private static boolean isPlausibleYear(int year) {
+    return year >= MIN_PLAUSIBLE_YEAR && year <= MAX_PLAUSIBLE_YEAR;
+  }
+
+  private static List<Reading> listReadings(
+      int order, String yearDigits, int month, int day, Duration time) {
+    List<Reading> readings = new ArrayList<>();
+    for (int year : listYears(yearDigits)) {
+      if (month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day)) {
+        readings.add(new Reading(order, LocalDate.of(year, month, day).atStartOfDay().plus(time)));
+      }
+    }
+    return readings;
   }
 
   private static List<Integer> listYears(String digits) {
@@ -224,41 +238,28 @@ public record KeyDate(int layout, int fieldOrder, List<LocalDateTime> candidates
     };
   }
 
-  private static List<LocalDate> listValidDates(List<Integer> years, int month, int day) {
-    return years.stream()
-        .filter(year -> month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day))
-        .map(year -> LocalDate.of(year, month, day))
-        .toList();
-  }
-
-  /** Returns the second of the day. */
-  private static int parseTime(Matcher fields) {
-    int hour = parseField(fields.group("hour"));
-    String period = fields.group("period");
+  private static Duration parseTime(Matcher match) {
+    int hour = parseField(match.group("hour"));
+    String period = match.group("period");
     if (period != null) {
-      hour = hour % 12 + (period.equals("P") ? 12 : 0);
+      hour = hour % 12 + ("Pp".contains(period) ? 12 : 0);
     }
-    return (hour * 60 + parseField(fields.group("minute"))) * 60
-        + parseField(fields.group("seconds"));
+    return Duration.ofHours(hour)
+        .plusMinutes(parseField(match.group("minute")))
+        .plusSeconds(parseField(match.group("second")))
+        .plusNanos(
+            parseField(Strings.padEnd(Strings.nullToEmpty(match.group("fraction")), 9, '0')));
   }
 
-  /** Returns a number or the number of an English month name, and otherwise 0. */
+  /** Returns a number or the number of a month name, and otherwise 0. */
   private static int parseField(@Nullable String field) {
-    if (field == null) {
+    if (field == null || field.isEmpty()) {
       return 0;
     }
-    if (!isName(field)) {
-      return Integer.parseInt(field);
-    }
-    for (Month month : Month.values()) {
-      if (month.name().startsWith(Ascii.toUpperCase(field))) {
-        return month.getValue();
-      }
-    }
-    return 0;
+    return isName(field) ? MonthNames.parseMonth(field) : Integer.parseInt(field);
   }
 
   static boolean isName(String field) {
-    return Character.isLetter(field.charAt(0));
+    return !field.isEmpty() && !Character.isDigit(field.charAt(0));
   }
 }

@@ -25,7 +25,6 @@ public final class KeyNotation {
     MIN_FRACTION_DIGITS,
     MIN_SUBSECOND_DIGITS,
     MIN_HOUR_DIGITS,
-    DATE_FIELD_ORDER,
     MONTH_NAME_STYLE,
     TIMESTAMP_LAYOUT,
     LETTER_CASE
@@ -35,13 +34,26 @@ public final class KeyNotation {
   private static final Pattern PLAIN_NUMBER =
       Pattern.compile("(?!-[0.]++$)-?(\\d++)(?:\\.(\\d++))?");
   private static final long NON_ISO_LAYOUT = -1;
+  private static final Pattern DATE_FIELD = Pattern.compile("\\d++|\\p{L}{3,}+");
+  private static final Pattern ENGLISH_MONTH =
+      Pattern.compile("(?i)jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec");
+
+  /** The lower bits of a column's flags are the field orders that one of its dates excludes. */
+  private static final int DELIMITED_DATE_FLAG = 8;
+
+  private static final int SERIAL_DATE_FLAG = 16;
+  private static final int COMPACT_DATE_FLAG = 32;
+  private static final int COMPACT_CODE_FLAG = 64;
 
   /** For each column and parameter, the minimum and the negated maximum. */
   private final long[] bounds;
 
+  private final long[] flags;
+
   public KeyNotation(int keyColumnCount) {
     bounds = new long[2 * PARAMETER_COUNT * keyColumnCount];
     Arrays.fill(bounds, Long.MIN_VALUE + 1);
+    flags = new long[keyColumnCount];
   }
 
   /** Adds a cell of the key column at {@code keyIndex}. */
@@ -59,7 +71,14 @@ public final class KeyNotation {
       addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, length, bytes[offset] == '0');
       addFraction(keyIndex, Parameter.MIN_FRACTION_DIGITS, "");
       addNonIsoLayout(keyIndex);
-    } else if (canStartTypedText(bytes[offset])) {
+      if (length == KeyDate.SERIAL_DIGITS) {
+        flags[keyIndex] |= SERIAL_DATE_FLAG;
+      } else if (length == KeyDate.COMPACT_DIGITS && (flags[keyIndex] & COMPACT_CODE_FLAG) == 0) {
+        KeyDate date =
+            KeyDate.parseCell(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
+        flags[keyIndex] |= date == null || date.isCode() ? COMPACT_CODE_FLAG : COMPACT_DATE_FLAG;
+      }
+    } else if (canStartTypedText(bytes[offset]) || canEndWithYear(bytes, offset, length)) {
       addText(keyIndex, new String(bytes, offset, length, UTF_8));
     }
   }
@@ -67,16 +86,33 @@ public final class KeyNotation {
   /** Adds the cells of the notation that has returned {@code otherBounds}. */
   public void addBounds(List<Long> otherBounds) {
     Arrays.setAll(bounds, index -> Math.max(bounds[index], otherBounds.get(index)));
+    Arrays.setAll(flags, index -> flags[index] | otherBounds.get(bounds.length + index));
   }
 
   public List<Long> getBounds() {
-    return List.copyOf(Longs.asList(bounds));
+    return List.copyOf(Longs.asList(Longs.concat(bounds, flags)));
   }
 
   /** Whether each column has a format that writes all of its cells. */
   public boolean isUniform() {
     return IntStream.range(0, bounds.length / 2)
-        .allMatch(range -> bounds[2 * range] <= -bounds[2 * range + 1]);
+            .allMatch(range -> bounds[2 * range] <= -bounds[2 * range + 1])
+        && Arrays.stream(flags).allMatch(KeyNotation::hasOneDateReading);
+  }
+
+  /** Whether exactly one field order fits, and the integers are not dates of both kinds. */
+  private static boolean hasOneDateReading(long flags) {
+    long integerFlags = flags & (SERIAL_DATE_FLAG | COMPACT_DATE_FLAG | COMPACT_CODE_FLAG);
+    return integerFlags != (SERIAL_DATE_FLAG | COMPACT_DATE_FLAG)
+        && ((flags & DELIMITED_DATE_FLAG) == 0 || Long.bitCount(KeyDate.ALL_ORDERS & ~flags) == 1);
+  }
+
+  private static boolean canEndWithYear(byte[] bytes, int offset, int length) {
+    int digitCount = 0;
+    while (digitCount < length && Character.isDigit(bytes[offset + length - 1 - digitCount])) {
+      digitCount++;
+    }
+    return digitCount == 2 || digitCount == 4;
   }
 
   private static boolean canStartTypedText(byte first) {
@@ -98,17 +134,14 @@ public final class KeyNotation {
     Matcher date = KeyDate.DELIMITED_DATE.matcher(text);
     boolean hasKnownFormat = text.equals(cell);
     if (timestamp.matches()) {
-      byte[] layout =
-          String.join("|", timestamp.group(1), timestamp.group(2), timestamp.group(4))
-              .getBytes(UTF_8);
-      long layoutHash = Hashes.hashStable(layout, 0, layout.length) >>> 1;
-      restrictRange(keyIndex, Parameter.TIMESTAMP_LAYOUT, layoutHash, layoutHash);
+      addLayout(
+          keyIndex, String.join("|", timestamp.group(1), timestamp.group(2), timestamp.group(4)));
       addFraction(
           keyIndex, Parameter.MIN_SUBSECOND_DIGITS, Strings.nullToEmpty(timestamp.group(3)));
     } else if (KeySpellings.CASE_INSENSITIVE_TEXT.matcher(text).matches()) {
       addLetterCase(keyIndex, text);
     } else if (date.matches()) {
-      addDate(keyIndex, date);
+      hasKnownFormat &= addDate(keyIndex, date);
     } else if (KeySpellings.SPREADSHEET_DATE.matcher(cell).matches()) {
       addNonIsoLayout(keyIndex);
     } else {
@@ -119,35 +152,48 @@ public final class KeyNotation {
     }
   }
 
-  private void addDate(int keyIndex, Matcher fields) {
-    long layout = KeyDate.computeLayout(fields);
-    for (String group : List.of("hour", "seconds", "period")) {
-      layout = 2 * layout + (fields.group(group) == null ? 0 : 1);
+  /** Returns false if the month has a name that the parameters do not describe. */
+  private boolean addDate(int keyIndex, Matcher match) {
+    KeyDate date = KeyDate.parseFields(match);
+    if (date == null
+        || (date.readings().isEmpty() && (date.hasName() || match.group("middle") == null))) {
+      return true;
     }
-    restrictRange(keyIndex, Parameter.TIMESTAMP_LAYOUT, layout, layout);
-    KeyDate date = KeyDate.parseCell(Value.of(fields.group()));
-    if (date != null && date.fieldOrder() != 0) {
-      restrictRange(keyIndex, Parameter.DATE_FIELD_ORDER, date.fieldOrder(), date.fieldOrder());
+    addLayout(keyIndex, date.layout() + DATE_FIELD.matcher(match.group()).replaceAll("#"));
+    if (!date.readings().isEmpty()) {
+      flags[keyIndex] |= DELIMITED_DATE_FLAG | date.getExcludedOrders();
     }
-    String first = fields.group("first");
-    boolean isYearFirst = first.length() == 4 && !KeyDate.isName(first);
-    for (String field :
-        List.of(fields.group("second"), isYearFirst ? fields.group("third") : first)) {
-      if (!KeyDate.isName(field)) {
-        addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, field.length(), field.startsWith("0"));
-      } else if (date != null) {
-        // Distinguishes Jan, JAN, jan and January.
-        int style =
-            (field.length() > 3 ? 4 : 0)
-                + (Ascii.isUpperCase(field.charAt(0)) ? 2 : 0)
-                + (Ascii.isUpperCase(field.charAt(1)) ? 1 : 0);
-        restrictRange(keyIndex, Parameter.MONTH_NAME_STYLE, style, style);
-      }
-    }
-    String hour = fields.group("hour");
+    String hour = match.group("hour");
     if (hour != null) {
       addDigits(keyIndex, Parameter.MIN_HOUR_DIGITS, hour.length(), hour.startsWith("0"));
+      addFraction(
+          keyIndex, Parameter.MIN_SUBSECOND_DIGITS, Strings.nullToEmpty(match.group("fraction")));
     }
+    String first = match.group("first");
+    boolean isYearFirst = first.length() == 4 && !KeyDate.isName(first);
+    boolean hasKnownFormat = true;
+    for (String field :
+        List.of(
+            Strings.nullToEmpty(match.group("middle")),
+            isYearFirst ? match.group("last") : first)) {
+      if (KeyDate.isName(field)) {
+        hasKnownFormat &= ENGLISH_MONTH.matcher(field).matches();
+        // Distinguishes Jan, JAN and jan.
+        int style =
+            (Ascii.isUpperCase(field.charAt(0)) ? 2 : 0)
+                + (Ascii.isUpperCase(field.charAt(1)) ? 1 : 0);
+        restrictRange(keyIndex, Parameter.MONTH_NAME_STYLE, style, style);
+      } else if (!field.isEmpty()) {
+        addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, field.length(), field.startsWith("0"));
+      }
+    }
+    return hasKnownFormat;
+  }
+
+  private void addLayout(int keyIndex, String layout) {
+    byte[] bytes = layout.getBytes(UTF_8);
+    long hash = Hashes.hashStable(bytes, 0, bytes.length) >>> 1;
+    restrictRange(keyIndex, Parameter.TIMESTAMP_LAYOUT, hash, hash);
   }
 
   /** A date of a spreadsheet has no format in common with one of ISO 8601. */

@@ -38,7 +38,8 @@ public final class KeySpellings {
           "\\d{4}-\\d\\d-\\d\\d(?:([Tt ])\\d\\d:\\d\\d(?:(:)\\d\\d(?:\\.(\\d++))?)?(.*))?");
 
   /** Its groups are the day and the month, in either order, and the year. */
-  private static final Pattern SLASHED_DATE = Pattern.compile("(\\d\\d?)/(\\d\\d?)/(\\d{4})");
+  private static final Pattern SLASHED_DATE =
+      Pattern.compile("(\\d\\d?)/(\\d\\d?)/(\\d\\d|\\d{4})");
 
   static final Pattern CASE_INSENSITIVE_TEXT =
       Pattern.compile("\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|(?i:true|false)");
@@ -82,7 +83,10 @@ public final class KeySpellings {
   public static long hashCell(Value cell) {
     KeyDate date = KeyDate.parseCell(cell);
     byte[] bytes =
-        (date == null ? canonicalizeCell(cell) : Value.of(date.formatInvariant())).getBytes();
+        (date == null || date.readings().isEmpty()
+                ? canonicalizeCell(cell)
+                : Value.of(date.formatInvariant()))
+            .getBytes();
     return Hashes.hashStable(bytes, 0, bytes.length);
   }
 

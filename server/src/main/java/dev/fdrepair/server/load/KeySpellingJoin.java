@@ -6,6 +6,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.load.DateKeyComparison;
 import dev.fdrepair.client.load.KeySpellingCheck;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.SpellingDifferences;
@@ -26,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the keys of all shards that are spellings of each other, within one shard's share of the
@@ -48,21 +51,28 @@ final class KeySpellingJoin {
   private final MemoryAccount memory;
   private final long bytesPerKey;
   private final boolean joinsStoredKeys;
+  private final List<DateKeyComparison> dateComparisons;
   private final SpellingDifferences differences = new SpellingDifferences();
 
-  private record ParsedKey(ComparedKey message, List<Value> cells, List<Value> canonicalCells) {}
+  private record ParsedKey(
+      ComparedKey message,
+      List<Value> cells,
+      List<Value> canonicalCells,
+      List<Optional<KeyDate>> dates) {}
 
   KeySpellingJoin(
-      LoadContext context,
-      AttemptId id,
-      MemoryAccount memory,
-      int keyColumnCount,
-      boolean joinsStoredKeys) {
+      LoadContext context, AttemptId id, MemoryAccount memory, KeyCheckRequest request) {
     this.context = context;
     this.id = id;
     this.memory = memory;
-    this.joinsStoredKeys = joinsStoredKeys;
-    bytesPerKey = BYTES_PER_CELL * keyColumnCount;
+    joinsStoredKeys = request.getJoinsStoredKeys();
+    dateComparisons =
+        IntStream.range(0, request.getStoredColumnsCount())
+            .mapToObj(keyIndex ->
+                new DateKeyComparison(
+                    request.getStoredColumns(keyIndex), request.getLoadedColumns(keyIndex)))
+            .toList();
+    bytesPerKey = BYTES_PER_CELL * dateComparisons.size();
   }
 
   static List<ByteString> encodeKey(List<Value> key) {
@@ -144,19 +154,16 @@ final class KeySpellingJoin {
         responses.add(readIndex(shard, request));
       }
     }
-    ListMultimap<List<Long>, ParsedKey> keysByHashes =
+    ListMultimap<List<Long>, ComparedKey> keysByHashes =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (KeyCheckResponse response : context.calls().awaitAll(responses)) {
       for (ComparedKey key : response.getKeysList()) {
-        List<Value> cells =
-            key.getCellsList().stream().map(cell -> Value.wrap(cell.toByteArray())).toList();
-        keysByHashes.put(
-            cells.stream().map(KeySpellings::hashCell).toList(),
-            new ParsedKey(key, cells, cells.stream().map(KeySpellings::canonicalizeCell).toList()));
+        keysByHashes.put(decodeKey(key).stream().map(KeySpellings::hashCell).toList(), key);
       }
     }
-    for (List<ParsedKey> spellings : Multimaps.asMap(keysByHashes).values()) {
-      spellings.sort(Comparator.comparing(key -> !key.message.getStored()));
+    for (List<ComparedKey> keys : Multimaps.asMap(keysByHashes).values()) {
+      keys.sort(Comparator.comparing(key -> !key.getStored()));
+      List<ParsedKey> spellings = keys.stream().map(KeySpellingJoin::parseKey).toList();
       for (int index = 1; index < spellings.size(); index++) {
         for (ParsedKey earlier : spellings.subList(0, index)) {
           comparePair(earlier, spellings.get(index));
@@ -165,43 +172,65 @@ final class KeySpellingJoin {
     }
   }
 
+  private static List<Value> decodeKey(ComparedKey key) {
+    return key.getCellsList().stream().map(cell -> Value.wrap(cell.toByteArray())).toList();
+  }
+
+  private static ParsedKey parseKey(ComparedKey key) {
+    List<Value> cells = decodeKey(key);
+    return new ParsedKey(
+        key,
+        cells,
+        cells.stream().map(KeySpellings::canonicalizeCell).toList(),
+        cells.stream().map(cell -> Optional.ofNullable(KeyDate.parseCell(cell))).toList());
+  }
+
   /** If only one of the keys is stored, it is {@code first}. */
   private void comparePair(ParsedKey first, ParsedKey second) {
-    List<Integer> differingIndexes = new ArrayList<>();
-    List<Integer> ambiguousIndexes = new ArrayList<>();
+    List<SpellingDifference> columns = new ArrayList<>();
     for (int keyIndex = 0; keyIndex < first.cells.size(); keyIndex++) {
       if (!first.cells.get(keyIndex).equals(second.cells.get(keyIndex))) {
-        differingIndexes.add(keyIndex);
-      }
-      if (!first.canonicalCells.get(keyIndex).equals(second.canonicalCells.get(keyIndex))) {
-        KeyDate.Match match =
-            KeyDate.compareCells(first.cells.get(keyIndex), second.cells.get(keyIndex));
-        if (match == KeyDate.Match.NONE) {
+        SpellingDifference.Kind kind = compareCells(first, second, keyIndex);
+        if (kind == null) {
           return;
         }
-        if (match == KeyDate.Match.POSSIBLE) {
-          ambiguousIndexes.add(keyIndex);
-        }
+        columns.add(describePair(first.message, second.message, keyIndex, kind));
       }
     }
-    boolean isAmbiguous = !ambiguousIndexes.isEmpty();
-    for (int keyIndex : isAmbiguous ? ambiguousIndexes : differingIndexes) {
-      differences.addDifference(describePair(first.message, second.message, keyIndex, isAmbiguous));
+    List<SpellingDifference> unlikelyDates =
+        columns.stream()
+            .filter(column -> column.getKind() == SpellingDifference.Kind.UNLIKELY_DATE)
+            .toList();
+    (unlikelyDates.isEmpty() ? columns : unlikelyDates).forEach(differences::addDifference);
+  }
+
+  /** Returns null if the cells at {@code keyIndex} have different values. */
+  private SpellingDifference.@Nullable Kind compareCells(
+      ParsedKey first, ParsedKey second, int keyIndex) {
+    if (first.canonicalCells.get(keyIndex).equals(second.canonicalCells.get(keyIndex))) {
+      return classifyDifference(
+          first.cells.get(keyIndex).toString(), second.cells.get(keyIndex).toString());
     }
+    Optional<KeyDate> firstDate = first.dates.get(keyIndex);
+    Optional<KeyDate> secondDate = second.dates.get(keyIndex);
+    return firstDate.isEmpty() || secondDate.isEmpty()
+        ? null
+        : dateComparisons
+            .get(keyIndex)
+            .compareDates(
+                firstDate.get(),
+                first.message.getStored(),
+                secondDate.get(),
+                second.message.getStored());
   }
 
   private static SpellingDifference describePair(
-      ComparedKey first, ComparedKey second, int keyIndex, boolean isAmbiguous) {
+      ComparedKey first, ComparedKey second, int keyIndex, SpellingDifference.Kind kind) {
     String firstText = first.getCells(keyIndex).toStringUtf8();
     String secondText = second.getCells(keyIndex).toStringUtf8();
     long cellPairHash = hashText(first.getCells(keyIndex)) + hashText(second.getCells(keyIndex));
     SpellingDifference.Builder difference =
-        SpellingDifference.newBuilder()
-            .setKeyIndex(keyIndex)
-            .setKind(
-                isAmbiguous
-                    ? SpellingDifference.Kind.AMBIGUOUS_DATE
-                    : classifyDifference(firstText, secondText));
+        SpellingDifference.newBuilder().setKeyIndex(keyIndex).setKind(kind);
     if (second.getStored() || first.getLoaded()) {
       return difference
           .setDistinctPairCount(1)
@@ -209,10 +238,6 @@ final class KeySpellingJoin {
           .setHasStoredPair(second.getStored())
           .setHasLoadedPair(first.getLoaded() && second.getLoaded())
           .build();
-    }
-    if (isAmbiguous) {
-      difference.setMatchingFieldOrders(
-          KeyDate.computeMatchingOrders(Value.of(firstText), Value.of(secondText)));
     }
     return difference
         .setConflictCount(1)

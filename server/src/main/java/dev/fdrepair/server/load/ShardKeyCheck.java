@@ -124,8 +124,7 @@ final class ShardKeyCheck {
       return KeyCheckResponse.newBuilder()
           .setDone(true)
           .addAllDifferences(
-              new KeySpellingJoin(
-                      context, id, joinMemory, keyColumnCount, request.getJoinsStoredKeys())
+              new KeySpellingJoin(context, id, joinMemory, request)
                   .findDifferences(request.getShard(), request.getJoinedKeyCount()))
           .build();
     }

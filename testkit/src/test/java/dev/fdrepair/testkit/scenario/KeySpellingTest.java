@@ -1,9 +1,7 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.load.LoadRequest;
@@ -14,7 +12,11 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.testkit.history.ListRowSource;
+import java.time.LocalDate;
+import java.time.Period;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +69,12 @@ class KeySpellingTest {
     "31/01/2026 12/31/2026, 01/31/2026, another row",
     "2026-01-02 1/31/2026, 1/2/2026, another row",
     "1/31/2026 12/31/9999 unknown 0, 1/31/26, can be one date",
+    "46053 46024, 20260131 46054, can be one date",
+    "20260131 99999999 0, 46053, can be one date",
+    "1-13-20, 13-1-20, can be one date",
+    "31/01/26, 31/01/2026 00/00/0000 31/12/9999 31/13/2026, can be one date",
+    "11/13/01 13/13/01 13/14/01, 11/13/2001 13/13/01 13/14/01, can be one date",
+    "01/13/01 13/13/01 13/14/01, 1/13/01 13/13/01 13/14/01, another row",
     "1 2, 3.0 4.0, integers like"
   })
   void refusesAnotherSpelling(String storedKeys, String feedKeys, String expectedMessage) {
@@ -90,8 +98,13 @@ class KeySpellingTest {
     "01.02.2026 unknown 7, 02.01.2026, 0",
     "2026-01-02 1/31/2026, 2026-02-01, 0",
     "1/2/2026 2025-12-31, 2/1/2026, 0",
-    "46053 46024 1.0, 20260131 46054, 0",
-    "1.13.20 1-13-20, 13.1.20 13-1-20, 0",
+    "46053 46024, 20260131 20260132 46054, 0",
+    "46053 46024 1.0 2, 20260131 46054, 1",
+    "1.13.20 1.2.3 1.2.4, 13.1.20, 1",
+    "26/01/25 31/12/25, 25/01/26, 0",
+    "05/02/30, 30/02/05 30/01/40, 1",
+    "2026-01-01, 2026-01 Feb-26, 0",
+    "SEP-10 ABC-10 XYZ-10, SET-10, 1",
     "2026-01-02 1/31/2026, 2/1/2026, 1",
     "1.10 2.10 3.2, 1.1 2.1 3.10, 1",
     "1 01 3 04 5, 2 02 03 4 05, 1",
@@ -129,7 +142,7 @@ class KeySpellingTest {
   }
 
   @Test
-  void acceptsAtMostOneDateConflictPerNonDateRow() {
+  void rowsOfAnotherFormJustifyNoDateConflict() {
     var _ =
         loadCompositeKeys(
             IntStream.rangeClosed(13, 30)
@@ -142,8 +155,8 @@ class KeySpellingTest {
 
     assertThatThrownBy(() -> loadCompositeKeys(feedKeys.toArray(String[]::new)))
         .hasMessageContaining("(19 in all)");
-    assertThat(loadCompositeKeys(feedKeys.subList(0, 18).toArray(String[]::new)).notices())
-        .hasSize(1);
+    assertThatThrownBy(() -> loadCompositeKeys(feedKeys.getFirst()))
+        .hasMessageContaining("(1 in all)");
   }
 
   @ParameterizedTest
@@ -152,7 +165,13 @@ class KeySpellingTest {
     "2026-01-31, 01.31.2026",
     "2026-01-31, 31-Ene-26",
     "2026-01-31, 31JAN2026",
+    "2026-01-31, 01-31-26",
+    "2026-03-31, 31. März 2026",
+    "31-janv.-26, 'January 31, 2026'",
+    "2026-01-31 22:00:00.25, 31JAN2026:22:00:00.250",
+    "2026-01-31 22:00:00, 2026-01-31 10:00 p.m.",
     "2026-01, Jan-26",
+    "01/2026, JAN2026",
     "20260131, 46053",
     "1/31/2026 10:00:00.000, 1/31/2026 10:00",
     "1/31/2026 10:00 am, 1/31/2026 10:00"
@@ -160,24 +179,52 @@ class KeySpellingTest {
   void refusesARareDateFormatInSomeRows(String storedKey, String feedKey) {
     var _ = loadKeys(storedKey);
 
-    expectFailure(
-        "to raise a throwable",
-        () ->
-            assertThatThrownBy(() -> loadKeys("2026-02-01", feedKey))
-                .hasMessageContaining("another row"));
+    assertThatThrownBy(() -> loadKeys("2026-02-01", feedKey)).hasMessageContaining("another row");
+    assertThatThrownBy(() -> loadKeys(feedKey)).hasMessageContaining("another row");
   }
 
   @Test
   void acceptsNewCodesIfAllStoredCodesAreValidDates() {
     var _ = loadKeys(createBinCodes(1, 12));
 
-    expectFailure(
-        "although both can be one date",
-        () -> assertThatCode(() -> loadKeys(createBinCodes(13, 13))).doesNotThrowAnyException());
+    assertThat(loadKeys(createBinCodes(13, 13)).notices()).hasSize(1);
+    assertThat(loadKeys("14/11/01").notices()).hasSize(1);
+    assertThat(readKeys()).hasSize(13 * 20 + 1);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%02d.01.1899", "Total 2026-%02d"})
+  @CsvSource({"dd/MM/yy, yy/MM/dd, P1D", "yy.MM.dd, dd.MM.yy, P1D", "dd/MM/yyyy, MM/dd/yyyy, P1M"})
+  void refusesSwappedFieldsThatAlsoFitTheStoredOrder(
+      String storedFormat, String feedFormat, Period step) {
+    var _ = loadKeys(formatDates(storedFormat, "2025-01-01", "2027-01-01", step));
+
+    assertThatThrownBy(() -> loadKeys(formatDates(feedFormat, "2026-01-01", "2027-02-01", step)))
+        .hasMessageContaining("can be one date");
+  }
+
+  @Test
+  void refusesAWeekOfDaysInTheFieldOfTheYear() {
+    var _ = loadKeys(formatDates("dd/MM/yy", "2026-01-01", "2027-01-01", Period.ofDays(1)));
+    String[] feedKeys = formatDates("yy/MM/dd", "2026-12-28", "2027-01-04", Period.ofDays(1));
+
+    assertThatThrownBy(() -> loadKeys(feedKeys)).hasMessageContaining("(4 in all)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dd/MM/yy", "yy/MM/dd", "M/d/yy", "dd.MM.yyyy", "dd-MMM-yy"})
+  void acceptsLaterDatesInTheStoredFormat(String format) {
+    List<String> limits =
+        List.of("2010-01-01", "2026-01-25", "2026-01-26", "2026-03-01", "2026-03-03", "2028-01-01");
+    for (int index = 1; index < limits.size(); index++) {
+      String[] keys =
+          formatDates(format, limits.get(index - 1), limits.get(index), Period.ofDays(1));
+
+      assertThat(loadKeys(keys).notices()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%02d.01.1899", "Total 2026-%02d", "2026%02d"})
   void refusesATwoDigitYearBesideOldDatesOrSubtotals(String storedFormat) {
     var _ =
         loadKeys(
@@ -186,9 +233,7 @@ class KeySpellingTest {
                     IntStream.rangeClosed(1, 8).mapToObj(storedFormat::formatted))
                 .toArray(String[]::new));
 
-    expectFailure(
-        "to raise a throwable",
-        () -> assertThatThrownBy(() -> loadKeys("31.01.26")).hasMessageContaining("another row"));
+    assertThatThrownBy(() -> loadKeys("31.01.26")).hasMessageContaining("another row");
   }
 
   @Test
@@ -252,6 +297,13 @@ class KeySpellingTest {
         .hasMessageContainingAll("row 2", "'99999.0'");
     assertThat(fixture.cluster.getProcess(nodeId).isAlive()).isFalse();
     assertThat(loadKeys("1", "99999.0", "-1").notices()).isEmpty();
+  }
+
+  private static String[] formatDates(String format, String start, String end, Period step) {
+    return LocalDate.parse(start)
+        .datesUntil(LocalDate.parse(end), step)
+        .map(DateTimeFormatter.ofPattern(format, Locale.US)::format)
+        .toArray(String[]::new);
   }
 
   /** Returns {@code aisle/rack/level} codes with 20 racks per aisle and one level. */
