@@ -1,29 +1,50 @@
-# Shards wait after a restart within 4 s of another node's death (open)
+# Shards wait after a restart within 4 s of another node's death (fixed for a killed process; open for a lost machine)
 
 **Found by** the developers, and scripted by the tester of storage and replication: node 3 of five is killed, and node 4 restarts a
-second later. Their common shards have no leader until node 3 runs again, with any disk.
+second later. Their common shards had no leader until node 3 ran again.
 
-**Why the window cannot be closed.** Take voters A, B and C. Assume that messages can be lost, that no clock affects safety, and that a
-crash leaves only the disk, as a power loss does. No protocol then has all of:
+**Cause.** A replica needs a [fence](restart-beside-dead-node.md) to restart beside a dead node. It created one only after two periodic
+pings had failed, although a running host closes the connections of a killed process at once.
 
-- (R1) C dies, and A crashes before it has told anyone. After A's restart, A and B accept writes.
+**Fix.** The transport reports each closed connection. The node then pings that peer, and its replicas fence the peer if the ping is
+refused. Only the time of the fence changes. Its safety argument assumes nothing about the failure detector, so it holds for a fence that
+is created at any time, even of a running node. A replica with an old or empty disk still votes only for a log that reaches the fence's.
+
+**Cost.** One ping per closed connection. Every restart of a node now creates fences, even one that takes under 2 s, and its peers lift
+them within two maintenance periods of its return.
+
+## Why the rest has no safe fix
+
+Take voters A, B and C. Assume that messages can be lost, that no clock affects safety, and that a node keeps nothing but its data
+directory across a restart. No protocol then has all of:
+
+- (R1) C dies, and A stops before it has told anyone. After A's restart, A and B accept writes.
 - (R2) A and C acknowledge a write without hearing from any other node.
 - (S) An acknowledged write survives one old disk.
 
-Compare two executions that are equal up to a time t. In the first, C dies and A crashes at t. In the second, A's disk is copied at t,
-and all later messages from A and C to other nodes are lost. By R2 they acknowledge a write w. Then C dies, and A restarts from the copy.
-Every living node has the same disk and has received the same messages in both. By R1, A and B accept writes in the first, so they do in
-the second, where neither has w. That contradicts S.
+R2 is the promise that two of three replicas suffice, and S is the promise about old disks. Compare two histories that are equal up to a time t:
 
-R2 is the promise that two of three replicas suffice, and S is the promise about old disks. The proof does not fix the window's length.
+1. C dies and A stops at t. A restarts with its disk.
+2. A's disk is copied at t, and all later messages from A and C to other nodes are lost. By R2 they acknowledge a write w. Then C dies
+   and A stops, each in the same way as in 1. A restarts with the copy.
 
-| Option | Result |
+Every living node has the same disk and has received the same messages in both. If A and B accept writes or answer reads in 1, they do in
+2, where neither has w. That contradicts S. A refused connection does not help after A's restart, because C's host refuses in both.
+
+So A must tell another node between C's death and its own stop. The variants differ only in when it can:
+
+| C's end | A's fence exists after | Why not sooner |
+|---|---|---|
+| Its process ends on a running host | A few round trips and a write of the metadata; within 50 ms in the simulator | That is the time to tell the holders. Two processes that are killed together are history 1. |
+| Its machine is lost, paused or cut off | Up to 4 s | A gets no signal, and until a timeout C looks slow. |
+| Any, in a cluster of three nodes | A's SIGTERM | There is [no witness](restart-beside-dead-node.md#three-nodes-impossible-after-a-crash). |
+
+| Rejected option | Reason |
 |---|---|
-| Fence at the first refused connection | Safe, but not built. Only a running host refuses, and the group resumes anyway when that host restarts its node. A lost machine needs the timeout. |
-| A shorter timeout | Safe, but not built. It fences nodes that are only slow, and a window remains. |
-| A third node witnesses every write | It gives up R2, and adds a message to every write. |
-| Keep the term and the log end in the host's shared memory | Not built. It escapes the proof for a killed process, but not for a reboot. The record is stale after a run in another container or on another host, and would then vouch for an old disk. |
+| A shorter timeout | It is safe, but fences nodes that are only slow, and any timeout leaves a window. |
+| A third node witnesses every write | It gives up R2. |
+| Keep the term and the log end in the host's shared memory | It drops the last assumption, and does nothing for a reboot or a new container. The record is a second store that can be old too: restoring a virtual machine's snapshot restores both, which is history 2. |
 
-[restart-beside-dead-node.md](restart-beside-dead-node.md) has the protocol.
-
-**Test.** `SecondFaultTest.restartBeforeTheDeadNodeIsFenced` is expected to fail.
+**Tests.** `SecondFaultTest.restartSoonAfterAnotherProcessIsKilled` and `FenceTest.killedProcessIsFencedWithoutATimeout` fail without the fix.
+`FenceTest.fenceOfAKilledProcessKeepsAStaleDiskFromElectingALaggingReplica` checks old and empty disks.
+`SecondFaultTest.restartBeforeALostMachineIsFenced` is expected to fail.

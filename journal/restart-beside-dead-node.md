@@ -140,7 +140,7 @@ snapshot. That list is committed, so any later addition has a greater position.
 ## What still waits
 
 - Two members of a group are silent, which only a five-member controller survives, and a third restarts.
-- A restarts within about 4 s of C's death, before the fence exists.
+- A restarts within about 4 s of C's death, before the fence exists. A killed process is [fenced at once](bug-restart-before-fence.md).
 - A holder restarts while A is down. That includes a power loss of the whole cluster.
 
 With four nodes or more, each of these can begin only until C has been removed, a minute after its

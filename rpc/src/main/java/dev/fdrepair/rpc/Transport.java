@@ -3,6 +3,7 @@ package dev.fdrepair.rpc;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Sends requests to nodes. All methods are thread-safe and return at once. Messages can be lost or
@@ -27,6 +28,12 @@ public interface Transport extends AutoCloseable {
    * answers, so this succeeds even while its process is paused or overloaded.
    */
   CompletableFuture<?> probeHost(int nodeId, Duration timeout);
+
+  /**
+   * Sets the listener that receives a node's id when an established connection to that node closes.
+   * It runs on a network thread, and must not block.
+   */
+  void setDisconnectionListener(IntConsumer listener);
 
   /** Directs later requests for {@code nodeId} to {@code address}. */
   void setAddress(int nodeId, NodeAddress address);

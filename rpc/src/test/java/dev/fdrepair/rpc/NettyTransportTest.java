@@ -97,6 +97,21 @@ class NettyTransportTest {
   }
 
   @Test
+  void closedConnectionIsReportedWithoutAPendingCall() throws IOException {
+    startCluster("127.0.0.1");
+    Transport client = cluster.connectClient(Role.WRITER);
+    var disconnectedNode = new CompletableFuture<Integer>();
+    client.setDisconnectionListener(disconnectedNode::complete);
+    assertThat(client.call(0, ECHO, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    assertThat(disconnectedNode).isNotDone();
+
+    cluster.transports.getFirst().close();
+
+    assertThat(disconnectedNode).succeedsWithin(TIMEOUT).isEqualTo(0);
+    assertFailure(client.call(0, ECHO, REQUEST, TIMEOUT), ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void blockedLookupOfOneNodeDoesNotDelayCallsToAnother() throws Exception {
     startCluster(TLS_HOST);
     Transport client = cluster.connectClient(Role.WRITER);

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ public final class NettyTransport implements Transport {
   private final NodeAddresses addresses;
   private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
   private final AtomicInteger callCount = new AtomicInteger();
+  private volatile IntConsumer disconnectionListener = _ -> {};
 
   private record LocalNode(int nodeId, Dispatcher dispatcher) {}
 
@@ -151,6 +153,11 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public void setDisconnectionListener(IntConsumer listener) {
+    disconnectionListener = listener;
+  }
+
+  @Override
   public TrafficCount getTrafficCount(TrafficClass trafficClass) {
     return resources.getCounter(trafficClass).getCount();
   }
@@ -162,6 +169,7 @@ public final class NettyTransport implements Transport {
 
   @Override
   public void close() {
+    disconnectionListener = _ -> {};
     resources.close();
   }
 
@@ -220,7 +228,9 @@ public final class NettyTransport implements Transport {
 
   private OutboundConnection openConnection(Route route) {
     EventLoop eventLoop = resources.getGroup(route.trafficClass()).next();
-    var connection = new OutboundConnection(route, addresses, eventLoop);
+    var connection =
+        new OutboundConnection(
+            route, addresses, eventLoop, nodeId -> disconnectionListener.accept(nodeId));
     eventLoop.execute(() -> connection.connect(resources, authenticator, role));
     return connection;
   }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final NodeAddresses addresses;
   private final NodeAddress address;
   private final EventLoop eventLoop;
+  private final IntConsumer disconnectionListener;
   private final Map<Integer, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
   private final List<ByteBuf> queuedFrames = new ArrayList<>();
   private @Nullable Channel channel;
@@ -58,11 +60,16 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
     CLOSED
   }
 
-  OutboundConnection(Route route, NodeAddresses addresses, EventLoop eventLoop) {
+  OutboundConnection(
+      Route route,
+      NodeAddresses addresses,
+      EventLoop eventLoop,
+      IntConsumer disconnectionListener) {
     this.route = route;
     this.addresses = addresses;
     this.address = addresses.getAddress(route.nodeId());
     this.eventLoop = eventLoop;
+    this.disconnectionListener = disconnectionListener;
   }
 
   EventLoop getEventLoop() {
@@ -162,11 +169,15 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
       connectFailure = failure;
       addresses.setReachable(address, false);
     }
+    boolean wasOpen = state == State.OPEN;
     state = State.CLOSED;
     queuedFrames.clear();
     pendingCalls.values().forEach(call -> call.response().completeExceptionally(failure));
     if (channel != null) {
       channel.close();
+    }
+    if (wasOpen) {
+      disconnectionListener.accept(route.nodeId());
     }
   }
 

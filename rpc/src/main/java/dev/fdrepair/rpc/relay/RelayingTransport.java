@@ -13,6 +13,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** A transport that reaches a node through another one while the direct link is broken. */
 public final class RelayingTransport implements Transport {
@@ -76,6 +77,11 @@ public final class RelayingTransport implements Transport {
   @Override
   public void setAddress(int nodeId, NodeAddress address) {
     directTransport.setAddress(nodeId, address);
+  }
+
+  @Override
+  public void setDisconnectionListener(IntConsumer listener) {
+    directTransport.setDisconnectionListener(listener);
   }
 
   @Override

@@ -25,7 +25,8 @@ class OutboundConnectionTest {
         new OutboundConnection(
             new Route(0, method.trafficClass()),
             new NodeAddresses(config),
-            new EmbeddedChannel().eventLoop());
+            new EmbeddedChannel().eventLoop(),
+            _ -> {});
     var call = new PendingCall<Empty>(1, method, new CompletableFuture<>());
 
     connection.close("wrong certificate");

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.raft;
 
 import com.google.protobuf.Empty;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
@@ -50,6 +51,25 @@ final class FailureDetector {
         && contactsByNode.replace(node, contact, pinged)) {
       pingNode(node);
     }
+  }
+
+  /**
+   * Pings {@code node}, whose connection has closed. If its host refuses the ping, the process has
+   * ended: the node counts as silent without a timeout, and {@code silenceListener} runs.
+   */
+  void checkDisconnectedNode(int node, Runnable silenceListener) {
+    if (!contactsByNode.containsKey(node) || isSilent(node)) {
+      return;
+    }
+    Futures.onCompletion(
+        transport.call(node, RaftMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT),
+        (_, failure) -> {
+          if (failure != null && failure.getCode() == ErrorCode.UNAVAILABLE) {
+            contactsByNode.put(
+                node, new Contact(scheduler.getNanoTime(), false, FAILED_PINGS_UNTIL_SILENT));
+            silenceListener.run();
+          }
+        });
   }
 
   /** A node about which too little is known is neither responsive nor silent. */

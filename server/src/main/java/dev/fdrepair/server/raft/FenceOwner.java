@@ -81,15 +81,20 @@ final class FenceOwner {
    * Does the periodic work. Only a log that {@code isCaughtUp} bounds what the replica has done.
    */
   void runMaintenance(boolean isCaughtUp) {
-    List<Integer> peerNodes = getPeerNodes();
-    peerNodes.forEach(detector::monitorNode);
+    getPeerNodes().forEach(detector::monitorNode);
     log.writeFences(fences);
     if (isCreatingFence) {
       return;
     }
     List.copyOf(fences).forEach(this::liftIfObsolete);
-    List<Integer> silentNodes = peerNodes.stream().filter(detector::isSilent).toList();
+    createFenceIfNeeded(isCaughtUp);
+  }
+
+  /** Fences the silent peer, if there is exactly one and the log {@code isCaughtUp}. */
+  void createFenceIfNeeded(boolean isCaughtUp) {
+    List<Integer> silentNodes = getPeerNodes().stream().filter(detector::isSilent).toList();
     if (fences.isEmpty()
+        && !isCreatingFence
         && isCaughtUp
         && silentNodes.size() == 1
         && canFence(silentNodes.getFirst())) {

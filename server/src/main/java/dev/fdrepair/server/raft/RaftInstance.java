@@ -129,6 +129,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
     var _ = node.terminate();
   }
 
+  /** Fences a silent peer without waiting for the next maintenance. Thread-safe. */
+  void requestFence() {
+    executor.submit(() -> fences.createFenceIfNeeded(isCaughtUp));
+  }
+
   /** Lets the next start do without a peer that is down. Called after the last {@link #stop}. */
   CompletableFuture<?> fenceAtShutdown() {
     return isCaughtUp ? fences.fenceAtShutdown() : CompletableFuture.completedFuture(null);

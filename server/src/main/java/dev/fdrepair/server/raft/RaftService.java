@@ -76,6 +76,8 @@ public final class RaftService {
         check -> checkInstance(check.getGroup(), instance -> instance.confirmsLiveness(check)));
     dispatcher.register(RaftMethods.PROBE, probe -> getHost(probe.getGroup()).receiveProbe(probe));
     registerFenceHandlers(dispatcher);
+    transport.setDisconnectionListener(
+        node -> fencing.detector().checkDisconnectedNode(node, this::requestFences));
     fileService.registerHandlers(dispatcher);
   }
 
@@ -155,6 +157,15 @@ public final class RaftService {
     dispatcher.register(RaftMethods.STORE_FENCE, createHandler(this::storeFence));
     dispatcher.register(RaftMethods.CHECK_FENCE, createHandler(store::checkFence));
     dispatcher.register(RaftMethods.DROP_FENCE, createHandler(store::dropFence));
+  }
+
+  private void requestFences() {
+    for (GroupHost<?> host : hostsByGroup.values()) {
+      Replica<?> replica = host.getReplica();
+      if (replica != null) {
+        replica.getLifecycle().findInstance().ifPresent(RaftInstance::requestFence);
+      }
+    }
   }
 
   private static Function<Fence, CompletableFuture<Empty>> createHandler(Consumer<Fence> action) {

@@ -62,6 +62,7 @@ public final class SimulatedProcess {
 
   /** Ends the process, and discards a random part of its disk's unsynced changes. */
   public void losePower() {
+    transport.dropConnections();
     kill();
     disk.losePower();
   }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Transport} of a simulated process. Every caller has the role NODE. */
@@ -29,6 +30,11 @@ public final class SimulatedTransport implements Transport {
   private final Dispatcher dispatcher;
   private final Set<Request> unansweredRequests = new LinkedHashSet<>();
   private final Map<TrafficClass, TrafficCount> trafficCounts = new EnumMap<>(TrafficClass.class);
+
+  /** The other transports that have called this one, and have a disconnection listener. */
+  private final Set<SimulatedTransport> connectedCallers = new LinkedHashSet<>();
+
+  private @Nullable IntConsumer disconnectionListener;
   private boolean isClosed;
 
   /** A request in flight. Its {@code response} is null if the caller expects none. */
@@ -105,6 +111,11 @@ public final class SimulatedTransport implements Transport {
   public void setAddress(int nodeId, NodeAddress address) {}
 
   @Override
+  public void setDisconnectionListener(IntConsumer listener) {
+    disconnectionListener = listener;
+  }
+
+  @Override
   public TrafficCount getTrafficCount(TrafficClass trafficClass) {
     return trafficCounts.getOrDefault(trafficClass, new TrafficCount(0, 0));
   }
@@ -120,10 +131,24 @@ public final class SimulatedTransport implements Transport {
     isClosed = true;
     unansweredRequests.forEach(request -> sendReply(request, request::reportLoss));
     unansweredRequests.clear();
+    for (SimulatedTransport caller : connectedCallers) {
+      network.transmitMessage(
+          endpointId, caller.endpointId, () -> caller.reportDisconnection(endpointId), () -> {});
+    }
+    dropConnections();
+  }
+
+  /** Ends the inbound connections without a notification to their callers, as a power loss does. */
+  void dropConnections() {
+    connectedCallers.clear();
   }
 
   boolean isClosed() {
     return isClosed || scheduler.isClosed();
+  }
+
+  private void reportDisconnection(int nodeId) {
+    scheduler.runInProcess(() -> Objects.requireNonNull(disconnectionListener).accept(nodeId));
   }
 
   private void sendRequest(Request request) {
@@ -157,6 +182,10 @@ public final class SimulatedTransport implements Transport {
     countTraffic(request.method(), 0, request.payload().size());
     if (request.response() != null) {
       unansweredRequests.add(request);
+    }
+    if (request.caller().disconnectionListener != null
+        && request.caller().endpointId != endpointId) {
+      connectedCallers.add(request.caller());
     }
     scheduler.runInProcess(() -> dispatchRequest(request));
   }

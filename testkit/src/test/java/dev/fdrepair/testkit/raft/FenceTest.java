@@ -15,12 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts beside a silent node. Nodes from 3 on hold no replica, and can be witnesses. */
 class FenceTest {
   private static final int RECOVERY_SECONDS = 5;
+  private static final Duration FENCE_CREATION_TIME = Duration.ofMillis(50);
 
   private RaftCluster cluster;
 
@@ -52,6 +54,41 @@ class FenceTest {
       int deadNode, int restartedNode, DiskState diskState) {
     startCluster(4, 3);
     assertRecoveryFromPowerLoss(deadNode, restartedNode, diskState);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRestarts")
+  void killedProcessIsFencedWithoutATimeout(int deadNode, int restartedNode, DiskState diskState) {
+    startCluster(5, 3);
+    SimulatedDisk disk = prepareDisk(restartedNode, diskState);
+    cluster.commitCommands(10);
+    cluster.assertConvergence();
+
+    cluster.processes[deadNode].kill();
+    cluster.simulation.runFor(FENCE_CREATION_TIME);
+    restartWithDisk(restartedNode, disk);
+
+    assertRecovery();
+  }
+
+  /** Only the killed node has the last commands after the restart. */
+  @ParameterizedTest
+  @EnumSource(names = {"OLD", "EMPTY"})
+  void fenceOfAKilledProcessKeepsAStaleDiskFromElectingALaggingReplica(DiskState diskState) {
+    startCluster(5, 3);
+    SimulatedDisk disk = prepareDisk(0, diskState);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    network.isolateEndpoint(1);
+    cluster.commitCommands(10);
+    network.setRequestDelays(method -> Duration.ofDays(method.equals("raft.append") ? 1 : 0));
+    network.healPartition();
+
+    cluster.processes[2].kill();
+    cluster.simulation.runFor(FENCE_CREATION_TIME);
+    restartWithDisk(0, disk);
+    network.setRequestDelays(_ -> Duration.ZERO);
+
+    assertGroupWaitsForNode2(ReplicaState.CATCHING_UP);
   }
 
   @ParameterizedTest
@@ -394,13 +431,16 @@ class FenceTest {
     cluster.assertConvergence();
   }
 
+  private SimulatedDisk prepareDisk(int node, DiskState diskState) {
+    return switch (diskState) {
+      case CURRENT -> cluster.disks[node];
+      case OLD -> cluster.disks[node].copy();
+      case EMPTY -> cluster.simulation.createDisk();
+    };
+  }
+
   private void assertRecoveryFromPowerLoss(int deadNode, int restartedNode, DiskState diskState) {
-    SimulatedDisk disk =
-        switch (diskState) {
-          case CURRENT -> cluster.disks[restartedNode];
-          case OLD -> cluster.disks[restartedNode].copy();
-          case EMPTY -> cluster.simulation.createDisk();
-        };
+    SimulatedDisk disk = prepareDisk(restartedNode, diskState);
     cluster.commitCommands(10);
     cluster.simulation.getNetwork().isolateEndpoint(deadNode);
     killAndWait(deadNode);

@@ -4,12 +4,13 @@ import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.server.raft.Placement;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** After these pairs of faults a group waits, because an old disk would otherwise lose writes. */
+/** After most of these pairs of faults a group waits, because it could otherwise lose writes. */
 class SecondFaultTest {
   private static final String NO_COMMIT = "a command commits without an operator";
 
@@ -22,8 +23,20 @@ class SecondFaultTest {
   }
 
   @Test
-  void restartBeforeTheDeadNodeIsFenced() {
+  void restartSoonAfterAnotherProcessIsKilled() {
     cluster.processes[2].kill();
+    cluster.runForSeconds(1);
+    cluster.processes[0].kill();
+    cluster.startNode(0);
+
+    assertGroupCommits();
+    cluster.startNode(2);
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void restartBeforeALostMachineIsFenced() {
+    cluster.processes[2].losePower();
     cluster.runForSeconds(1);
     cluster.processes[0].kill();
     cluster.startNode(0);
@@ -51,13 +64,34 @@ class SecondFaultTest {
 
   @Test
   void twoReplicasHaveUnreadableLogs() {
-    for (int node : List.of(0, 2)) {
+    restartWithCorruptMetadata(List.of(0, 2));
+
+    expectFailure(NO_COMMIT, this::assertGroupCommits);
+  }
+
+  /** The damaged disks equal those of {@link #twoReplicasHaveUnreadableLogs}. */
+  @Test
+  void twoDamagedReplicasThatHaveLostAWriteElectNoLeader() {
+    SimulatedDisk firstDisk = cluster.disks[0].copy();
+    SimulatedDisk secondDisk = cluster.disks[2].copy();
+    cluster.simulation.getNetwork().isolateEndpoint(1);
+    cluster.commitCommands(1);
+
+    cluster.disks[0] = firstDisk;
+    cluster.disks[2] = secondDisk;
+    restartWithCorruptMetadata(List.of(0, 2));
+    cluster.simulation.getNetwork().healPartition();
+    cluster.runForSeconds(90);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+  }
+
+  private void restartWithCorruptMetadata(List<Integer> nodes) {
+    for (int node : nodes) {
       cluster.processes[node].kill();
       cluster.listFiles(node, "metadata").forEach(file -> cluster.corruptFile(node, file));
     }
-    List.of(0, 2).forEach(cluster::startNode);
-
-    expectFailure(NO_COMMIT, this::assertGroupCommits);
+    nodes.forEach(cluster::startNode);
   }
 
   private void assertGroupCommits() {
