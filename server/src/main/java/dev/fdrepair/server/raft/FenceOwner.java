@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FenceOwner {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceOwner.class);
-  private static final Duration CALL_TIMEOUT = Duration.ofMillis(1500);
+  static final Duration CALL_TIMEOUT = Duration.ofMillis(1500);
 
   /** The loss of a fence's only holder would separate a running owner from the fenced node. */
   private static final int MIN_HOLDER_COUNT = 2;
@@ -218,6 +218,7 @@ final class FenceOwner {
             .build();
     log.writeFences(Stream.concat(fences.stream(), Stream.of(fence)).toList());
     fences.add(fence);
+    context.fencing().store().recordOwnFence(fence);
     unreachableHolders.clear();
     List<Integer> holders = tickets.stream().map(FenceTicket::getNode).toList();
     return Futures.collectResults(callHolders(context, RaftMethods.STORE_FENCE, fence))

@@ -7,6 +7,7 @@ import dev.fdrepair.server.raft.proto.FenceTicket;
 import dev.fdrepair.server.raft.proto.FenceTicketRequest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +21,9 @@ final class FenceStore {
   private final RandomGenerator random;
   private final Map<FenceTicketRequest, Slot> slotsByOwner = new HashMap<>();
 
+  /** The last fence that this process has created in each group. */
+  private final Map<Integer, Fence> ownFencesByGroup = new HashMap<>();
+
   private record Slot(FenceTicket ticket, Optional<Fence> fence) {}
 
   FenceStore(int localNode, RandomGenerator random) {
@@ -32,6 +36,20 @@ final class FenceStore {
         FenceTicket.newBuilder().setNode(localNode).setNonce(random.nextLong()).build();
     slotsByOwner.put(owner, new Slot(ticket, Optional.empty()));
     return ticket;
+  }
+
+  synchronized void recordOwnFence(Fence fence) {
+    ownFencesByGroup.put(fence.getGroup(), fence);
+  }
+
+  /** Throws FENCED unless {@code fence} is the last that this process has created in its group. */
+  synchronized void checkOwnFence(Fence fence) {
+    if (!Objects.equals(fence, ownFencesByGroup.get(fence.getGroup()))) {
+      throw new FdRepairException(
+          ErrorCode.FENCED,
+          "the process at the address of node %d does not own this fence of node %d"
+              .formatted(localNode, fence.getFencedNode()));
+    }
   }
 
   /** Stores {@code fence}, or throws FENCED if its ticket has been dropped. */

@@ -34,6 +34,8 @@ final class RaftMethods {
       Method.of("raft.storeFence", Role.NODE, Fence.parser(), Empty.parser());
   static final Method<Fence, Empty> CHECK_FENCE =
       Method.of("raft.checkFence", Role.NODE, Fence.parser(), Empty.parser());
+  static final Method<Fence, Empty> CHECK_FENCE_OWNER =
+      Method.of("raft.checkFenceOwner", Role.NODE, Fence.parser(), Empty.parser());
   static final Method<Fence, Empty> DROP_FENCE =
       Method.of("raft.dropFence", Role.NODE, Fence.parser(), Empty.parser());
 

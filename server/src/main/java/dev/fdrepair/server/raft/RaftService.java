@@ -154,7 +154,8 @@ public final class RaftService {
     dispatcher.register(
         RaftMethods.ISSUE_FENCE_TICKET,
         request -> CompletableFuture.completedFuture(store.issueTicket(request)));
-    dispatcher.register(RaftMethods.STORE_FENCE, createHandler(this::storeFence));
+    dispatcher.register(RaftMethods.STORE_FENCE, this::storeFence);
+    dispatcher.register(RaftMethods.CHECK_FENCE_OWNER, createHandler(store::checkOwnFence));
     dispatcher.register(RaftMethods.CHECK_FENCE, createHandler(store::checkFence));
     dispatcher.register(RaftMethods.DROP_FENCE, createHandler(store::dropFence));
   }
@@ -176,13 +177,26 @@ public final class RaftService {
   }
 
   /**
-   * A member holds a fence only with a log that has all member changes that it helped to commit.
+   * A member holds a fence only with a log that has all member changes that it helped to commit. It
+   * first asks the process at the owner's address, because a former process can still send.
    */
-  private void storeFence(Fence fence) {
+  private CompletableFuture<Empty> storeFence(Fence fence) {
     boolean isMember =
         fence.getOwnerReport().getPossibleMembersList().stream()
             .anyMatch(member -> member.getNode() == options.nodeId());
-    if (isMember && !hasInstance(fence.getGroup(), RaftInstance::isCaughtUp)) {
+    if (!isMember) {
+      fencing.store().storeFence(fence);
+      return EMPTY_RESPONSE;
+    }
+    int ownerNode = fence.getOwner().getNode();
+    return transport
+        .call(ownerNode, RaftMethods.CHECK_FENCE_OWNER, fence, FenceOwner.CALL_TIMEOUT)
+        .thenRun(() -> storeFenceAsMember(fence))
+        .thenCompose(_ -> EMPTY_RESPONSE);
+  }
+
+  private void storeFenceAsMember(Fence fence) {
+    if (!hasInstance(fence.getGroup(), RaftInstance::isCaughtUp)) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
           "node %d has no complete log of %s"

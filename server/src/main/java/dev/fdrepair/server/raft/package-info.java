@@ -26,6 +26,8 @@
  *       any holder has it.
  *   <li>That voter exists until the group gains a member. Every quorum includes a holder, so a
  *       holder's log shows the new member, and the guard then rejects the fence.
+ *   <li>A former process of the owner's node, which receives no calls, cannot complete a fence,
+ *       because a member stores one only after the process at that address has confirmed it.
  * </ol>
  *
  * <p>journal/restart-beside-dead-node.md has the full argument.

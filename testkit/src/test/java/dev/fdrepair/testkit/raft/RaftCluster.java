@@ -82,7 +82,12 @@ final class RaftCluster implements AutoCloseable {
   }
 
   void startNode(int node, boolean trustDisk) {
-    processes[node] = simulation.startProcess(node, disks[node]);
+    startNode(node, trustDisk, node);
+  }
+
+  /** Other nodes reach the process only if {@code endpointId} equals {@code node}. */
+  void startNode(int node, boolean trustDisk, int endpointId) {
+    processes[node] = simulation.startProcess(endpointId, disks[node]);
     replicas[node] = null;
     Environment simulated = processes[node].getEnvironment();
     schedulers[node] = new StallingScheduler(simulated.scheduler());
