@@ -1,34 +1,68 @@
 # A group stays unavailable after a second fault (open)
 
-**Found by** the developers. Both cases repeat in the simulator.
+**Found by** the developers. All cases repeat in the simulator.
 
-In each, two of a shard's three replicas have failed, so no promise covers its availability.
+In each, two of a shard's three replicas have failed, so no promise covers its availability. Each argument gives two histories that the
+surviving nodes cannot tell apart. Progress in the first is then progress in the second, where it loses an acknowledged write w. Messages
+can be lost, and no clock affects safety.
 
-**A second voter dies during a rebuild.** Of the voters A, B and C, first C dies and then B. L is the substitute.
+## A second voter dies during a rebuild
 
-- *Before C's removal has committed*, no protocol can go on. A is in the same state if B and C were only cut off from all other nodes,
-  and have acknowledged a write.
-- *After it*, A has every write, but A and L cannot know that. A protocol that survives the death of either remaining voter lets B and L
-  acknowledge a write while A is paused. Then let B die, restart L with an empty disk, and resume A. Both are in the state of the test,
-  and would go on without that write, although only one disk was lost.
+Of the voters A, B and C, first C dies and then B. L is the substitute.
 
-The second argument assumes that no other group records which voter goes on. It leaves two ways to shorten the exposure. Neither was
-built, because both recover only the time of the copy, and none of the 60 s before it:
+**Before C's removal is in A's log.**
 
-| Option | Price |
+1. B and C are dead.
+2. At the times of those deaths, they are only cut off from all other nodes. They later reach each other, and acknowledge w.
+
+A fence does not separate the two, unless B has completed one and all of its holders still have it. If so, the next argument applies.
+
+**After that.** A has every write, but A and L cannot know it. B could have been the survivor instead, so a protocol that survives the
+second death also lets B and L go on without A.
+
+1. B dies. L starts with an empty disk.
+2. A is cut off. B and L go on, and acknowledge w. B dies, L restarts with an empty disk, and A's links return.
+
+Only one disk was lost in 2, so w is promised. Adding A's partition to 1 makes A's state the same in both. Preferring one fixed voter
+would cover only half of the deaths, and [loses writes with that voter's old disk](stale-disks.md#why-the-wait-before-a-promotion-stays).
+
+**What this does not prove.** It covers every protocol in which the group's own nodes decide. It does not cover one in which the survivor
+must first be chosen in another group's log, because that log would differ in 2.
+
+| Rejected option | Reason |
 |---|---|
-| The controller chooses the surviving voter | A member change outside Raft, which every start must then read from the controller. The controller's own group cannot use it. |
-| Promote L as soon as it runs, before it has the data | Every restart during the copy needs L's report too. |
+| The controller chooses the survivor | It may be safe, but is a second membership protocol: a member change without a quorum, which Raft's proof does not cover. Every start would have to read that choice, since an old disk forgets it, so one restart without a controller would stop a shard's replica that resumes today. The controller's own group cannot use it. |
+| Promote L as soon as it runs, before it has the data | It recovers only the time of the copy, and not the test's case, in which L starts after B's death. |
 
-[stale-disks.md](stale-disks.md) shows why B must store the promotion.
+## Two replicas are damaged
 
-**Two replicas are damaged.** If neither log is readable, the third replica is in the same state whether or not those two have acknowledged
-a write without it. Serving from it could silently lose that write. If a log is readable and the third covers it, the group recovers by itself.
+A and C are damaged, and B is intact. If one damaged log is readable and B's covers it, the group recovers by itself.
 
-A log also counts as unreadable if only its `metadata` is corrupt, as in the test, and the argument does not cover that case: the entries
-could be salvaged. But both replicas have then forgotten their term and vote. They may have formed a term that the third never saw, and
-reusing it lets a delayed append conflict with another entry of the same term and position. That rules out reusing the third replica's
-term, but does not prove that no safe recovery exists. One would need a bound on the forgotten terms from outside those files, such as a second copy of
-the metadata, or a new generation of the group from the controller. Both change the recovery protocol, and neither has been tried.
+| Damage | History 1 | History 2 |
+|---|---|---|
+| Both logs are destroyed | B has every write. | A and C acknowledge w without B, before the same damage. |
+| Both logs are readable and ahead of B's, and name a file that nobody has | Those entries were never acknowledged. | They were. |
+| Both `metadata` files are corrupt or missing, and the logs look intact, as in the test | Nothing else is damaged. | A and C acknowledge w without B. The fault that damages each `metadata` also drops the log's last frame, which has w. |
 
-**Tests.** `SecondFaultTest.secondVoterDiesBeforeTheSubstituteIsPromoted` and `twoReplicasHaveUnreadableLogs` are expected to fail.
+In the last row the disks are equal byte for byte, because a log does not record its own length. History 2 is an ordinary way to damage two
+such files at once: a power loss on devices that ignore `fsync`. It is outside the promise of one damaged disk per shard, as history 1 is,
+and it would go unnoticed if both `metadata` files were intact. But here both replicas *know* that they have lost synced data. To salvage
+their logs is to let two disks that may be old vote without any bound from an intact one.
+
+A second copy of the metadata would supply the forgotten terms and votes, but not tell the histories apart.
+
+## All holders of a fence are lost
+
+A has fenced C. The holders, which include B, are lost, and C returns.
+
+1. The holders are dead.
+2. They are only cut off. A and C go on as in 1, and acknowledge w. C dies, A restarts with an old disk, and the holders return.
+
+Here the loss follows the progress: all holders still have the fence, so A and B elect a leader without w. Giving up fences instead would
+stop a group at every [restart beside a dead node](restart-beside-dead-node.md).
+
+## Tests
+
+`SecondFaultTest.secondVoterDiesBeforeTheSubstituteIsPromoted` and `twoReplicasHaveUnreadableLogs` are expected to fail.
+`SecondFaultTest.twoDamagedReplicasThatHaveLostAWriteElectNoLeader` is history 2 of the corrupt metadata.
+`FenceTest.ownerCommitsNothingWithTheFencedNodeUntilAHolderAnswers` requires the last wait.
