@@ -48,3 +48,7 @@ So A must tell another node between C's death and its own stop. The variants dif
 **Tests.** `SecondFaultTest.restartSoonAfterAnotherProcessIsKilled` and `FenceTest.killedProcessIsFencedWithoutATimeout` fail without the fix.
 `FenceTest.fenceOfAKilledProcessKeepsAStaleDiskFromElectingALaggingReplica` checks old and empty disks.
 `SecondFaultTest.restartBeforeALostMachineIsFenced` is expected to fail.
+
+The new messages changed the simulator's random delays, which exposed a race in `PlacementChangeTest.removedVoterDoesNotResumeInATermInWhichItMayHaveVoted`:
+for 10 of 40 seeds, with and without the fix, the removed replica was deleted before it resumed. The test now lets it learn the placement
+first. It holds for all 40 seeds, and for none of them without the rule that it tests.

@@ -173,6 +173,11 @@ class PlacementChangeTest {
       five.runForSeconds(2);
       five.startNode(5);
       five.startNode(4);
+      // Without the placement, node 4 would probe node 5 in the tick that also deletes its replica.
+      five.waitUntil(() -> !five.listFiles(4, "placement").isEmpty());
+      assertThat(five.getStatus(4).term()).isZero();
+      five.processes[4].kill();
+      five.startNode(4);
 
       five.waitUntil(() -> five.getStatus(4).term() > 0);
 
