@@ -11,6 +11,8 @@ import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -38,12 +40,22 @@ public final class HistoryRecord {
   /** A {@code StoredCellChange} with the objects of its old value. */
   private static final long CHANGE_OVERHEAD_BYTES = 112;
 
+  /** Searching more cells would make a write of all columns take quadratic time. */
+  private static final int MAX_UNINDEXED_CELL_COUNT = 32;
+
   /** The columns that were last written at {@code position}. */
   private record Write(long position, BitSet columns) {}
 
   private final long insertPosition;
   private final List<Write> writes = new ArrayList<>();
   private final List<StoredCellHistory> cells = new ArrayList<>();
+
+  /** The indexes of a prefix of {@link #cells}, which {@link #findCell} extends. */
+  private @Nullable Int2IntMap cellIndexesByColumn;
+
+  /** The indexes of the {@link #cells} that have an exception. */
+  private final BitSet markedCellIndexes = new BitSet(0);
+
   private CellHistory insertion;
   private long writePosition;
   private long changePosition;
@@ -64,6 +76,9 @@ public final class HistoryRecord {
     writePosition = stored.getWritePosition();
     changePosition = stored.getChangePosition();
     cells.addAll(stored.getCellsList());
+    for (int i = 0; i < cells.size(); i++) {
+      markedCellIndexes.set(i, cells.get(i).hasExceptionId());
+    }
     for (StoredCellStamp stamp : stored.getStampsList()) {
       var write =
           new Write(
@@ -119,7 +134,7 @@ public final class HistoryRecord {
   }
 
   public boolean hasException() {
-    return Iterables.any(cells, StoredCellHistory::hasExceptionId);
+    return !markedCellIndexes.isEmpty();
   }
 
   /** Returns the position of the last write or load, or of the last patch's marker if later. */
@@ -376,20 +391,17 @@ public final class HistoryRecord {
 
   /** Removes or updates the other cells' marks after a change of {@code column}. */
   private void endExceptions(int column, long position) {
-    for (int i = 0; i < cells.size(); i++) {
+    for (int i = markedCellIndexes.nextSetBit(0); i >= 0; i = markedCellIndexes.nextSetBit(i + 1)) {
       StoredCellHistory stored = cells.get(i);
-      if (stored.hasExceptionId()) {
-        CellRecord cell = decodeCell(stored.getColumn(), null);
-        ExceptionMark mark = cell.history.exception();
-        if (stored.getColumn() == column
-            || stored.getExceptionDeterminantsList().contains(column)) {
-          cell.history = cell.history.withException(null);
-        } else if (formatVersion > LEGACY_EXCEPTION_VERSION) {
-          cell.history = cell.history.withChangedDeterminant(column);
-        }
-        if (!Objects.equals(mark, cell.history.exception())) {
-          storeNewCell(stored.getColumn(), cell, position);
-        }
+      CellRecord cell = decodeCell(stored.getColumn(), null);
+      ExceptionMark mark = cell.history.exception();
+      if (stored.getColumn() == column || stored.getExceptionDeterminantsList().contains(column)) {
+        cell.history = cell.history.withException(null);
+      } else if (formatVersion > LEGACY_EXCEPTION_VERSION) {
+        cell.history = cell.history.withChangedDeterminant(column);
+      }
+      if (!Objects.equals(mark, cell.history.exception())) {
+        storeNewCell(stored.getColumn(), cell, position);
       }
     }
   }
@@ -418,16 +430,28 @@ public final class HistoryRecord {
 
   private void storeCell(int column, CellRecord cell, long position) {
     int index = findCell(column);
+    StoredCellHistory stored = cell.encodeCell(column);
     if (index < 0) {
-      cells.add(cell.encodeCell(column));
+      index = cells.size();
+      cells.add(stored);
     } else {
-      cells.set(index, cell.encodeCell(column));
+      cells.set(index, stored);
     }
+    markedCellIndexes.set(index, stored.hasExceptionId());
     changePosition = Math.max(changePosition, position);
     writePosition = Math.max(writePosition, position);
   }
 
   private int findCell(int column) {
+    if (cells.size() > MAX_UNINDEXED_CELL_COUNT) {
+      if (cellIndexesByColumn == null) {
+        cellIndexesByColumn = new Int2IntOpenHashMap(cells.size());
+      }
+      for (int i = cellIndexesByColumn.size(); i < cells.size(); i++) {
+        cellIndexesByColumn.putIfAbsent(cells.get(i).getColumn(), i);
+      }
+      return cellIndexesByColumn.getOrDefault(column, -1);
+    }
     for (int i = 0; i < cells.size(); i++) {
       if (cells.get(i).getColumn() == column) {
         return i;
