@@ -15,7 +15,8 @@ A task whose builders exceed an eighth of their bound takes a `BuilderPermit`, o
 Small merges, which are most, never wait. A reservation was not possible: a merge holds locks, so it cannot sleep
 through the scheduler, and a refusal would fail the pass or compaction that shares its result.
 
-A fourth large merge or undo on a node waits for one of the others.
+A fourth large merge or undo on a node waits for one of the others. Merges of memtables have
+[a permit of their own](bug-long-merges-starve-compactions.md).
 
 ## Test
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -8,26 +9,48 @@ import java.util.concurrent.Semaphore;
  * the permit is open.
  */
 final class BuilderPermit implements AutoCloseable {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   /**
-   * Full builders and the buffers that encode them take a tenth of the heap, or at most 410 MiB.
+   * The limit on tasks whose duration follows the size of a load or a patch. The full builders of
+   * one and the buffers that encode them take a tenth of the heap, or at most 410 MiB. On a small
+   * heap, so can those of a memtable.
    */
-  private static final Semaphore PERMITS =
-      new Semaphore(
-          (int) Math.max(3, Runtime.getRuntime().maxMemory() / (1_400L << 20)), /* fair= */ true);
+  static final int MAX_LONG_TASK_COUNT =
+      (int) Math.max(HEAP_BYTES < (400L << 20) ? 2 : 3, HEAP_BYTES / (1_400L << 20));
+
+  private static final Semaphore LONG_TASK_PERMITS =
+      new Semaphore(MAX_LONG_TASK_COUNT, /* fair= */ true);
+
+  /** Writes are refused while their memtables wait for a merge, so long tasks leave one permit. */
+  private static final Semaphore PERMITS = new Semaphore(MAX_LONG_TASK_COUNT + 1, /* fair= */ true);
 
   private static final int SMALL_BUILDERS_PER_FULL_BUILDER = 8;
 
   private final long maxSmallBytes;
+  private final List<Semaphore> semaphores;
   private boolean isAcquired;
 
+  /** Creates the permit of a long task. */
   BuilderPermit(StorageLimits limits) {
+    this(limits, List.of(LONG_TASK_PERMITS, PERMITS));
+  }
+
+  private BuilderPermit(StorageLimits limits, List<Semaphore> semaphores) {
+    this.semaphores = semaphores;
     maxSmallBytes = limits.otherSegments().maxHeapBytes() / SMALL_BUILDERS_PER_FULL_BUILDER;
+  }
+
+  static BuilderPermit createForMerge(StorageLimits limits, Overlay overlay) {
+    return overlay instanceof Memtable
+        ? new BuilderPermit(limits, List.of(PERMITS))
+        : new BuilderPermit(limits);
   }
 
   /** Blocks while builders of {@code byteCount} may not grow further. */
   void awaitGrowth(long byteCount) {
     if (!isAcquired && byteCount > maxSmallBytes) {
-      PERMITS.acquireUninterruptibly();
+      semaphores.forEach(Semaphore::acquireUninterruptibly);
       isAcquired = true;
     }
   }
@@ -36,7 +59,7 @@ final class BuilderPermit implements AutoCloseable {
   public void close() {
     if (isAcquired) {
       isAcquired = false;
-      PERMITS.release();
+      semaphores.forEach(Semaphore::release);
     }
   }
 }

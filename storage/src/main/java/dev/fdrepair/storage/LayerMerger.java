@@ -63,7 +63,7 @@ final class LayerMerger {
   }
 
   static SegmentList mergeOverlay(TableFiles files, SegmentList input, Overlay overlay) {
-    try (var permit = new BuilderPermit(files.getLimits())) {
+    try (var permit = BuilderPermit.createForMerge(files.getLimits(), overlay)) {
       var merger = new LayerMerger(files, input, permit);
       if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
         merger.inMemoryCapacity = Long.MAX_VALUE;
