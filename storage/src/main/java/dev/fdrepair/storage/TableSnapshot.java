@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -94,9 +95,14 @@ public final class TableSnapshot {
 
   /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
   public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
-    return ReadScope.<@Nullable List<@Nullable Value>>readVerified(() -> {
+    return readRow(key, row -> row.getValues(columns));
+  }
+
+  /** Applies {@code reader} to the row, or returns null if no row has {@code key}. */
+  public <T> @Nullable T readRow(List<Value> key, Function<RowCells, T> reader) {
+    return ReadScope.<@Nullable T>readVerified(() -> {
       MergedRow row = layers.findRow(PrimaryKey.of(key));
-      return row == null ? null : row.getValues(columns);
+      return row == null ? null : reader.apply(row::getValues);
     });
   }
 
@@ -256,7 +262,7 @@ public final class TableSnapshot {
    * Returns, for each of {@link #getBatches} and each column, the live rows whose cell a client or
    * a load changed after {@code position}. An insert changes every cell, and a patch none. Writing
    * the same value counts only if it supersedes a rewrite, and a cell also counts when its
-   * exception lapses.
+   * exception lapses. Columns can share a set, so the caller must not modify any.
    */
   public List<List<BitSet>> getCellsWrittenAfter(long position) {
     return getSegments().stream().map(segment -> segment.findCellsChangedAfter(position)).toList();

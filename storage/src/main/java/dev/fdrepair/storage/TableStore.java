@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -111,14 +112,19 @@ public final class TableStore implements AutoCloseable {
 
   /** Returns the live row's cells in {@code columns}, or null if no row has {@code key}. */
   public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
+    return readRow(key, row -> row.getValues(columns));
+  }
+
+  /** Applies {@code reader} to the live row, or returns null if no row has {@code key}. */
+  public <T> @Nullable T readRow(List<Value> key, Function<RowCells, T> reader) {
     PrimaryKey primaryKey = createKey(key);
-    return this.<@Nullable List<@Nullable Value>>readRows(() -> {
+    return this.<@Nullable T>readRows(() -> {
       MergedRow row;
       synchronized (state) {
         checkOpen();
         row = state.live.findRow(primaryKey);
       }
-      return row == null ? null : row.getValues(columns);
+      return row == null ? null : reader.apply(row::getValues);
     });
   }
 

@@ -1,7 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.FilterExpression.Operator;
 import dev.fdrepair.client.table.wire.RowLimits;
@@ -11,14 +11,17 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.TableSnapshot;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,16 +91,63 @@ public sealed interface RowFilter {
     if (operator != Operator.AND && operator != Operator.OR) {
       ColumnIndexes.checkColumns(schema, List.of(expression.getColumn()));
       return operator == Operator.IN && !expression.getNumeric()
-          ? new EqualityTerm(expression.getColumn(), expression.getValuesList())
+          ? new EqualityTerm(
+              expression.getColumn(),
+              expression.getValuesList().stream().map(value -> Value.wrap(value.toByteArray())))
           : new Term(expression.getColumn(), CellPredicate.compile(expression));
     }
     List<RowFilter> operands =
         expression.getOperandsList().stream().map(operand -> compileNode(operand, schema)).toList();
-    return operator == Operator.AND ? new Conjunction(operands) : new Disjunction(operands);
+    return operator == Operator.AND
+        ? new Conjunction(combineTerms(operands, Term.class, Term::intersectTerms))
+        : new Disjunction(
+            combineTerms(
+                combineTerms(operands, Term.class, Term::uniteTerms),
+                EqualityTerm.class,
+                EqualityTerm::uniteTerms));
+  }
+
+  /**
+   * Replaces the operands of {@code type} with one for each column, at the index of its first,
+   * because each term decodes its whole column.
+   */
+  private static <T extends RowFilter> List<RowFilter> combineTerms(
+      List<RowFilter> operands, Class<T> type, Function<List<T>, T> combiner) {
+    Map<Integer, List<RowFilter>> termsByColumn = new HashMap<>();
+    List<List<RowFilter>> groups = new ArrayList<>();
+    for (RowFilter operand : operands) {
+      List<RowFilter> group =
+          type.isInstance(operand)
+              ? termsByColumn.computeIfAbsent(
+                  operand.streamColumns().findFirst().orElseThrow(), _ -> new ArrayList<>())
+              : new ArrayList<>();
+      if (group.isEmpty()) {
+        groups.add(group);
+      }
+      group.add(operand);
+    }
+    return groups.stream()
+        .<RowFilter>map(group ->
+            group.size() == 1
+                ? group.getFirst()
+                : combiner.apply(group.stream().map(type::cast).toList()))
+        .toList();
   }
 
   /** Tests one column. On a batch, it tests each dictionary entry at most once. */
   record Term(int column, CellPredicate predicate) implements RowFilter {
+    private static Term intersectTerms(List<Term> terms) {
+      return new Term(
+          terms.getFirst().column(),
+          cell -> Iterables.all(terms, term -> term.predicate().matches(cell)));
+    }
+
+    private static Term uniteTerms(List<Term> terms) {
+      return new Term(
+          terms.getFirst().column(),
+          cell -> Iterables.any(terms, term -> term.predicate().matches(cell)));
+    }
+
     @Override
     public Stream<Integer> streamColumns() {
       return Stream.of(column);
@@ -144,13 +194,16 @@ public sealed interface RowFilter {
     private final Set<Value> values;
     private final int[] valueHashes;
 
-    private EqualityTerm(int column, List<ByteString> values) {
-      this.values =
-          values.stream()
-              .map(value -> Value.wrap(value.toByteArray()))
-              .collect(Collectors.toUnmodifiableSet());
+    private EqualityTerm(int column, Stream<Value> values) {
+      this.values = values.collect(Collectors.toUnmodifiableSet());
       term = new Term(column, cell -> cell != null && this.values.contains(cell));
       valueHashes = this.values.stream().mapToInt(ColumnIndex::hashValue).distinct().toArray();
+    }
+
+    private static EqualityTerm uniteTerms(List<EqualityTerm> terms) {
+      return new EqualityTerm(
+          terms.getFirst().term.column(),
+          terms.stream().flatMap(operand -> operand.values.stream()));
     }
 
     @Override

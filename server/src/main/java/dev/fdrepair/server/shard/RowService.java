@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
@@ -15,6 +16,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.time.LogicalClock;
+import dev.fdrepair.storage.RowCells;
 import dev.fdrepair.storage.TableSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +75,7 @@ final class RowService {
     return replicas.apply(request.getShard()).writeRows(request, clock.getTime());
   }
 
-  private static GetResponse readRows(ShardTable table, GetRequest request, MemoryAccount memory) {
+  static GetResponse readRows(ShardTable table, GetRequest request, MemoryAccount memory) {
     Schema schema = table.getSchema();
     List<Integer> columns = request.getColumnsList();
     ColumnIndexes.checkColumns(schema, columns);
@@ -82,22 +84,18 @@ final class RowService {
         table.isLive(request.getView()) ? null : table.openSnapshot(request.getView());
     GetResponse.Builder response = GetResponse.newBuilder();
     var cells = new CellWriter();
+    Function<RowCells, CellWriter> reader =
+        row -> {
+          for (List<Integer> range : Lists.partition(columns, COLUMNS_PER_READ)) {
+            appendCells(row.getValues(range), cells, memory);
+          }
+          return cells;
+        };
     for (ByteString encodedKey : request.getKeysList()) {
       List<Value> key = CellReader.decodeKey(encodedKey, schema.keyColumns().size());
-      boolean isFound = true;
-      for (int start = 0;
-          isFound && start < Math.max(1, columns.size());
-          start += COLUMNS_PER_READ) {
-        List<Integer> range =
-            columns.subList(start, Math.min(columns.size(), start + COLUMNS_PER_READ));
-        List<@Nullable Value> row =
-            snapshot == null ? table.store().getRow(key, range) : snapshot.getRow(key, range);
-        isFound = row != null;
-        if (row != null) {
-          appendCells(row, cells, memory);
-        }
-      }
-      response.addFound(isFound);
+      CellWriter result =
+          snapshot == null ? table.store().readRow(key, reader) : snapshot.readRow(key, reader);
+      response.addFound(result != null);
     }
     return response.setCells(cells.finish()).build();
   }

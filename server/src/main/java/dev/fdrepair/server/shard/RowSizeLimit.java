@@ -94,13 +94,14 @@ public final class RowSizeLimit {
   /** Reads one cell at a time, because the row may be oversized already. */
   private static int[] readCellLengths(TableStore store, int columnCount, List<Value> key) {
     int[] lengths = new int[columnCount];
-    for (int column = 0; column < lengths.length; column++) {
-      List<@Nullable Value> cells = store.getRow(key, List.of(column));
-      if (cells == null) {
-        break;
-      }
-      lengths[column] = getLength(cells.getFirst());
-    }
+    var _ =
+        store.readRow(
+            key,
+            row -> {
+              Arrays.setAll(
+                  lengths, column -> getLength(row.getValues(List.of(column)).getFirst()));
+              return lengths;
+            });
     return lengths;
   }
 
