@@ -13,7 +13,7 @@ most half of a builder's heap, plus one row. Columns beyond a count that follows
 `UnmergedLookup`, which held up to 2,048 decoded rows, holds one at a time.
 
 That alone let a crashed directory start, but reads after a restart still ended two nodes. Their dumps had 18 and 36 MiB in the open
-columns of deltas. A delta of more than 128 columns keeps them through a soft reference.
+columns of deltas. A soft reference held those of wide deltas at first; a [bounded cache](bug-wide-segments-retain-sections.md) replaced it.
 
 **Cost.** A merge loops over each changed row's cell histories once or twice more. Groups are smaller on heaps below 800 MiB.
 

@@ -1,15 +1,33 @@
-# Read columns of wide segments stay on the heap (open)
+# Read columns of wide segments stayed on the heap
 
 **Found by** the developers, in the heap dumps of [wide overwrites](bug-wide-overwrites-exhaust-heap.md).
 
-**Symptom.** With 1,600 overwritten rows of 3,500 columns, nodes of 128 MiB had 18 and 26 MiB in the sections that running tasks had read.
-No reservation covers that memory, and it grows with the table, so it can be expected to end a node. That was not reproduced: with up to
-4,000 such rows no node ended. A read after their restart exceeded its 60 s, on a heavily loaded machine, for an unknown reason.
+**Symptom.** A node of 128 MiB had 7,000 rows of 3,500 cells of 100 bytes. A client read every tenth row, and the node ended with
+`OutOfMemoryError` at row 4,610. With 5,000 rows it survived with 108 MiB live.
 
-**Cause.** `FramedFile` keeps a `Section` for each column that has been read, until the file is unmapped, and a `ReadScope` keeps a record
-of each. Together they take about 250 bytes. On a small heap a wide segment has few rows, so such a table has many segments.
+**Cause.** Several objects existed for each column of each segment, and on a small heap a wide table has many segments.
 
-**Not attempted.** A section has the reads that are still to be verified, so dropping it could hide damage. Weak references would only
-reduce the constant. A fix has to track adjacent small sections as one.
+| Holder | Per column | Fix |
+|---|---|---|
+| `FramedFile`: offset, checksum and slot | 16 bytes, also if unread | `SectionTable` reads them from the mapping, verified, if the file has over 128 sections |
+| `Section`, and a `ReadScope`'s record of it | 250 bytes | In such a file, up to 128 adjacent sections of 256 KiB in total are verified and tracked as one |
+| `Segment`: a weak reference, or from 4,096 rows on the open column | 28 bytes, or 0.5 to 3 kB | `ColumnCache` |
+| `SegmentDelta`: all open columns | 0.6 kB | `ColumnCache`; a column is opened when it is read |
+| `BaseSegment`: in-memory indexes | 0.4 kB | `ColumnCache` |
+| In-memory segments: one native allocation | 200 bytes | Sections under 1 KiB share one |
+| An incremental pass: the set of written rows | 40 bytes | Columns with equal sets share one |
 
-**Test.** `SectionRetentionTest.fileOfAWideSegmentReleasesSectionsAfterARead` is an expected failure. It shows the retention, not a node's end.
+The sizes other than the first two are estimates. All instances of `ColumnCache` share a sixteenth of the heap, and the oldest are evicted.
+
+**Rejected.** Evicting a `Section` could hide damage, because it has the reads that are still to be verified. Soft references survive most
+full collections, so `HeapMonitor` would count them and abort jobs. Weak references alone are dropped by the collection that opening
+one wide row causes.
+
+**What remains.** The block checksums and the groups follow the bytes that were read, as in any table. A group takes about 250 bytes, or
+2 per column. The history of each segment stays open.
+
+**Cost.** The first read of a column of a wide segment verifies up to 256 KiB of its neighbours, and damage in those fails it too.
+A table whose open columns exceed the bound opens some again after a garbage collection.
+
+**Test.** `SectionRetentionTest` reads 350,000 columns of each kind in a heap of 32 MiB. `SectionTableTest` damages each section of a
+grouped file. The in-memory indexes and the sets of written rows have no test of their memory.

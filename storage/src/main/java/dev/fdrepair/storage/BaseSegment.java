@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
@@ -26,13 +27,17 @@ import org.jspecify.annotations.Nullable;
 final class BaseSegment implements RowBatch {
   private static final BitSet NO_ROWS = new BitSet();
 
+  /** The objects of an in-memory index, whose entries are in native memory. */
+  private static final int INDEX_HEAP_BYTES = 400;
+
   private final String fileName;
   private final Segment segment;
   private final int columnCount;
   private final boolean isSmall;
   private final Supplier<HistoryColumn> histories;
   private final Supplier<List<Long>> keyNotationBounds;
-  private final Map<Integer, ColumnIndex> inMemoryIndexes = new ConcurrentHashMap<>();
+  private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
+      new ColumnCache<>(ConcurrentHashMap::new, _ -> 0);
 
   /** Wraps {@code segment}, whose {@code fileName} is empty unless it is durable. */
   BaseSegment(TableFiles files, String fileName, Segment segment) {
@@ -97,10 +102,12 @@ final class BaseSegment implements RowBatch {
   /** A small segment is soon replaced, so it is indexed on demand and has no index file. */
   @Override
   public @Nullable ColumnIndex findIndex(int column) {
-    return isSmall
-        ? inMemoryIndexes.computeIfAbsent(
-            column, _ -> HashIndex.buildInMemory(getColumn(column), getRowCount()))
-        : null;
+    return isSmall ? inMemoryIndexes.getColumns().computeIfAbsent(column, this::buildIndex) : null;
+  }
+
+  private ColumnIndex buildIndex(int column) {
+    inMemoryIndexes.addBytes(INDEX_HEAP_BYTES + (long) Integer.BYTES * getRowCount());
+    return HashIndex.buildInMemory(getColumn(column), getRowCount());
   }
 
   String getFileName() {

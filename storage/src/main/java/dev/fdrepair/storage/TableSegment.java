@@ -1,6 +1,7 @@
 package dev.fdrepair.storage;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Interners;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.CellHistory;
@@ -22,6 +23,7 @@ import dev.fdrepair.storage.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -297,8 +299,11 @@ record TableSegment(
   /** See {@link TableSnapshot#getCellsWrittenAfter}. */
   List<BitSet> findCellsChangedAfter(long position) {
     int columnCount = base.getColumnCount();
-    List<BitSet> rowsByColumn = Stream.generate(BitSet::new).limit(columnCount).toList();
     BitSet rows = findRowsAfter(HistoryColumn.Summary::changePosition, position);
+    if (rows.isEmpty()) {
+      return Collections.nCopies(columnCount, new BitSet());
+    }
+    List<BitSet> rowsByColumn = Stream.generate(BitSet::new).limit(columnCount).toList();
     // In descending order, so that no set grows twice.
     for (int row = rows.length() - 1; row >= 0; row = rows.previousSetBit(row - 1)) {
       BitSet columns = readHistory(row).findColumnsChangedAfter(position, columnCount);
@@ -308,7 +313,8 @@ record TableSegment(
         rowsByColumn.get(column).set(row);
       }
     }
-    return rowsByColumn;
+    // A pass retains the sets of all segments, and most columns of a wide table have equal ones.
+    return rowsByColumn.stream().map(Interners.<BitSet>newStrongInterner()::intern).toList();
   }
 
   /** Returns those of {@code columns} that still need a section in an index file. */

@@ -13,6 +13,9 @@ public final class EncodedColumn implements ColumnVector {
   static final int PACKED_ENCODING = 0;
   static final int FIRST_OCCURRENCE_ENCODING = 1;
 
+  /** The objects of a column that has no symbols. */
+  private static final int FIXED_HEAP_BYTES = 560;
+
   private final ValueDictionary dictionary;
   private final RowCodes rowCodes;
 
@@ -53,6 +56,10 @@ public final class EncodedColumn implements ColumnVector {
       }
     }
     return values;
+  }
+
+  public int estimateHeapBytes() {
+    return FIXED_HEAP_BYTES + dictionary.estimateSymbolBytes();
   }
 
   @Override

@@ -25,4 +25,9 @@ public final class InMemorySection {
   public SectionReader openReader() {
     return new SectionReader(PATH, content);
   }
+
+  /** Returns a reader of {@code length} bytes from {@code offset}. */
+  public SectionReader openReader(long offset, long length) {
+    return new SectionReader(PATH, content.asSlice(offset, length));
+  }
 }

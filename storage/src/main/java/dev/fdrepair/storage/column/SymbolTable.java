@@ -35,6 +35,10 @@ final class SymbolTable {
     }
   }
 
+  int estimateHeapBytes() {
+    return words.length * Long.BYTES + lengths.length;
+  }
+
   boolean isEmpty() {
     return symbolCount == 0;
   }

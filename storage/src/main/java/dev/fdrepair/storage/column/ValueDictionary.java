@@ -78,6 +78,10 @@ final class ValueDictionary {
     output.appendLong(0);
   }
 
+  int estimateSymbolBytes() {
+    return symbols.estimateHeapBytes();
+  }
+
   int getSize() {
     return size;
   }

@@ -21,6 +21,9 @@ public final class ChangedCells {
   /** The rows in one cache line. */
   private static final int FIRST_SEARCH_STEP = 16;
 
+  /** The objects other than {@link #values}. */
+  private static final int FIXED_HEAP_BYTES = 140;
+
   private final int count;
   private final float cellsPerRow;
   private final SectionSlice rows;
@@ -77,6 +80,10 @@ public final class ChangedCells {
     Arrays.setAll(cellRows, cell -> getRow(cell, reads));
     return hasher.sumHashes(values, IntStream.range(0, count).toArray())
         - hasher.sumHashes(column, cellRows);
+  }
+
+  int estimateHeapBytes() {
+    return FIXED_HEAP_BYTES + values.estimateHeapBytes();
   }
 
   public int getCount() {

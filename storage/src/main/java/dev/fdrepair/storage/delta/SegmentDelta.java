@@ -3,12 +3,12 @@ package dev.fdrepair.storage.delta;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.DeltaReference;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.lang.ref.SoftReference;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +21,26 @@ public final class SegmentDelta {
   /** The column number of the histories, which does not depend on the table's column count. */
   public static final int HISTORY_COLUMN = -1;
 
-  /** An open column takes 0.6 kB whatever its cells, so those of a wider delta are collectable. */
-  private static final int MAX_RETAINED_COLUMN_COUNT = 128;
+  /** The hash slots and array elements of one column in {@link Columns}. */
+  private static final long DIRECTORY_BYTES_PER_COLUMN = 32;
 
   private final DeltaReference reference;
-  private final Supplier<Int2ObjectMap<ChangedCells>> columnReader;
+  private final int segmentRowCount;
+  private final Supplier<SectionReader> section;
   private final Supplier<HistoryColumn> histories;
-  private volatile Supplier<@Nullable Int2ObjectMap<ChangedCells>> cachedColumns = () -> null;
+  private final ColumnCache<Columns> columnCache;
+
+  /**
+   * The directory of the section, and the columns that have been opened.
+   *
+   * @param indexesByColumn maps to indexes of {@code offsets} and {@code openCells}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Columns(
+      Int2IntMap indexesByColumn,
+      int[] offsets,
+      @Nullable ChangedCells[] openCells,
+      long maxRowBytes) {}
 
   /**
    * Creates the delta that {@code reference} describes, of a segment with {@code segmentRowCount}
@@ -36,7 +49,12 @@ public final class SegmentDelta {
   public SegmentDelta(
       DeltaReference reference, int segmentRowCount, Supplier<SectionReader> section) {
     this.reference = reference;
-    columnReader = () -> readColumns(section.get(), segmentRowCount);
+    this.segmentRowCount = segmentRowCount;
+    this.section = section;
+    columnCache =
+        new ColumnCache<>(
+            () -> readDirectory(section.get(), segmentRowCount),
+            columns -> DIRECTORY_BYTES_PER_COLUMN * columns.offsets().length);
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getHistoryCells().getValues(), getHistoryCells().getCount()));
@@ -58,13 +76,24 @@ public final class SegmentDelta {
 
   /** Returns an upper bound on the length of one row's cells. */
   public long getMaxRowBytes() {
-    return getColumns().values().stream()
-        .mapToLong(cells -> cells.getValues().getMaxCellBytes())
-        .sum();
+    return columnCache.getColumns().maxRowBytes();
   }
 
   public @Nullable ChangedCells findCells(int column) {
-    return getColumns().get(column);
+    Columns columns = columnCache.getColumns();
+    int index = columns.indexesByColumn().getOrDefault(column, -1);
+    if (index < 0) {
+      return null;
+    }
+    ChangedCells cells = columns.openCells()[index];
+    if (cells == null) {
+      SectionReader input = section.get();
+      var _ = input.readSlice(columns.offsets()[index]);
+      cells = new ChangedCells(input, segmentRowCount);
+      columns.openCells()[index] = cells;
+      columnCache.addBytes(cells.estimateHeapBytes());
+    }
+    return cells;
   }
 
   public ChangedCells getHistoryCells() {
@@ -77,34 +106,20 @@ public final class SegmentDelta {
   }
 
   IntStream streamColumns() {
-    return getColumns().keySet().intStream();
+    return columnCache.getColumns().indexesByColumn().keySet().intStream();
   }
 
-  private Int2ObjectMap<ChangedCells> getColumns() {
-    Int2ObjectMap<ChangedCells> columns = cachedColumns.get();
-    return columns == null ? openColumns() : columns;
-  }
-
-  private synchronized Int2ObjectMap<ChangedCells> openColumns() {
-    Int2ObjectMap<ChangedCells> cached = cachedColumns.get();
-    if (cached != null) {
-      return cached;
+  private static Columns readDirectory(SectionReader input, int segmentRowCount) {
+    long sectionBytes = input.getRemainingBytes();
+    int[] offsets = new int[input.readCount((int) (sectionBytes / Long.BYTES))];
+    Int2IntMap indexesByColumn = new Int2IntOpenHashMap(offsets.length);
+    long maxRowBytes = 0;
+    for (int index = 0; index < offsets.length; index++) {
+      indexesByColumn.put(input.readInt(), index);
+      offsets[index] = (int) (sectionBytes - input.getRemainingBytes());
+      maxRowBytes += new ChangedCells(input, segmentRowCount).getValues().getMaxCellBytes();
     }
-    Int2ObjectMap<ChangedCells> columns = columnReader.get();
-    if (columns.size() > MAX_RETAINED_COLUMN_COUNT) {
-      cachedColumns = new SoftReference<>(columns)::get;
-    } else {
-      cachedColumns = () -> columns;
-    }
-    return columns;
-  }
-
-  private static Int2ObjectMap<ChangedCells> readColumns(SectionReader input, int segmentRowCount) {
-    Int2ObjectMap<ChangedCells> columns = new Int2ObjectOpenHashMap<>();
-    for (int count = input.readCount(Integer.MAX_VALUE); count > 0; count--) {
-      columns.put(input.readInt(), new ChangedCells(input, segmentRowCount));
-    }
-    input.checkFormat(columns.containsKey(HISTORY_COLUMN), "a delta has no histories");
-    return columns;
+    input.checkFormat(indexesByColumn.containsKey(HISTORY_COLUMN), "a delta has no histories");
+    return new Columns(indexesByColumn, offsets, new ChangedCells[offsets.length], maxRowBytes);
   }
 }

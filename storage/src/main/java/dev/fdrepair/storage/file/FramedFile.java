@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.file;
 
+import static dev.fdrepair.storage.file.SectionTable.ENTRY_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -18,10 +19,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A memory-mapped file of checksummed sections, and its {@link Writer}.
@@ -35,8 +34,7 @@ public final class FramedFile {
 
   private static final int KIND_OFFSET = 4;
   private static final int VERSION_OFFSET = 6;
-  private static final int HEADER_BYTES = 8;
-  private static final int ENTRY_BYTES = 8;
+  static final int HEADER_BYTES = 8;
   private static final int TRAILER_BYTES = 8;
 
   /** Covers the entries and the trailer of a file with up to 2,047 sections. */
@@ -47,13 +45,9 @@ public final class FramedFile {
 
   private final Path path;
   private final MemorySegment content;
-  private final long[] sectionOffsets;
-  private final int[] sectionChecksums;
-
-  private final MemorySegment.Scope mappingScope;
+  private final SectionTable sections;
   private final int kindCode;
   private final int formatVersion;
-  private final AtomicReferenceArray<@Nullable Section> openSections;
 
   /** Verified copies of the fields around the sections. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -62,23 +56,12 @@ public final class FramedFile {
   private FramedFile(Path path, MemorySegment content, MemorySegment.Scope mappingScope) {
     this.path = path;
     this.content = content;
-    this.mappingScope = mappingScope;
     Frame frame = Section.checkPages(path, this::readFrame);
-    int sectionCount = frame.entries().length / ENTRY_BYTES;
     kindCode = frame.kindCode();
     formatVersion = frame.formatVersion();
-    sectionOffsets = new long[sectionCount + 1];
-    sectionChecksums = new int[sectionCount];
-    openSections = new AtomicReferenceArray<>(sectionCount);
-    sectionOffsets[0] = HEADER_BYTES;
-    var entries = new SectionReader(path, MemorySegment.ofArray(frame.entries()));
-    for (int i = 0; i < sectionCount; i++) {
-      sectionOffsets[i + 1] = sectionOffsets[i] + entries.readCount(Integer.MAX_VALUE);
-      sectionChecksums[i] = entries.readInt();
-    }
-    checkFormat(
-        sectionOffsets[sectionCount] == getEntriesOffset(sectionCount),
-        "the section lengths do not add up to the file size");
+    MemorySegment body =
+        content.asSlice(HEADER_BYTES, content.byteSize() - HEADER_BYTES - TRAILER_BYTES);
+    sections = new SectionTable(path, body, mappingScope, frame.entries());
   }
 
   /** Maps {@code path} until {@code arena} is closed, and verifies its frame and its kind. */
@@ -96,7 +79,7 @@ public final class FramedFile {
   /** Verifies every byte of {@code path}, whatever its kind. */
   public static void verifyChecksums(Disk disk, Path path) {
     try (Arena arena = Arena.ofConfined()) {
-      new FramedFile(path, disk.mapFile(path, arena), arena.scope()).verifyAllSections();
+      new FramedFile(path, disk.mapFile(path, arena), arena.scope()).sections.verifyAllSections();
     }
   }
 
@@ -111,27 +94,17 @@ public final class FramedFile {
   /** Returns a verified copy of the whole file. */
   public byte[] copyContent() {
     byte[] copy = Section.checkPages(path, () -> content.toArray(ValueLayout.JAVA_BYTE));
-    wrap(path, copy).verifyAllSections();
+    wrap(path, copy).sections.verifyAllSections();
     return copy;
   }
 
   /** Returns the number of sections before the metadata. */
   public int getDataSectionCount() {
-    return sectionChecksums.length - 1;
+    return sections.getSectionCount() - 1;
   }
 
   public SectionReader openSection(int index) {
-    Section section = openSections.get(index);
-    if (section == null) {
-      Section.checkPages(path, () -> loadPages(sliceSection(index)));
-      // Of two threads that race, both must use the instance whose reads will be verified.
-      openSections.compareAndSet(
-          index,
-          null,
-          Section.open(path, index, sliceSection(index), mappingScope, sectionChecksums[index]));
-      section = requireNonNull(openSections.get(index));
-    }
-    return new SectionReader(section);
+    return sections.openSection(index);
   }
 
   public <T> T parseMetadata(Parser<T> parser) {
@@ -173,12 +146,7 @@ public final class FramedFile {
 
   /** Verifies the blocks that any thread has read outside a {@link ReadScope}. */
   void verifySharedReads() {
-    for (int i = 0; i < openSections.length(); i++) {
-      Section section = openSections.get(i);
-      if (section != null) {
-        section.verifySharedReads();
-      }
-    }
+    sections.verifySharedReads();
   }
 
   public int getFormatVersion() {
@@ -225,7 +193,7 @@ public final class FramedFile {
    * whole read-ahead window, which can be 8 MiB, and so delay a restart by seconds.
    */
   @CanIgnoreReturnValue
-  private static MemorySegment loadPages(MemorySegment range) {
+  static MemorySegment loadPages(MemorySegment range) {
     if (range.isMapped()) {
       range.load();
     }
@@ -236,26 +204,8 @@ public final class FramedFile {
     return content.byteSize() - TRAILER_BYTES - (long) sectionCount * ENTRY_BYTES;
   }
 
-  private void verifyAllSections() {
-    for (int i = 0; i < sectionChecksums.length; i++) {
-      MemorySegment section = sliceSection(i);
-      checkFormat(
-          Section.checkPages(path, () -> computeChecksum(section)) == sectionChecksums[i],
-          "checksum mismatch in " + describeSection(i));
-    }
-  }
-
-  private String describeSection(int index) {
-    return "section " + index + " at offset " + sectionOffsets[index];
-  }
-
-  private MemorySegment sliceSection(int index) {
-    return content.asSlice(
-        sectionOffsets[index], sectionOffsets[index + 1] - sectionOffsets[index]);
-  }
-
   /** Copies the bytes, because an unreadable page inside the checksum intrinsic aborts the JVM. */
-  private static int computeChecksum(MemorySegment... parts) {
+  static int computeChecksum(MemorySegment... parts) {
     var checksum = new CRC32C();
     for (MemorySegment part : parts) {
       byte[] chunk = new byte[(int) Math.min(CHECKSUM_CHUNK_BYTES, part.byteSize())];

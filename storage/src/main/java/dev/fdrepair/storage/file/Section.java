@@ -7,6 +7,7 @@ import dev.fdrepair.core.UnreadablePageException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A mapped section that has passed its stored checksum once. That check also computes a checksum
- * for each block, so that later reads can be verified in proportion to their size. Thread-safe.
+ * A mapped section, or a {@linkplain SectionTable group} of them, that has passed its stored
+ * checksums once. That check also computes a checksum for each block, so that later reads can be
+ * verified in proportion to their size. Thread-safe.
  */
 final class Section {
   private static final Logger LOGGER = LoggerFactory.getLogger(Section.class);
@@ -25,6 +27,9 @@ final class Section {
 
   /** Blocks overlap, so that a word lies entirely in the block in which it starts. */
   static final int BLOCK_BUFFER_BYTES = BLOCK_BYTES + Long.BYTES;
+
+  /** The index of the entries of the frame, if they are read like a section. */
+  static final int FRAME_INDEX = -1;
 
   private final Path path;
   private final int index;
@@ -45,16 +50,23 @@ final class Section {
     this.sharedReads = new ReadBlocks(blockChecksums.length);
   }
 
-  /** Verifies {@code content}, which is section number {@code index} of its file. */
+  /**
+   * Verifies {@code content}, which has sections of {@code lengths}, from number {@code index} on.
+   */
   static Section open(
       Path path,
       int index,
       MemorySegment content,
       MemorySegment.Scope mappingScope,
-      int expectedChecksum) {
+      int[] lengths,
+      int[] expectedChecksums) {
     var section = new Section(path, index, content, mappingScope);
-    if (checkPages(path, section::computeChecksums) != expectedChecksum) {
-      throw new CorruptFileException(path, "checksum mismatch in section " + index);
+    int mismatch =
+        Arrays.mismatch(
+            checkPages(path, () -> section.computeChecksums(lengths)), expectedChecksums);
+    if (mismatch >= 0) {
+      throw new CorruptFileException(
+          path, "checksum mismatch in " + describeSection(index + mismatch));
     }
     return section;
   }
@@ -119,7 +131,8 @@ final class Section {
       // The copy of an unreadable page is arbitrary, and its error may still be pending.
       checkPages(path, () -> copyBlock(block, buffer));
       throw new CorruptFileException(
-          path, "checksum mismatch in block " + block + " of section " + index);
+          path,
+          "checksum mismatch in block " + block + " from the start of " + describeSection(index));
     }
   }
 
@@ -129,16 +142,36 @@ final class Section {
     return failure;
   }
 
-  /** Returns the section's checksum. It validates those of the blocks, which use the same copy. */
-  private int computeChecksums() {
+  private static String describeSection(int index) {
+    return index == FRAME_INDEX ? "the frame's entries" : "section " + index;
+  }
+
+  /**
+   * Returns each section's checksum. They validate those of the blocks, which use the same copy.
+   */
+  private int[] computeChecksums(int[] lengths) {
+    int[] checksums = new int[lengths.length];
     var sectionChecksum = new CRC32C();
     byte[] buffer = new byte[BLOCK_BUFFER_BYTES];
-    for (int block = 0; block < blockChecksums.length; block++) {
-      int length = copyBlock(block, buffer);
-      sectionChecksum.update(buffer, 0, Math.min(length, BLOCK_BYTES));
-      blockChecksums[block] = computeChecksum(buffer, length);
+    int nextBlock = 0;
+    int bufferOffset = BLOCK_BYTES;
+    for (int i = 0; i < lengths.length; i++) {
+      sectionChecksum.reset();
+      int remainingBytes = lengths[i];
+      while (remainingBytes > 0) {
+        if (bufferOffset == BLOCK_BYTES) {
+          blockChecksums[nextBlock] = computeChecksum(buffer, copyBlock(nextBlock, buffer));
+          nextBlock++;
+          bufferOffset = 0;
+        }
+        int length = Math.min(remainingBytes, BLOCK_BYTES - bufferOffset);
+        sectionChecksum.update(buffer, bufferOffset, length);
+        bufferOffset += length;
+        remainingBytes -= length;
+      }
+      checksums[i] = (int) sectionChecksum.getValue();
     }
-    return (int) sectionChecksum.getValue();
+    return checksums;
   }
 
   /** An unreadable page inside the checksum intrinsic would abort the JVM. */

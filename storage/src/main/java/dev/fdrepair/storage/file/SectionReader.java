@@ -17,19 +17,24 @@ public final class SectionReader {
   private final MemorySegment content;
   private final @Nullable Section section;
   private final ByteBuffer blockCopy;
+  private final long endOffset;
   private int copiedBlock = -1;
   private long offset;
 
   /** Creates a reader of bytes that are in no file. Its errors name {@code path}. */
   public SectionReader(Path path, MemorySegment content) {
-    this(path, content, null);
+    this(path, content, null, content.byteSize());
   }
 
-  SectionReader(Section section) {
-    this(section.getPath(), section.getContent(), section);
+  /** Creates a reader of the range from {@code offset} to {@code endOffset}. */
+  SectionReader(Section section, long offset, long endOffset) {
+    this(section.getPath(), section.getContent(), section, endOffset);
+    this.offset = offset;
   }
 
-  private SectionReader(Path path, MemorySegment content, @Nullable Section section) {
+  private SectionReader(
+      Path path, MemorySegment content, @Nullable Section section, long endOffset) {
+    this.endOffset = endOffset;
     this.path = path;
     this.content = content;
     this.section = section;
@@ -39,7 +44,11 @@ public final class SectionReader {
   }
 
   public boolean hasRemaining() {
-    return offset < content.byteSize();
+    return offset < endOffset;
+  }
+
+  public long getRemainingBytes() {
+    return endOffset - offset;
   }
 
   public int readInt() {
@@ -76,7 +85,7 @@ public final class SectionReader {
         if (maxLength > 0 && !hasRemaining()) {
           return -1;
         }
-        byte[] bytes = readBytes(Math.min(maxLength, content.byteSize() - offset));
+        byte[] bytes = readBytes(Math.min(maxLength, getRemainingBytes()));
         System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
         return bytes.length;
       }
@@ -84,7 +93,7 @@ public final class SectionReader {
   }
 
   public byte[] readRemainingBytes() {
-    return readBytes(content.byteSize() - offset);
+    return readBytes(getRemainingBytes());
   }
 
   private byte[] readBytes(long byteCount) {
@@ -113,7 +122,7 @@ public final class SectionReader {
 
   /** Returns the offset of the skipped bytes. */
   private long skipBytes(long byteCount) {
-    checkFormat(byteCount <= content.byteSize() - offset, "a field extends beyond its section");
+    checkFormat(byteCount <= getRemainingBytes(), "a field extends beyond its section");
     offset += byteCount;
     return offset - byteCount;
   }

@@ -7,6 +7,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionReader;
@@ -36,12 +37,17 @@ public final class Segment {
    */
   private static final int MIN_ROW_COUNT_TO_KEEP_COLUMNS = 1 << 12;
 
+  /** Opening more columns for one row could cause the garbage collection that drops them again. */
+  private static final int MAX_WEAK_COLUMN_COUNT = 512;
+
+  private static final int WEAK_REFERENCE_BYTES = 32;
+
   private final SegmentLayout layout;
   private final int rowCount;
   private final IntFunction<SectionReader> sections;
 
   /** Each is null, a column or a weak reference to one. */
-  private final @Nullable Object[] columns;
+  private final ColumnCache<@Nullable Object[]> columnCache;
 
   private @Nullable KeyIndex keyIndex;
 
@@ -49,7 +55,12 @@ public final class Segment {
     this.layout = layout;
     this.rowCount = rowCount;
     this.sections = sections;
-    this.columns = new Object[layout.columnCount()];
+    this.columnCache =
+        new ColumnCache<>(
+            () -> new Object[layout.columnCount()],
+            columns ->
+                (long) columns.length
+                    * (Integer.BYTES + (hasWeakColumns() ? WEAK_REFERENCE_BYTES : 0)));
   }
 
   /** Returns the segments of {@code file} without reading their rows. */
@@ -74,15 +85,25 @@ public final class Segment {
   }
 
   public EncodedColumn getColumn(int column) {
+    @Nullable Object[] columns = columnCache.getColumns();
     Object entry = columns[column];
     if ((entry instanceof WeakReference<?> reference ? reference.get() : entry)
         instanceof EncodedColumn openColumn) {
       return openColumn;
     }
     var vector = new EncodedColumn(sections.apply(column), rowCount);
-    columns[column] =
-        rowCount < MIN_ROW_COUNT_TO_KEEP_COLUMNS ? new WeakReference<>(vector) : vector;
+    if (hasWeakColumns()) {
+      columns[column] = new WeakReference<>(vector);
+    } else {
+      columns[column] = vector;
+      columnCache.addBytes(vector.estimateHeapBytes());
+    }
     return vector;
+  }
+
+  private boolean hasWeakColumns() {
+    return rowCount < MIN_ROW_COUNT_TO_KEEP_COLUMNS
+        && layout.columnCount() <= MAX_WEAK_COLUMN_COUNT;
   }
 
   /** Returns null if the layout has no row hashes. */
@@ -119,7 +140,7 @@ public final class Segment {
 
   /** Returns an upper bound on the length of a row's cells. */
   public long getMaxRowBytes() {
-    return IntStream.range(0, columns.length)
+    return IntStream.range(0, layout.columnCount())
         .mapToLong(column -> getColumn(column).getMaxCellBytes())
         .sum();
   }

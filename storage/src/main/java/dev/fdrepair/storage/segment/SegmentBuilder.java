@@ -11,12 +11,15 @@ import dev.fdrepair.storage.column.InMemorySection;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the rows of one segment after another in bounded memory. The caller adds the same number
@@ -32,6 +35,9 @@ public final class SegmentBuilder {
 
   /** A {@link CodedColumn}'s code, entry offset, signature and hash slots. */
   private static final int CODING_BYTES_PER_ROW = 36;
+
+  /** An allocation takes 200 bytes of heap, so in-memory sections below this size share one. */
+  private static final int MIN_UNPACKED_SECTION_BYTES = 1 << 10;
 
   private static final int SMALL_SEGMENT_DIVISOR = 16;
   private static final int NOT_CODED = -1;
@@ -144,9 +150,31 @@ public final class SegmentBuilder {
   /** Returns the segment in memory that the garbage collector frees, and empties the builder. */
   public Segment buildInMemory(Compression compression) {
     int rowCount = getRowCount();
-    List<InMemorySection> sections = new ArrayList<>();
-    encodeSections(compression, section -> sections.add(InMemorySection.copyOf(section)));
-    return new Segment(layout, rowCount, index -> sections.get(index).openReader());
+    List<@Nullable InMemorySection> sections = new ArrayList<>();
+    var smallSections = new SectionBuffer();
+    var packedOffsets = IntArrayList.of(0);
+    encodeSections(
+        compression,
+        section -> {
+          boolean isSmall = section.byteSize() < MIN_UNPACKED_SECTION_BYTES;
+          if (isSmall) {
+            smallSections.appendBytes(
+                section.toArray(ValueLayout.JAVA_BYTE), (int) section.byteSize());
+          }
+          sections.add(isSmall ? null : InMemorySection.copyOf(section));
+          packedOffsets.add((int) smallSections.getContent().byteSize());
+        });
+    InMemorySection packedSections = InMemorySection.copyOf(smallSections.getContent());
+    return new Segment(
+        layout,
+        rowCount,
+        index -> {
+          InMemorySection section = sections.get(index);
+          int offset = packedOffsets.getInt(index);
+          return section == null
+              ? packedSections.openReader(offset, packedOffsets.getInt(index + 1) - offset)
+              : section.openReader();
+        });
   }
 
   private List<CodedColumn> getCodedKeys() {
