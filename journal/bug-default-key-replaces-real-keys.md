@@ -10,7 +10,7 @@ comparison of counts, which cannot tell the two cases apart.
 
 **Fix.** `IdSequences` adds evidence that is independent of the counts: a counter that assigns 11111 also assigns the numbers around it.
 A key is real if it lies among other ids and other keys have similar histories, and a default if nothing speaks for it. Otherwise the
-pass aborts and names it.
+pass aborts and names it, unless other rules replace it in all its rows.
 
 **Cost.** A default key beside real histories needs an `ignore` line, and a real id such as 11111 among very sparse ids a `protect` line.
 `sequentialIdKeepsItsPriceHistory` had such an isolated id, and now has neighbors; its former table is tested with the abort. Each such key

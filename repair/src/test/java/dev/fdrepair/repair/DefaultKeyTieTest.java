@@ -49,6 +49,37 @@ class DefaultKeyTieTest {
     assertThat(table.getRows()).endsWith("B700000 77777 777.15 1", "B700000 77777 777.15 2");
   }
 
+  @Test
+  void defaultKeyThatMajoritiesReplaceTripsNoGuard() {
+    VersionedTable table =
+        createTable("prefer latest day for price")
+            .addRows(
+                60,
+                row ->
+                    "B%d %d %d.49 %d"
+                        .formatted(600000 + row % 5 * 31, 30000 + row % 5, 600 + row, 1 + row))
+            .addRows(
+                96,
+                row ->
+                    "B%d %d %d.95 %d"
+                        .formatted(
+                            700000 + row / 8 * 7919,
+                            row % 8 == 0 ? 99999 : 40000 + row / 8 * 26,
+                            15 + row / 8 * 9,
+                            1 + row));
+    var options = new RepairOptions(RepairPolicy.GUARDED, 0.1, 1);
+
+    assertThat(
+            table
+                .runJob(context -> RepairPass.runFullPass(context, options))
+                .getFirst()
+                .limitBreaches())
+        .isEmpty();
+    table.runPass();
+
+    assertThat(table.getRows()).filteredOn(row -> row.matches("B7\\d+ 40\\d+ .*")).hasSize(96);
+  }
+
   private static VersionedTable createTable(String directive) {
     return new VersionedTable("barcode sku price day", "barcode -> sku", "sku -> price", directive)
         .addRows(

@@ -110,7 +110,7 @@ public final class DefaultKeyDetector {
    */
   public static DefaultKeyDetector sampleGroups(
       WorkingTable table, GroupCounter counter, Exchange exchange, List<GroupRows> groups) {
-    if (table.getRuleSet().preferences().isEmpty() && table.getRuleSet().trusts().isEmpty()) {
+    if (!hasDirective(table)) {
       return EMPTY;
     }
     int ruleCount = table.getRuleSet().rules().size();
@@ -168,6 +168,10 @@ public final class DefaultKeyDetector {
                 mayBeHistory(group, rule)
                     || (group.summary().isViolated(rule.dependent())
                         && group.summary().decodeColumn(rule.dependent()).preferred() != null));
+  }
+
+  static boolean hasDirective(WorkingTable table) {
+    return !table.getRuleSet().preferences().isEmpty() || !table.getRuleSet().trusts().isEmpty();
   }
 
   /** Whether only a directive keeps {@code group} from indicating a placeholder. */

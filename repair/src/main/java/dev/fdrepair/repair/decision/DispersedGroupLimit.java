@@ -1,7 +1,9 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.MinMaxPriorityQueue;
+import com.google.common.primitives.ImmutableIntArray;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesFormatter;
@@ -10,6 +12,7 @@ import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -25,7 +28,43 @@ final class DispersedGroupLimit {
   /** The limit for a group that has far more values than the rule's other groups have rows. */
   private static final int MAX_OUTLIER_VALUE_COUNT = 24;
 
+  /** This worker's {@code rows} with an ambiguous key in {@code column}. */
+  record ClearedKey(int column, ImmutableIntArray rows, Value message) {}
+
   private DispersedGroupLimit() {}
+
+  static List<ClearedKey> listClearedKeys(
+      WorkingTable table, Placeholders placeholders, TableSample sample) {
+    List<ClearedKey> keys = new ArrayList<>();
+    placeholders.forEachAmbiguousGroup(
+        sample,
+        (group, rule) ->
+            keys.add(
+                new ClearedKey(
+                    rule.determinant().getFirst(),
+                    ImmutableIntArray.copyOf(group.rows()),
+                    describeAmbiguousKey(table, group, rule))));
+    return keys;
+  }
+
+  /**
+   * Returns the message for one of all workers' {@code keys} that a row has lost without a
+   * replacement. Collective.
+   */
+  static List<Value> findLostKey(WorkingTable table, Exchange exchange, List<ClearedKey> keys) {
+    if (!DefaultKeyDetector.hasDirective(table)) {
+      return List.of();
+    }
+    return SortedLists.LEAST_VALUE.reduceAll(
+        exchange,
+        keys.stream()
+            .filter(
+                key -> key.rows.stream().anyMatch(row -> table.getValue(row, key.column) == null))
+            .map(ClearedKey::message)
+            .sorted()
+            .limit(1)
+            .toList());
+  }
 
   /** Adds the message for one such group of any worker to {@code reduction}. */
   static Supplier<List<Value>> findBreach(
@@ -35,9 +74,8 @@ final class DispersedGroupLimit {
       TableSample sample,
       ReductionBatch reduction) {
     MinMaxPriorityQueue<Value> leastMessage = MinMaxPriorityQueue.maximumSize(1).create();
-    if (!table.getRuleSet().preferences().isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
-      placeholders.forEachAmbiguousGroup(
-          sample, (group, rule) -> leastMessage.add(describeAmbiguousKey(table, group, rule)));
+    if (DefaultKeyDetector.hasDirective(table)) {
+
       for (GroupRows group : placeholders.getOtherGroups()) {
         for (Rule rule : group.determinant().rules()) {
           if (exceedsLimit(table, group, rule, defaultKeys, sample)) {
