@@ -8,13 +8,17 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
@@ -26,11 +30,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Starts this package's work on a node, and serves {@link MembershipClient}. */
 public final class MembershipService {
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Method<ShardMapChanges, Empty> SAVE_SHARD_MAP =
+      Method.of("membership.saveShardMap", Role.NODE, ShardMapChanges.parser(), Empty.parser());
 
   private final Environment environment;
   private final Transport transport;
@@ -67,9 +75,13 @@ public final class MembershipService {
             nodeId,
             controllerClient.getShardMap().getConfiguredAddress(nodeId).toString());
     dispatcher.setCallerCheck(addressChecks::checkCaller);
-    new ShardMapFile(
-            environment, controllerClient, addressChecks, dataDirectory, replacementListener)
-        .start();
+    var shardMapFile =
+        new ShardMapFile(
+            environment, controllerClient, addressChecks, dataDirectory, replacementListener);
+    shardMapFile.start();
+    dispatcher.register(
+        SAVE_SHARD_MAP,
+        changes -> shardMapFile.saveChanges(changes).thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(
         ControllerMethods.READ_SHARD_MAP,
         _ -> controller.readCatalog().thenApply(catalog -> catalog.state().getShardMap()));
@@ -97,7 +109,36 @@ public final class MembershipService {
         .thenCompose(_ -> isRunning(change.getNodeId()))
         .thenCompose(isRunning -> recordAddress(change, isRunning))
         .thenAccept(catalog -> controllerClient.updateShardMap(catalog.state().getShardMap()))
-        .thenApply(_ -> Empty.getDefaultInstance());
+        .thenCompose(_ -> saveShardMapOnMajority());
+  }
+
+  /**
+   * After a restart, the controller may need the moved node before it can apply its log. Its
+   * members must therefore have the new address in their {@link ShardMapFile}.
+   */
+  private CompletableFuture<Empty> saveShardMapOnMajority() {
+    ShardMap shardMap = controllerClient.getShardMap();
+    List<Integer> members = shardMap.getReplicas(ShardMap.CONTROLLER_GROUP);
+    var result = new CompletableFuture<Empty>();
+    var savedCount = new AtomicInteger();
+    var failedCount = new AtomicInteger();
+    for (int member : members) {
+      Futures.onCompletion(
+          transport.call(member, SAVE_SHARD_MAP, shardMap.getChanges(), SAVE_TIMEOUT),
+          (_, failure) -> {
+            if (failure == null && 2 * savedCount.incrementAndGet() > members.size()) {
+              result.complete(Empty.getDefaultInstance());
+            } else if (failure != null && 2 * failedCount.incrementAndGet() >= members.size()) {
+              result.completeExceptionally(
+                  new FdRepairException(
+                      ErrorCode.OUTCOME_UNKNOWN,
+                      "no majority of the nodes %s has saved the address; repeat the command"
+                          .formatted(members),
+                      failure));
+            }
+          });
+    }
+    return result;
   }
 
   /** Asks the node itself, because the heartbeat of a node that has just died is still valid. */

@@ -10,6 +10,7 @@ import dev.fdrepair.server.raft.FrameFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -64,14 +65,24 @@ final class ShardMapFile {
     executor.execute(this::saveIfChanged);
   }
 
+  /** Adopts {@code changes} unless they are outdated, and completes once the map is durable. */
+  CompletableFuture<Void> saveChanges(ShardMapChanges changes) {
+    controller.updateShardMap(changes);
+    return CompletableFuture.runAsync(this::writeChanges, executor);
+  }
+
+  private void writeChanges() {
+    ShardMapChanges changes = controller.getShardMap().getChanges();
+    if (changes.getEpoch() != savedEpoch) {
+      file.writeMessage(changes);
+      savedEpoch = changes.getEpoch();
+    }
+  }
+
   private void saveIfChanged() {
     scheduler.schedule(SAVE_INTERVAL, () -> executor.execute(this::saveIfChanged));
-    ShardMapChanges changes = controller.getShardMap().getChanges();
     try {
-      if (changes.getEpoch() != savedEpoch) {
-        file.writeMessage(changes);
-        savedEpoch = changes.getEpoch();
-      }
+      writeChanges();
     } catch (UncheckedIOException failure) {
       LOGGER.warn("Cannot save the shard map: {}", failure.getMessage());
     }
