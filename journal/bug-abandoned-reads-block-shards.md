@@ -17,7 +17,7 @@ their client, and kept their share of the request pool meanwhile:
 Their garbage, and the [retained sections](bug-wide-segments-retain-sections.md), also kept the nodes in collections for much of the time.
 
 **Fix.** `readRow` finds a row once, and its caller reads ranges from it. `RowFilter` combines the comparisons of one column under one
-`AND` or `OR` into one term.
+`AND` or `OR` into one term. In one run at a load average of about 100, the unchanged case took 35 s with `MANY_COLUMNS`, and 37 s with `WIDE_ROWS`.
 
 **What remains.** A node does not know a request's timeout, so it still finishes an abandoned read. Comparisons in different
 branches, as in `(a AND b) OR (c AND d)`, still decode their column separately.

@@ -10,6 +10,6 @@ repetition on a loaded machine, the 20 queries succeeded, but took 82 s.
 and for exceptions to end. A row of 3,500 cells took over 20 million steps.
 
 **Fix.** A history of more than 32 cells has a hash index, and each has the set of its cells with an exception. The order of the cells,
-and thus the stored bytes, are the same.
+and thus the stored bytes, are the same. In one run, the 20 queries took 10 s, and 106 writes succeeded instead of 49.
 
 **Test.** `WideHistoryTest`.

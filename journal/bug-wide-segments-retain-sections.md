@@ -18,6 +18,7 @@
 | An incremental pass: the set of written rows | 40 bytes | Columns with equal sets share one |
 
 The sizes other than the first two are estimates. All instances of `ColumnCache` share a sixteenth of the heap, and the oldest are evicted.
+The same reads of 7,000 rows leave 27 MiB live.
 
 **Rejected.** Evicting a `Section` could hide damage, because it has the reads that are still to be verified. Soft references survive most
 full collections, so `HeapMonitor` would count them and abort jobs. Weak references alone are dropped by the collection that opening
@@ -27,7 +28,8 @@ one wide row causes.
 2 per column. The history of each segment stays open.
 
 **Cost.** The first read of a column of a wide segment verifies up to 256 KiB of its neighbours, and damage in those fails it too.
-A table whose open columns exceed the bound opens some again after a garbage collection.
+A table whose open columns exceed the bound opens some again after a garbage collection; that was not timed for a narrow table.
+In three runs of `StorageBenchmark` on a loaded machine, a read of 65 columns took 72 to 92 µs of CPU time before, and 73 to 87 µs after.
 
 **Test.** `SectionRetentionTest` reads 350,000 columns of each kind in a heap of 32 MiB. `SectionTableTest` damages each section of a
 grouped file. The in-memory indexes and the sets of written rows have no test of their memory.
