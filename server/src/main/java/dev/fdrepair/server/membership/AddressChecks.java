@@ -17,7 +17,10 @@ import java.util.Optional;
 record AddressChecks(ControllerClient controller, int localNodeId, String localAddress) {
   /** Throws FAILED_PRECONDITION if another process has replaced this one. */
   void checkNotReplaced() {
-    ShardMap shardMap = controller.getShardMap();
+    checkNotReplaced(controller.getShardMap(), localNodeId);
+  }
+
+  static void checkNotReplaced(ShardMap shardMap, int localNodeId) {
     if (!shardMap.getAddress(localNodeId).equals(shardMap.getConfiguredAddress(localNodeId))) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,

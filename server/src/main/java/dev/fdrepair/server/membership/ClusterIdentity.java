@@ -58,7 +58,10 @@ public final class ClusterIdentity implements PeerCheck {
   private volatile StoredAddress state;
   private Optional<StoredAddress> savedState;
 
-  /** Compares {@code config} with the last start in {@code dataDirectory}, and writes nothing. */
+  /**
+   * Compares {@code config} with the last start in {@code dataDirectory}, and writes nothing.
+   * Throws FAILED_PRECONDITION at a former address of the node, which must not count as a restore.
+   */
   public ClusterIdentity(Disk disk, Path dataDirectory, ClusterConfig config, RaftOptions raft) {
     this.file = new FrameFile(disk, dataDirectory.resolve(FILE_NAME));
     this.localNodeId = raft.nodeId();
@@ -66,6 +69,7 @@ public final class ClusterIdentity implements PeerCheck {
         config.nodes().stream().map(node -> node.address().computeHash()).toList();
     this.storedMap =
         ShardMap.createInitial(config).withChanges(ShardMapFile.readChanges(disk, dataDirectory));
+    AddressChecks.checkNotReplaced(storedMap, localNodeId);
     this.savedState =
         file.readRecoverableMessage(StoredAddress.parser())
             .filter(saved -> saved.getAddressHashesCount() == config.getNodeCount());

@@ -82,6 +82,17 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void startAtTheFormerAddressIsRefusedAndRecordsNoRestore() {
+    var _ = startNode("10 11 12");
+    storeMove(0, 10, 20);
+    var _ = startNode("+20 11 12");
+
+    assertThatThrownBy(() -> startNode("10 11 12")).hasMessageContaining("has been replaced");
+
+    assertThat(startNode("+20 11 12").getOrigin()).isEqualTo(ClusterOrigin.CREATED);
+  }
+
+  @Test
   void emptyReplacementAssumesNoProxyUntilItHasItsMove() {
     ClusterIdentity node = openIdentity("+20 11 12");
     assertIsRefused(node, "20 31 32");
