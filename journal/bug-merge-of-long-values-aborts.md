@@ -15,10 +15,15 @@ of each class remain between ranges. The tally is associative and commutative, s
 A first attempt used equal hash ranges, sized by the budget's limit. It aborted with 40 values, because the count held much of
 the budget, and a few long values are spread unevenly.
 
-**Result.** 10, 20, 40 and 200 such values succeed on one and on three nodes of 128 MiB. Policy `guarded` ranks all sides of a dispute
+With that fix alone, 110 values of 1 MiB reached the staging of the patch, and ended the nodes. Each rewrite's explanation had
+three whole values, and the dumps showed about 45 MB in unreserved copies of one rewrite. Reserving those copies kept the nodes alive,
+but aborted passes on three such values, which had succeeded. `RewriteCodec` instead abbreviates an explanation's value of over 256 KiB to its
+start, its length and a hash. The log's old and new values stay whole.
+
+**Result.** 10, 40 and 200 values of 500 kB, and 110 of 1 MiB, succeed on one and on three nodes of 128 MiB. Policy `guarded` ranks all sides of a dispute
 at once. It commits with 20 values and aborts on its budget with 40, where 06095eaa aborted with 10. No node ends.
 
 **Cost.** Not timed. Each range of classes sums its tallies' lengths. With several ranges, each also sorts its members and takes one more round, and
 two for each further range of values.
 
-**Test.** `LongValueMemoryTest.mergeTalliesAClassOfManyLongValues`.
+**Test.** `LongValueMemoryTest.mergeTalliesAClassOfManyLongValues`, and `HeapLimitProcessTest.mergeOfManyDistinctValuesOfTheMaximumLengthEndsNoNode`.

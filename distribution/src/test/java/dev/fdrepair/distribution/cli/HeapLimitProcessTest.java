@@ -171,6 +171,38 @@ class HeapLimitProcessTest {
     }
   }
 
+  /** Each rewrite has 1 MiB in its old value, its new value and each of three top values. */
+  @Test
+  void mergeOfManyDistinctValuesOfTheMaximumLengthEndsNoNode() throws IOException {
+    var data =
+        new LimitTable(
+            9_110,
+            3,
+            "c1 -> c2",
+            (row, column) ->
+                row < 9_000
+                    ? "v" + row / 3
+                    : column == 1 ? "key" : Integer.toString(row).repeat(1 << 18));
+    PassOptions options =
+        PassOptions.newBuilder()
+            .setPolicy(PassOptions.Policy.MERGE)
+            .setDryRun(true)
+            .setMaxRewriteShare(1)
+            .build();
+    try (LocalCluster cluster = LocalCluster.create(directory, 3, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        createTable(client, data);
+
+        Pass pass = client.getPassClient().repairTable(LimitRequests.TABLE, options);
+
+        assertThat(pass.getAbortReason()).matches("|.*exceeds the memory budget.*");
+        outcomes.add("merge");
+        checkNodes(cluster);
+      }
+    }
+  }
+
   @Test
   void verificationOfWideRowsOnManyCoresSucceeds() throws IOException {
     try (LocalCluster cluster = LocalCluster.create(directory, 1, OptionalInt.empty())) {

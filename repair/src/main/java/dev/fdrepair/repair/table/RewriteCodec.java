@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.table;
 
+import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
@@ -12,12 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the causes of one table's rewrites, without their decisions. Only the same instance can
  * decode them. Thread-safe.
  */
 final class RewriteCodec {
+  /** Each rewrite repeats its explanation, and staging holds about ten copies of one rewrite. */
+  private static final int MAX_TOP_VALUE_BYTES = 256 << 10;
+
   /** The fields of a cause that depend on no cell, so that a pass has few combinations of them. */
   record Kind(
       int ruleIndex,
@@ -48,7 +54,7 @@ final class RewriteCodec {
     List<ValueCount> topValues = explanation.topValues();
     writer.writeVarint(topValues.size());
     for (int i = 0; i < topValues.size(); i++) {
-      writer.writeValue(topValues.get(i).value());
+      writer.writeValue(abbreviateTopValue(topValues.get(i).value()));
       writer.writeVarint(topValues.get(i).count());
     }
   }
@@ -84,5 +90,11 @@ final class RewriteCodec {
           kinds.add(kind);
           return kinds.size() - 1;
         });
+  }
+
+  private static @Nullable Value abbreviateTopValue(@Nullable Value value) {
+    return value == null || value.getLength() <= MAX_TOP_VALUE_BYTES
+        ? value
+        : Value.of(Abbreviations.abbreviateText(value.toString(), Abbreviations.MAX_LABEL_LENGTH));
   }
 }

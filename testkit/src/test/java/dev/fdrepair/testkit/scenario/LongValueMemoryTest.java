@@ -1,6 +1,7 @@
 package dev.fdrepair.testkit.scenario;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
@@ -73,7 +74,14 @@ class LongValueMemoryTest {
       assertThat(pass.getAbortReason()).isEmpty();
       PassLog log = PassLog.openLog(fixture.client, fixture.client.openTable(TABLE), 1);
       return Streams.stream(log.table().getRewriteLog().readPass(1))
-          .map(entry -> log.toRow(entry).hashCode())
+          .map(entry -> {
+            assertThat(entry.explanation().topValues())
+                .as("the explanation abbreviates long values")
+                .map(top -> requireNonNull(top.value()).getLength())
+                .isNotEmpty()
+                .allMatch(length -> length <= 256 << 10);
+            return log.toRow(entry).hashCode();
+          })
           .sorted()
           .toList();
     }
