@@ -149,6 +149,25 @@ record DecisionWriter(
             || rules.findReferenceValue(cause.group(), cause.column()) != null);
   }
 
+  /** Returns a decision of unknown confidence for a conflict whose row has no permitted repair. */
+  Decision createWithheldDecision(Conflict conflict) {
+    Rule rule = rules.getRule(conflict);
+    List<Value> key = conflict.group().getKey().values();
+    return new Decision(
+        ClassIds.forRow(
+            ClassIds.forGroup(rule, key, conflict.own().value()),
+            conflict.column(),
+            conflict.rival().value()),
+        rule.index(),
+        key,
+        List.of(new Decision.ColumnValue(conflict.column(), conflict.rival().value())),
+        List.of(new Decision.ColumnValue(conflict.column(), conflict.own().value())),
+        Float.NaN,
+        0,
+        false,
+        false);
+  }
+
   private static boolean isSingleRow(RepairPlan plan) {
     Conflict cause = plan.getCause();
     return cause.group().countRows(cause.column(), cause.own().value()) == 1;

@@ -93,7 +93,7 @@ final class DispersedGroupLimit {
       Rule rule,
       DefaultKeyDetector defaultKeys,
       TableSample sample) {
-    if (!Placeholders.mayHavePlaceholder(rule)
+    if (!Placeholders.mayHavePlaceholder(table, group, rule)
         || !table.isRewritable(rule.determinant().getFirst())
         || !DefaultKeyDetector.mayBeHistory(group, rule)) {
       return false;

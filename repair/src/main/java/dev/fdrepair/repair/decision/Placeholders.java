@@ -88,8 +88,14 @@ final class Placeholders {
     }
   }
 
-  static boolean mayHavePlaceholder(Rule rule) {
-    return rule.determinant().size() == 1 && !rule.isApproximate() && rule.referenceTable() == null;
+  /** A key that a reference table lists is real. */
+  static boolean mayHavePlaceholder(WorkingTable table, GroupRows group, Rule rule) {
+    return rule.determinant().size() == 1
+        && !rule.isApproximate()
+        && (rule.referenceTable() == null
+            || group.determinant().rules().stream()
+                .allMatch(other ->
+                    table.getRuleSet().findReferenceValue(other, group.key().values()) == null));
   }
 
   /** Returns the groups whose key cannot be a placeholder. */
@@ -166,7 +172,7 @@ final class Placeholders {
       return List.of();
     }
     return group.determinant().rules().stream()
-        .filter(Placeholders::mayHavePlaceholder)
+        .filter(rule -> mayHavePlaceholder(table, group, rule))
         .filter(rule -> defaultKeys.isPlaceholder(group, rule))
         .toList();
   }

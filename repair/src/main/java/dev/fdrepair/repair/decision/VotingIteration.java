@@ -158,8 +158,8 @@ final class VotingIteration implements AutoCloseable {
         majorities.get());
   }
 
-  /** Searches, votes and rewrites. */
-  Result decideDisputes(Status status, ProtectedDetachLimit detachLimit) {
+  /** Searches, votes and rewrites. Without {@code appliesRepairs}, it withholds every repair. */
+  Result decideDisputes(Status status, ProtectedDetachLimit detachLimit, boolean appliesRepairs) {
     var reduction = new ReductionBatch();
     samples.drawSamples(status.sampledMajorities, reduction);
     aggregateSupport(status, reduction);
@@ -177,7 +177,7 @@ final class VotingIteration implements AutoCloseable {
       endPhase("search");
       rows.releaseBatch();
       votes.countVotes(supports.getAggregation().isGathered());
-      boolean defersColumns = iteration < DEFERRING_ITERATION_COUNT;
+      boolean defersColumns = appliesRepairs && iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
         DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
         Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
@@ -198,7 +198,7 @@ final class VotingIteration implements AutoCloseable {
             result.groupsToLoad.addKey(dispute.getGroup().getKey());
           }
         }
-        chooseRepairs(evaluated.evaluations, pending, result);
+        chooseRepairs(evaluated.evaluations, appliesRepairs, pending, result);
       }
       rows.close();
       pending.applyRewrites();
@@ -320,28 +320,36 @@ final class VotingIteration implements AutoCloseable {
   }
 
   private void chooseRepairs(
-      List<RowEvaluation> evaluations, PendingRewrites pending, Result result) {
+      List<RowEvaluation> evaluations,
+      boolean appliesRepairs,
+      PendingRewrites pending,
+      Result result) {
     DecisionWriter writer = model.writer();
     List<byte @Nullable []> rewrites =
         context.<byte @Nullable []>mapInParallel(
             evaluations.size(),
             index -> {
               RowEvaluation evaluation = evaluations.get(index);
-              evaluation.chooseRepair(iteration < DEFERRING_ITERATION_COUNT);
+              evaluation.chooseRepair(appliesRepairs && iteration < DEFERRING_ITERATION_COUNT);
               RowEvaluation.Choice choice = evaluation.getChoice();
               return choice == null ? null : writer.encodeRewrites(choice);
             });
     for (int index = 0; index < evaluations.size(); index++) {
       RowEvaluation evaluation = evaluations.get(index);
       result.hasDeferredRow |= evaluation.isDeferred();
-      RowEvaluation.Choice withheld = evaluation.getWithheldChoice();
-      if (withheld != null) {
+      RowEvaluation.Choice choice = evaluation.getChoice();
+      RowEvaluation.Choice withheld =
+          choice == null || appliesRepairs ? evaluation.getWithheldChoice() : choice;
+      if (withheld != null && context.rules().getRule(withheld.plan().getCause()).isApproximate()) {
         Decision decision = writer.createDecision(withheld);
         result.withheldDecisions.addAll(
             Collections.nCopies(withheld.plan().repairs().size(), decision));
-      }
-      RowEvaluation.Choice choice = evaluation.getChoice();
-      if (choice != null) {
+      } else if (choice == null || !appliesRepairs) {
+        evaluation
+            .listApproximateConflicts()
+            .forEach(
+                conflict -> result.withheldDecisions.add(writer.createWithheldDecision(conflict)));
+      } else {
         writer.recordStates(choice, iteration);
         pending.addRow(Objects.requireNonNull(rewrites.get(index)));
         choice.plan().affectedGroups().forEach(result::addAffectedGroup);

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
@@ -108,6 +109,8 @@ final class ReferenceReader {
     if (value == null
         || key.size() < columns.determinant().size()
         || key.stream().anyMatch(NullMarkers::isMissingValue)
+        || Streams.zip(rule.determinant().stream(), key.stream(), Condition::new)
+            .anyMatch(rules.ignoredValues()::contains)
         || NullMarkers.isMissingValue(value)
         || rules.ignoredValues().contains(new Condition(rule.dependent(), value))
         || !columns.conditions().stream()

@@ -87,6 +87,17 @@ class RuleClausesTest {
   }
 
   @Test
+  void referenceRowsWithAnIgnoredKeyMayDiffer() {
+    Table reference = createReferencedTable();
+    reference.put(Key.of("b"), Map.of("ZIP", "TBD", "city", "Dover"));
+    reference.put(Key.of("c"), Map.of("ZIP", "TBD", "city", "Peabody"));
+    fixture.admin.setRules(TABLE, "zip -> city from zips\nignore zip = 'TBD'");
+
+    assertThat(fixture.passes.repairTable(TABLE, DEFAULTS).getAbortReason()).isEmpty();
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
   void unusableReferenceTableIsRefusedWithItsCause() {
     Table reference = createReferencedTable();
 

@@ -1,0 +1,91 @@
+package dev.fdrepair.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whether a row under a rule with {@code from} keeps its key or its dependents. */
+class ReferenceDecisionTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"12345", "TBD", "00000"})
+  void placeholderWithoutAReferenceRowIsCleared(String zip) {
+    VersionedTable table = createTableWithManyCities(zip);
+    List<String> expected =
+        table.getRows().stream().map(row -> row.replace(zip + " ", "- ")).toList();
+
+    table.runPass();
+
+    assertThat(table.getRows()).isEqualTo(expected);
+  }
+
+  @Test
+  void keyWithAReferenceRowIsNoPlaceholder() {
+    VersionedTable table = createTableWithManyCities("12345");
+    table.setReferenceValue(0, "12345", "Schenectady");
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 30)).containsOnly("12345 Schenectady");
+  }
+
+  static Stream<UnaryOperator<String>> listCellErrors() {
+    return Stream.of(
+        cell -> cell.toUpperCase(Locale.ROOT),
+        cell -> cell + "________",
+        cell -> cell.substring(0, 7),
+        cell -> cell.substring(0, 3) + cell.substring(4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCellErrors")
+  void rowWithVariantsOfTheReferenceValuesKeepsItsKey(UnaryOperator<String> cellError) {
+    var random = new Random(1);
+    var table =
+        new VersionedTable(
+            "customer name street company email",
+            "customer -> name, street, company, email from customers");
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      String key = "C" + (100000 + index * 613);
+      List<String> cells = Stream.generate(() -> createWord(random)).limit(4).toList();
+      for (int rule = 0; rule < cells.size(); rule++) {
+        table.setReferenceValue(rule, key, cells.get(rule));
+      }
+      String correctRow = key + " " + String.join(" ", cells);
+      String row =
+          index % 50 == 0
+              ? key + " " + cells.stream().map(cellError).collect(Collectors.joining(" "))
+              : correctRow;
+      table.addRows(row, row, row);
+      expected.addAll(List.of(correctRow, correctRow, correctRow));
+    }
+
+    table.runPass();
+
+    assertThat(table.getRows()).isEqualTo(expected);
+  }
+
+  private static String createWord(Random random) {
+    return Character.toString(random.nextInt('A', 'Z'))
+        + random.ints(10, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
+  }
+
+  private static VersionedTable createTableWithManyCities(String zip) {
+    var table =
+        new VersionedTable("zip city", "zip -> city from zips")
+            .addRows(30, row -> "%s Town%d".formatted(zip, row * 7))
+            .addRows(2000, row -> "%d Town%d".formatted(20001 + row / 10, row / 10));
+    table.setReferenceValue(0, "20001", "Town0");
+    return table;
+  }
+}
