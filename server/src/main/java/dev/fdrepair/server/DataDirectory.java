@@ -24,7 +24,7 @@ final class DataDirectory {
 
   /**
    * Returns whether this release has claimed the directory. Throws INVALID_INPUT if it belongs to
-   * another node, and UNSUPPORTED if a later release has claimed it.
+   * another node or mixes two states, and UNSUPPORTED if a later release has claimed it.
    */
   static boolean isClaimed(Disk disk, NodeOptions options) {
     Path file = getIdentityFile(options);
@@ -41,6 +41,7 @@ final class DataDirectory {
     }
     int version = Integer.parseInt(identity.group("version"));
     FORMAT.checkReadable(version, "the data directory " + options.dataDirectory());
+    new StartCounter(disk, options.dataDirectory()).checkMarkers(version);
     return version == FORMAT.getCurrent();
   }
 
