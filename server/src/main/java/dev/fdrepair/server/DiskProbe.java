@@ -29,6 +29,7 @@ final class DiskProbe {
   private final Executor executor;
   private volatile long resultNanos;
   private volatile long successNanos;
+  private volatile boolean isNearlyFull;
 
   /** Empty if the last probe succeeded. */
   private volatile String failureMessage = "";
@@ -66,7 +67,7 @@ final class DiskProbe {
             ? "the disk has completed no fsync for " + MAX_RESULT_AGE.toSeconds() + " s"
             : failureMessage;
     if (detail.isEmpty()) {
-      return status;
+      return isNearlyFull ? status.toBuilder().setHasNearlyFullDisk(true).build() : status;
     }
     NodeStatus.Builder result =
         status.toBuilder()
@@ -101,6 +102,7 @@ final class DiskProbe {
       file.append(ByteBuffer.allocate(1));
       file.sync();
       failureMessage = describeDirectoryFailure();
+      isNearlyFull = failureMessage.isEmpty() && DiskReserve.isNearlyFull(disk, identityFile);
     } catch (UncheckedIOException failure) {
       failureMessage = "cannot write to the data directory: " + failure.getMessage();
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,10 +167,18 @@ final class LayerMerger {
     MemorySegment section = delta.section();
     DeltaReference reference = delta.reference();
     inMemoryCapacity -= section.byteSize();
-    if (inMemoryCapacity >= 0) {
-      return new SegmentDelta(
-          reference, segment.getRowCount(), InMemorySection.copyOf(section)::openReader);
-    }
+    Supplier<SegmentDelta> inMemory =
+        () ->
+            new SegmentDelta(
+                reference, segment.getRowCount(), InMemorySection.copyOf(section)::openReader);
+    return inMemoryCapacity >= 0
+        ? inMemory.get()
+        : files.storeTemporarily(
+            section.byteSize(), inMemory, () -> writeDelta(segment, reference, section));
+  }
+
+  private SegmentDelta writeDelta(
+      TableSegment segment, DeltaReference reference, MemorySegment section) {
     String name = createTemporaryName(FileKind.DELTA);
     try (FramedFile.Writer writer = files.createFile(name, FileKind.DELTA)) {
       writer.appendSection(section);
@@ -181,9 +190,16 @@ final class LayerMerger {
 
   private BaseSegment buildSegment(SegmentBuilder builder) {
     inMemoryCapacity -= builder.estimateHeapBytes();
+    Supplier<BaseSegment> inMemory =
+        () -> new BaseSegment(files, "", builder.buildInMemory(Compression.NONE));
     return inMemoryCapacity >= 0 && !builder.isFull()
-        ? new BaseSegment(files, "", builder.buildInMemory(Compression.NONE))
-        : BaseSegment.writeTemporarily(files, createTemporaryName(FileKind.SEGMENT), builder);
+        ? inMemory.get()
+        : files.storeTemporarily(
+            builder.estimateHeapBytes(),
+            inMemory,
+            () ->
+                BaseSegment.writeTemporarily(
+                    files, createTemporaryName(FileKind.SEGMENT), builder));
   }
 
   private String createTemporaryName(FileKind kind) {

@@ -6,6 +6,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
@@ -14,6 +15,7 @@ import dev.fdrepair.storage.file.FileCache;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.MappingReclaimer;
+import dev.fdrepair.storage.file.OverflowMemory;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.segment.RowHashLayout;
@@ -21,6 +23,7 @@ import dev.fdrepair.storage.segment.SegmentLayout;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
@@ -29,6 +32,7 @@ import java.util.regex.Pattern;
  */
 public final class TableFiles {
   private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}\\.[a-z]+");
+  private static final int MAX_OVERFLOW_BUILDER_COUNT = 25;
 
   private final Environment environment;
   private final Path directory;
@@ -134,6 +138,23 @@ public final class TableFiles {
 
   FramedFile.Writer createFile(String name, FileKind kind) {
     return new FramedFile.Writer(environment.disk(), directory.resolve(name), kind);
+  }
+
+  /**
+   * Returns a result of about {@code byteCount} that need not be durable. It is in memory if the
+   * disk is nearly full, because reads must go on, and while half of the heap's size, at most 2
+   * GiB, holds all such results.
+   */
+  <T> T storeTemporarily(long byteCount, Supplier<T> inMemory, Supplier<T> inFile) {
+    OverflowMemory memory = reclaimer.getOverflowMemory();
+    if (!DiskReserve.isNearlyFull(environment.disk().getUsableBytes(directory) - byteCount)
+        || memory.getByteCount() + byteCount
+            > MAX_OVERFLOW_BUILDER_COUNT * limits.otherSegments().maxHeapBytes()) {
+      return inFile.get();
+    }
+    T result = inMemory.get();
+    memory.addOwner(result, byteCount);
+    return result;
   }
 
   /** Writes and fsyncs a file that has only metadata, and returns its name. */

@@ -21,6 +21,8 @@ final class FakeDisk implements Disk {
 
   private final List<Map.Entry<String, Arena>> mappings = new ArrayList<>();
 
+  long usableBytes = Long.MAX_VALUE;
+
   /** Runs before each file is created, to interleave other work or to throw. */
   Runnable beforeCreate = () -> {};
 
@@ -105,7 +107,7 @@ final class FakeDisk implements Disk {
 
   @Override
   public long getUsableBytes(Path directory) {
-    return Long.MAX_VALUE;
+    return usableBytes;
   }
 
   List<String> listMappedNames() {

@@ -67,6 +67,17 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
                 .map(replica -> "  node " + node.getId() + ", " + replica))
         .limit(MAX_LISTED_REPLICAS)
         .forEach(lines::add);
+    List<Integer> fullNodes =
+        status.getNodesList().stream()
+            .filter(NodeStatus::getHasNearlyFullDisk)
+            .map(NodeStatus::getId)
+            .toList();
+    if (!fullNodes.isEmpty()) {
+      lines.add(
+          "The disks of nodes "
+              + fullNodes
+              + " are nearly full, so loads, passes and compactions can fail.");
+    }
     return table + "\n" + TerminalText.joinLines(lines);
   }
 

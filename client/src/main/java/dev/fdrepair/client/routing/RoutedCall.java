@@ -40,6 +40,10 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private final CompletableFuture<R> result = new CompletableFuture<>();
   private volatile Scheduler.Timer deadlineTimer = () -> {};
   private @Nullable FdRepairException lastFailure;
+
+  /** The latest failure other than a timeout, which a short last attempt would otherwise hide. */
+  private @Nullable FdRepairException lastRefusal;
+
   private long backoffMillis;
   private boolean mayHaveExecuted;
 
@@ -93,7 +97,16 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
 
   private void handleFailure(FdRepairException failure) {
     ErrorCode code = failure.getCode();
-    lastFailure = failure;
+    if (code != ErrorCode.TIMEOUT) {
+      lastRefusal = failure;
+    }
+    lastFailure =
+        code == ErrorCode.TIMEOUT && lastRefusal != null
+            ? new FdRepairException(
+                code,
+                failure.getMessage() + "; an earlier attempt failed: " + lastRefusal.getMessage(),
+                failure)
+            : failure;
     mayHaveExecuted |= isAmbiguous(code);
     Duration backoff = Duration.ofMillis(backoffMillis);
     backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);

@@ -36,6 +36,10 @@ public final class DiskReserve {
 
   /** Whether the free space is less than twice the reserve. */
   public static boolean isNearlyFull(Disk disk, Path directory) {
-    return disk.getUsableBytes(directory) < 2 * RESERVED_BYTES;
+    return isNearlyFull(disk.getUsableBytes(directory));
+  }
+
+  public static boolean isNearlyFull(long usableBytes) {
+    return usableBytes < 2 * RESERVED_BYTES;
   }
 }

@@ -40,6 +40,12 @@ final class OperationDriver {
   /** A job may be what ends its workers, so it is not repeated without limit. */
   private static final int MAX_LOST_ATTEMPTS = 5;
 
+  /**
+   * They take over 20 s, in which leaders leave a full disk. An operation holds its table's lock,
+   * which a drop needs.
+   */
+  private static final int MAX_DISK_FAILURES = 30;
+
   /** Failures that are final for one attempt, but not for the operation. */
   private static final Set<ErrorCode> ATTEMPT_FAILURES =
       Set.of(ErrorCode.FENCED, ErrorCode.OUTCOME_UNKNOWN);
@@ -137,6 +143,7 @@ final class OperationDriver {
   }
 
   private DecideOperation.Builder runAttempts() {
+    int diskFailureCount = 0;
     for (int failureCount = 1; ; failureCount++) {
       try {
         return runAttempt(failureCount == 1 && getOperation().getAttempt() > 0);
@@ -151,6 +158,9 @@ final class OperationDriver {
               "the pass was abandoned, because %d attempts each lost a worker: %s"
                   .formatted(MAX_LOST_ATTEMPTS, failure.getMessage()),
               failure);
+        }
+        if (failure.getCode() == ErrorCode.IO_ERROR && ++diskFailureCount >= MAX_DISK_FAILURES) {
+          throw failure;
         }
         LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
         progress = new Progress.Waiting(failure.getMessage());

@@ -8,11 +8,13 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,6 +29,13 @@ import java.util.stream.Stream;
 final class MembershipReconciler {
   /** Each attempt delays writes, so a preferred leader that keeps failing must not cause many. */
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(5);
+
+  /**
+   * Among nearly full disks, a smaller or shorter advantage can be a leader's own unfinished file.
+   */
+  private static final long MIN_SPACE_ADVANTAGE_BYTES = 16 << 20;
+
+  private static final Duration MIN_SPACE_ADVANTAGE_DURATION = Duration.ofSeconds(5);
 
   private final ReplicaParts<?> parts;
   private final RaftNodeImpl node;
@@ -43,7 +52,10 @@ final class MembershipReconciler {
   /** A replica joins only once it runs, so that it need not assume that it was a member before. */
   private final Set<RaftEndpoint> startedReplicas = new HashSet<>();
 
-  private final BitSet nodesWithImpairedDisk = new BitSet();
+  private final Map<Integer, Long> freeBytesByImpairedNode = new HashMap<>();
+
+  /** Since when a voter has had more space than this leader's impaired disk. */
+  private OptionalLong spaceAdvantageStartNanos = OptionalLong.empty();
 
   MembershipReconciler(ReplicaParts<?> parts, RaftNodeImpl node, WriteDrain writeDrain) {
     this.parts = parts;
@@ -59,12 +71,21 @@ final class MembershipReconciler {
         && node.state().votingMembers().containsAll(placed);
   }
 
-  void recordDiskState(int nodeId, boolean isImpaired) {
-    nodesWithImpairedDisk.set(nodeId, isImpaired);
+  void recordDiskState(int nodeId, boolean isImpaired, long freeBytes) {
+    if (isImpaired) {
+      freeBytesByImpairedNode.put(nodeId, freeBytes);
+    } else {
+      freeBytesByImpairedNode.remove(nodeId);
+    }
   }
 
-  void reconcileMembers(boolean hasImpairedDisk) {
-    recordDiskState(parts.context().localNode(), hasImpairedDisk);
+  void reconcileMembers(boolean hasImpairedDisk, long freeBytes) {
+    recordDiskState(parts.context().localNode(), hasImpairedDisk, freeBytes);
+    spaceAdvantageStartNanos =
+        hasImpairedDisk
+                && node.state().remoteVotingMembers().stream().anyMatch(this::hasSpaceAdvantage)
+            ? OptionalLong.of(spaceAdvantageStartNanos.orElse(parts.context().getNanoTime()))
+            : OptionalLong.empty();
     hasTriedPromotion = false;
     List<RaftEndpoint> placed = getPlacedMembers();
     boolean isPlacementStale = isPlacementStale();
@@ -135,6 +156,7 @@ final class MembershipReconciler {
     Optional<RaftEndpoint> successor = findSuccessor(placed);
     if (successor.isPresent()) {
       lastTransferNanos = parts.context().getNanoTime();
+      spaceAdvantageStartNanos = OptionalLong.empty();
       writeDrain.transferLeadership(successor.get());
     } else if (removable.isPresent()) {
       changeMembership(removable.get(), MembershipChangeMode.REMOVE_MEMBER);
@@ -184,17 +206,34 @@ final class MembershipReconciler {
    */
   private Optional<RaftEndpoint> findSuccessor(List<RaftEndpoint> placed) {
     boolean isPlaced = placed.contains(node.getLocalEndpoint());
-    boolean canStay = isPlaced && !nodesWithImpairedDisk.get(parts.context().localNode());
+    boolean canStay = isPlaced && !freeBytesByImpairedNode.containsKey(parts.context().localNode());
     if (!parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
         || (canStay && parts.stateMachine().isBusy())) {
       return Optional.empty();
     }
     List<RaftEndpoint> candidates = canStay ? placed.subList(0, 1) : placed;
     return candidates.stream()
-        .filter(
-            member -> !isPlaced || !nodesWithImpairedDisk.get(Endpoint.getReplica(member).node()))
+        .filter(member -> !isPlaced || hasSuitableDisk(member))
         .filter(member -> node.state().remoteVotingMembers().contains(member) && isCaughtUp(member))
         .findFirst();
+  }
+
+  private boolean hasSuitableDisk(RaftEndpoint member) {
+    return !freeBytesByImpairedNode.containsKey(Endpoint.getReplica(member).node())
+        || (hasSpaceAdvantage(member)
+            && spaceAdvantageStartNanos.isPresent()
+            && parts
+                .context()
+                .hasElapsed(spaceAdvantageStartNanos.getAsLong(), MIN_SPACE_ADVANTAGE_DURATION));
+  }
+
+  private boolean hasSpaceAdvantage(RaftEndpoint member) {
+    return getFreeBytes(Endpoint.getReplica(member).node()) - MIN_SPACE_ADVANTAGE_BYTES
+        >= getFreeBytes(parts.context().localNode());
+  }
+
+  private long getFreeBytes(int nodeId) {
+    return freeBytesByImpairedNode.getOrDefault(nodeId, Long.MAX_VALUE);
   }
 
   /** A change that fails is attempted again by a later reconciliation. */

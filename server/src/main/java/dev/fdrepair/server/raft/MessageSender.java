@@ -44,6 +44,8 @@ final class MessageSender implements io.microraft.transport.Transport {
 
     /** Whether the disk is nearly full or hangs. */
     boolean hasImpairedDisk();
+
+    long getImpairedDiskFreeBytes();
   }
 
   MessageSender(ReplicaParts<?> parts, LogStore log, InstanceExecutor executor, Owner owner) {
@@ -84,6 +86,7 @@ final class MessageSender implements io.microraft.transport.Transport {
         .setGroup(context.group().value())
         .setSender(localMember)
         .setHasImpairedDisk(owner.hasImpairedDisk())
+        .setImpairedDiskFreeBytes(owner.getImpairedDiskFreeBytes())
         .setTargetGeneration(targetReplica.generation());
     boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
     if (envelope.hasAppend()) {

@@ -63,6 +63,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   private final FenceOwner fences;
   private volatile boolean isCaughtUp;
   private boolean hasImpairedDisk;
+  private long impairedDiskFreeBytes;
 
   /** The term in which this replica leads, or 0. */
   private int leaderTerm;
@@ -169,7 +170,10 @@ final class RaftInstance<R> implements MessageSender.Owner {
   public void receiveMessage(Envelope message) {
     if (!executor.isStopped() && !isFenced(message.getSender().getNode())) {
       if (message.hasAppendSuccess()) {
-        reconciler.recordDiskState(message.getSender().getNode(), message.getHasImpairedDisk());
+        reconciler.recordDiskState(
+            message.getSender().getNode(),
+            message.getHasImpairedDisk(),
+            message.getImpairedDiskFreeBytes());
         throttle.recordAcknowledgement(
             Endpoint.fromMessage(message.getSender()), message.getAppendSuccess());
       }
@@ -258,6 +262,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
     return hasImpairedDisk;
   }
 
+  @Override
+  public long getImpairedDiskFreeBytes() {
+    return impairedDiskFreeBytes;
+  }
+
   boolean hasDiskFailure() {
     return receiver.getDiskFailure().isPresent();
   }
@@ -294,13 +303,16 @@ final class RaftInstance<R> implements MessageSender.Owner {
 
   /** Does the periodic work that MicroRaft's own timers do not. */
   void runMaintenance() {
-    hasImpairedDisk =
+    long freeBytes =
         parts.context().isDiskHung().getAsBoolean()
-            || DiskReserve.isNearlyFull(parts.context().disk(), parts.directory());
+            ? 0
+            : parts.context().disk().getUsableBytes(parts.directory());
+    hasImpairedDisk = DiskReserve.isNearlyFull(freeBytes);
+    impairedDiskFreeBytes = hasImpairedDisk ? freeBytes : 0;
     if (!isCaughtUp) {
       guard.refreshReports(this::checkCatchUp);
     } else if (isLeader()) {
-      reconciler.reconcileMembers(hasImpairedDisk);
+      reconciler.reconcileMembers(hasImpairedDisk, impairedDiskFreeBytes);
     }
     if (logMemory.needsSnapshot()) {
       takeSnapshot();

@@ -22,6 +22,8 @@ public final class MappingReclaimer {
   @GuardedBy("this")
   private long epoch;
 
+  private final OverflowMemory overflowMemory = new OverflowMemory();
+
   /** Keeps files mapped until it is closed, on any thread. */
   public final class Lease implements AutoCloseable {
     private final long startEpoch;
@@ -36,6 +38,10 @@ public final class MappingReclaimer {
         openLeases.remove(this);
       }
     }
+  }
+
+  public OverflowMemory getOverflowMemory() {
+    return overflowMemory;
   }
 
   public synchronized Lease openLease() {

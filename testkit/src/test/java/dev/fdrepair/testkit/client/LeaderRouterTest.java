@@ -51,6 +51,7 @@ class LeaderRouterTest {
           () -> CompletableFuture.completedFuture(true));
   private int leaderId;
   private int refusalCount;
+  private boolean withholdsResponses;
   private @Nullable ErrorCode leaderError;
 
   @AfterEach
@@ -91,6 +92,14 @@ class LeaderRouterTest {
     simulation.runFor(Duration.ofMillis(200));
     assertThat(responses)
         .allSatisfy(response -> assertThat(response).isCompletedWithValue(Int32Value.of(1)));
+  }
+
+  @Test
+  void timeoutOfTheLastAttemptDoesNotHideAnEarlierError() {
+    leaderError = ErrorCode.IO_ERROR;
+    simulation.schedule(TIMEOUT.minusSeconds(1), () -> withholdsResponses = true);
+
+    assertThatThrownBy(this::sendWrite).hasMessageContaining("an injected error");
   }
 
   @Test
@@ -199,6 +208,9 @@ class LeaderRouterTest {
                 throw new FdRepairException(ErrorCode.NOT_LEADER, "a follower");
               }
               executedRequests.add(request);
+              if (withholdsResponses) {
+                return new CompletableFuture<>();
+              }
               if (leaderError != null) {
                 throw new FdRepairException(leaderError, "an injected error");
               }

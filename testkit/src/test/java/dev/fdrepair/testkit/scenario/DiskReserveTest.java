@@ -1,12 +1,38 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskReserveTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passOrUndoOnAFullDiskAbortsAndReleasesItsTable(boolean isUndo) {
+    try (var fixture = new ClusterFixture(1, 1)) {
+      fixture.loadDirtyTable(10);
+      PassOptions options = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+      if (isUndo) {
+        assertThat(fixture.passes.repairTable(TABLE, options).getAbortReason()).isEmpty();
+      }
+      SimulatedDisk disk = fixture.cluster.getDisk(0);
+      disk.setCapacityBytes(disk.getUsedBytes() + (60 << 20));
+
+      int number =
+          isUndo ? fixture.passes.startUndo(TABLE, 1) : fixture.passes.startRepair(TABLE, options);
+      fixture.simulation.runFor(Duration.ofMinutes(1));
+
+      assertThat(fixture.passes.getPass(TABLE, number).getAbortReason()).contains("is full");
+      fixture.admin.dropTable(TABLE);
+    }
+  }
+
   @Test
   void loadLeavesTheReserveOfTheRaftLogsFree() {
     try (var fixture = new ClusterFixture(1, 1)) {
