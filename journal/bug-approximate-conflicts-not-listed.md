@@ -3,11 +3,11 @@
 **Found by** the tester of the clients and connectors.
 
 **Symptom.** Under `phone ~> name` and `protect name`, `verify` reported 20 approximate violations, and `decisions` listed none. It also
-omitted the conflicts that the fallback created by setting cells to NULL.
+omitted the conflicts that the pass created by setting cells to NULL.
 
 **Cause.** Only a repair that the last vote had found and rejected became a withheld decision.
 
-**Fix.** A row without a permitted repair gets a decision of unknown confidence. After a fallback, one more vote lists the remaining
+**Fix.** A row without a permitted repair, or with a detached NULL, gets a decision of unknown confidence. After a fallback, one more vote lists the remaining
 conflicts and rewrites nothing.
 
 **Cost.** That vote, and a full pass after these conflicts, as after all withheld ones.

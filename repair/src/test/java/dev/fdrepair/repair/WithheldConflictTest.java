@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.table.Decision;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,17 +21,19 @@ class WithheldConflictTest {
     assertThat(listKeys(table.runPass())).containsExactly("555-0100");
   }
 
-  @Test
-  void conflictThatTheFallbackCreatesIsListed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void conflictThatADetachCreatesIsListed(boolean isFallback) {
     var table =
         new VersionedTable("customer zip city", "customer ~> zip", "zip -> city", "protect city")
             .addRows(3, _ -> "C1 01970 Salem")
             .addRows("C1 01970 Denver");
 
-    List<Decision> withheldDecisions = table.runPass(VersionedTable.FALLBACK_ONLY);
+    List<Decision> decisions =
+        isFallback ? table.runPass(VersionedTable.FALLBACK_ONLY) : table.runPass();
 
     assertThat(table.getRow(3)).isEqualTo("C1 - Denver");
-    assertThat(listKeys(withheldDecisions)).containsExactly("C1");
+    assertThat(listKeys(decisions)).containsExactlyInAnyOrder("C1", "01970");
   }
 
   private static List<String> listKeys(List<Decision> decisions) {

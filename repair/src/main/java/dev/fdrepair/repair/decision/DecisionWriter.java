@@ -12,6 +12,8 @@ import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -149,23 +151,33 @@ record DecisionWriter(
             || rules.findReferenceValue(cause.group(), cause.column()) != null);
   }
 
-  /** Returns a decision of unknown confidence for a conflict whose row has no permitted repair. */
-  Decision createWithheldDecision(Conflict conflict) {
-    Rule rule = rules.getRule(conflict);
-    List<Value> key = conflict.group().getKey().values();
-    return new Decision(
-        ClassIds.forRow(
-            ClassIds.forGroup(rule, key, conflict.own().value()),
-            conflict.column(),
-            conflict.rival().value()),
-        rule.index(),
-        key,
-        List.of(new Decision.ColumnValue(conflict.column(), conflict.rival().value())),
-        List.of(new Decision.ColumnValue(conflict.column(), conflict.own().value())),
-        Float.NaN,
-        0,
-        false,
-        false);
+  /**
+   * Returns a decision of unknown confidence for each conflict that {@code row} has under an
+   * approximate rule.
+   */
+  List<Decision> listWithheldDecisions(DisputedRow row) {
+    List<Decision> decisions = new ArrayList<>();
+    for (Dispute dispute : row.getDisputes()) {
+      Rule rule = dispute.getRule();
+      int column = dispute.getColumn();
+      Value value = row.getValue(column);
+      Dispute.Side rival = rule.isApproximate() ? dispute.findPrevailingSide(value) : null;
+      if (rival != null) {
+        List<Value> key = dispute.getGroup().getKey().values();
+        decisions.add(
+            new Decision(
+                ClassIds.forRow(ClassIds.forGroup(rule, key, value), column, rival.value()),
+                rule.index(),
+                key,
+                List.of(new Decision.ColumnValue(column, rival.value())),
+                List.of(new Decision.ColumnValue(column, value)),
+                Float.NaN,
+                0,
+                false,
+                false));
+      }
+    }
+    return decisions;
   }
 
   private static boolean isSingleRow(RepairPlan plan) {

@@ -413,15 +413,6 @@ final class RowEvaluation {
     }
   }
 
-  /**
-   * Returns the conflicts under approximate rules in which the row has lost or is in a minority.
-   */
-  List<Conflict> listApproximateConflicts() {
-    return listConflicts(dispute ->
-        dispute.getRule().isApproximate()
-            && (dispute.getVerdict() != null || dispute.hasUnreadMajority()));
-  }
-
   private static boolean isWon(Conflict conflict) {
     Dispute dispute = conflict.getDispute();
     return dispute.getVerdict() == null || !dispute.isLostBy(conflict.own().value());

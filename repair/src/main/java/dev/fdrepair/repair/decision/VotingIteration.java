@@ -345,10 +345,7 @@ final class VotingIteration implements AutoCloseable {
         result.withheldDecisions.addAll(
             Collections.nCopies(withheld.plan().repairs().size(), decision));
       } else if (choice == null || !appliesRepairs) {
-        evaluation
-            .listApproximateConflicts()
-            .forEach(
-                conflict -> result.withheldDecisions.add(writer.createWithheldDecision(conflict)));
+        result.withheldDecisions.addAll(writer.listWithheldDecisions(evaluation.getRow()));
       } else {
         writer.recordStates(choice, iteration);
         pending.addRow(Objects.requireNonNull(rewrites.get(index)));
