@@ -18,7 +18,11 @@ class WithheldConflictTest {
             .addRows(majorityRowCount, _ -> "555-0100 Ann")
             .addRows("555-0100 Robert");
 
-    assertThat(listKeys(table.runPass())).containsExactly("555-0100");
+    List<Decision> decisions = table.runPass();
+
+    assertThat(listKeys(decisions)).containsExactly("555-0100");
+    assertThat(decisions.getFirst().confidence())
+        .isEqualTo(majorityRowCount / (majorityRowCount + 1f));
   }
 
   @ParameterizedTest

@@ -152,8 +152,8 @@ record DecisionWriter(
   }
 
   /**
-   * Returns a decision of unknown confidence for each conflict that {@code row} has under an
-   * approximate rule.
+   * Returns a decision for each conflict that {@code row} has under an approximate rule. Its
+   * confidence is the prevailing value's share of the group.
    */
   List<Decision> listWithheldDecisions(DisputedRow row) {
     List<Decision> decisions = new ArrayList<>();
@@ -164,6 +164,9 @@ record DecisionWriter(
       Dispute.Side rival = rule.isApproximate() ? dispute.findPrevailingSide(value) : null;
       if (rival != null) {
         List<Value> key = dispute.getGroup().getKey().values();
+        float confidence =
+            (float) dispute.getGroup().countRows(column, rival.value())
+                / dispute.getGroup().countCells(column);
         decisions.add(
             new Decision(
                 ClassIds.forRow(ClassIds.forGroup(rule, key, value), column, rival.value()),
@@ -171,8 +174,8 @@ record DecisionWriter(
                 key,
                 List.of(new Decision.ColumnValue(column, rival.value())),
                 List.of(new Decision.ColumnValue(column, value)),
-                Float.NaN,
-                0,
+                confidence,
+                1 - confidence,
                 false,
                 false));
       }
