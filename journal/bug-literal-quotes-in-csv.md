@@ -1,19 +1,19 @@
-# Literal quotes merged rows of a comma or semicolon file without a message
+# Two literal quotes can merge the rows between them (open)
 
 **Found by** the tester of files and loads.
 
-**Symptom.** The rows between a field that starts with a quote and one that ends with a quote became one cell.
+**Symptom.** The lines `1,"a`, `2,b` and `3,c"` load as one row, with a notice that names the line and `--quote none`. This holds for
+every file with commas or semicolons, also of one column. With tabs or bars, it holds if
 
-**Cause.** Only files with tabs or bars were checked.
+- one of the merged lines is no complete row,
+- another row needs its quotes around a delimiter or a line break, or
+- all values of the merged row have quotes: at least two or, under `--escape`, one beside NULLs.
 
-**Fix.** The file is refused if most lines of the field are complete rows that start like the first, and no other row of the
-file needs quoting. Fields are alike if they have the same classes of characters; a space after a delimiter marks prose. The
-writer quotes all values of such a row, so that an export loads. Another program's file whose only quoted cell holds such rows has
-the same bytes, and needs `--quote '"'`.
+**Cause.** Each such file is valid with quoting, and has the bytes that an ordinary writer or an export produces for a multi-line cell.
+No reader can refuse one and load the other, so the valid reading wins.
 
-A notice alone, the first attempt, still left the rows out. Refusing every field whose lines have the right field count would refuse
-`1,"12 Main St<LF>Springfield, IL"`. That case and a file of one column keep the notice. The cost is one more scan of each row's
-first field and quoted fields, which was not measured.
+**Failed attempt.** Refusing fields whose lines start with the same classes of characters
+[refused addresses and exports](bug-multiline-addresses-refused.md).
 
-**Test.** `FeedProcessTest.literalQuotesInCsvMergeNoRows`; `InputFilesTest.literalQuotesAroundSimilarRowsNeedTheQuoteOption`,
-`readsTextWhoseLinesHaveTheFieldCountOfARow`, `readsACellWithRowsIfAnotherSplitNeedsQuoting` and `readsAnExportOfACellWithCsvText`.
+**Test.** `FeedProcessTest.literalQuotesInCsvMergeNoRows` and `literalQuotesBeforeNullInEscapedTsvMergeNoRows` are expected failures.
+`loadsLiteralQuotesWithQuoteNone` shows the workaround.

@@ -7,8 +7,8 @@ escaped LF.
 
 **Cause.** The CR ended a line, and the check required every merged line to be a complete row.
 
-**Fix.** Under `--escape`, a CR before an escaped LF is data. A malformed line that starts with an id like the first
-line's does not prevent the refusal. Tolerating any one line per 8 rows [refused valid files](bug-tsv-list-cell-refused.md).
+**Fix.** Under `--escape`, a CR before an escaped LF is data. A field with a malformed line is
+[one cell, with a notice](bug-literal-quotes-in-csv.md). Tolerating any one line per 8 rows [refused valid files](bug-tsv-list-cell-refused.md).
 
 **Test.** `InputFilesTest`: `readsCarriageReturnBeforeEscapedLineFeedAsData`,
-`literalQuotesAroundEscapedCrLfNeedTheQuoteOption` and `literalQuotesAroundOneMalformedRowNeedTheQuoteOption`.
+`literalQuotesAroundEscapedCrLfNeedTheQuoteOption` and `readsATsvCellWithOneIncompleteRow`.

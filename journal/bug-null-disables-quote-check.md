@@ -8,5 +8,7 @@
 
 **Fix.** The proof needs a second quoted field, or another row that needs quoting. The export of a key that holds TSV rows, with
 NULL in all other columns, has the same bytes. If no other row is quoted, loading it needs `--quote '"'`, as with `06095eaa`.
+Under `--escape`, `06095eaa` loads that export, and demanding a second field refused it. There, one quoted field suffices, and
+[literal quotes get a notice](bug-literal-quotes-in-csv.md).
 
-**Test.** `InputFilesTest.literalQuotesAroundSimilarRowsNeedTheQuoteOption`.
+**Test.** `InputFilesTest.literalQuotesBeforeAnEmptyTsvFieldNeedTheQuoteOption` and `readsAnEscapedTsvExportOfAMultilineKeyBesideNull`.

@@ -90,9 +90,12 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return hasExtraValue;
   }
 
-  /** Whether several fields have quotes, and all others have the text of NULL. */
+  /**
+   * Whether all fields without quotes have the text of NULL. Without an escape character, at least
+   * two fields must have quotes.
+   */
   boolean quotesAllValues() {
-    return quotedFieldCount > 1 && !hasUnquotedValue;
+    return !hasUnquotedValue && (quotedFieldCount > 1 || escapedLines != null);
   }
 
   /** Call it once for each record. */

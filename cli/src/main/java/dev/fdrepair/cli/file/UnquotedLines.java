@@ -16,29 +16,15 @@ final class UnquotedLines {
     LIKELY_ROWS
   }
 
-  /** A signature is a set of these bits. Punctuation counts only in a field without letters. */
-  private static final int DIGIT = 1;
-
-  private static final int LETTER = 2;
-  private static final int PUNCTUATION = 4;
-  private static final int SPACE_AFTER_DELIMITER = 8;
-
   private final char delimiter;
   private final Range<Integer> validFieldCounts;
   private boolean hasQuotedDelimiter;
-
-  /** The lines are compared by their first field, unless the quoted text starts in it. */
-  private boolean comparesLastField;
-
   private int lineCount;
   private int completeRowCount;
-  private int similarRowCount;
-  private boolean hasTextLine;
-  private int firstSignature;
-  private int signature;
+  private int recordFieldCount;
+  private int minLineFieldCount = Integer.MAX_VALUE;
   private int fieldCount;
   private boolean isLineBlank;
-  private boolean followsQuotedDelimiter;
 
   UnquotedLines(char delimiter, Range<Integer> validFieldCounts) {
     this.delimiter = delimiter;
@@ -47,19 +33,17 @@ final class UnquotedLines {
 
   void clear() {
     hasQuotedDelimiter = false;
-    comparesLastField = false;
     lineCount = 0;
     completeRowCount = 0;
-    similarRowCount = 0;
-    hasTextLine = false;
-    signature = 0;
+    recordFieldCount = 0;
+    minLineFieldCount = Integer.MAX_VALUE;
     fieldCount = 0;
     isLineBlank = false;
   }
 
   void addField(char[] buffer, int offset, int length, boolean isQuoted) {
     startField();
-    if (isQuoted || isFieldCompared()) {
+    if (isQuoted) {
       for (int index = offset; index < offset + length; index++) {
         addCharacter(buffer[index]);
       }
@@ -67,26 +51,21 @@ final class UnquotedLines {
   }
 
   void startField() {
-    addDelimiter();
-    followsQuotedDelimiter = false;
+    recordFieldCount++;
+    fieldCount++;
     isLineBlank = false;
   }
 
   /** Adds a character of a field that is not escaped. */
   void addCharacter(char character) {
     if (character == delimiter) {
-      comparesLastField |= lineCount == 0 && fieldCount == 1;
       hasQuotedDelimiter = true;
-      addDelimiter();
+      fieldCount++;
     } else if (character == '\n' || character == '\r') {
       endLine();
-    } else if (CharMatcher.whitespace().matches(character)) {
-      signature |= followsQuotedDelimiter ? SPACE_AFTER_DELIMITER : 0;
-    } else {
+    } else if (!CharMatcher.whitespace().matches(character)) {
       isLineBlank = false;
-      signature |= isFieldCompared() ? classifyCharacter(character) : 0;
     }
-    followsQuotedDelimiter = character == delimiter;
   }
 
   /** Call it once, at the end of the record. */
@@ -100,52 +79,21 @@ final class UnquotedLines {
     if (completeRowCount < 2 || !(hasQuotedDelimiter || validFieldCounts.contains(1))) {
       return Ambiguity.NEEDS_QUOTING;
     }
+    boolean areAllLinesRows =
+        completeRowCount == lineCount && minLineFieldCount >= recordFieldCount;
     // Files with tabs or bars are often written without quoting.
-    boolean isUnquotedTable = completeRowCount == lineCount && delimiter != ',' && delimiter != ';';
-    return isUnquotedTable
-            || (hasQuotedDelimiter && !hasTextLine && 2 * similarRowCount > lineCount)
+    return areAllLinesRows && delimiter != ',' && delimiter != ';'
         ? Ambiguity.LIKELY_ROWS
         : Ambiguity.UNLIKELY_ROWS;
   }
 
-  private boolean isFieldCompared() {
-    return comparesLastField || fieldCount == 1;
-  }
-
-  private void addDelimiter() {
-    fieldCount++;
-    if (comparesLastField) {
-      signature &= SPACE_AFTER_DELIMITER;
-    }
-  }
-
   private void endLine() {
     if (!isLineBlank) {
-      if ((signature & LETTER) != 0) {
-        signature &= ~PUNCTUATION;
-      }
-      if (lineCount == 0) {
-        firstSignature = signature;
-      }
-      boolean isSimilar = signature == firstSignature;
-      if (validFieldCounts.contains(fieldCount)) {
-        completeRowCount++;
-        similarRowCount += isSimilar ? 1 : 0;
-      } else {
-        // A later line that has a similar id is a malformed row.
-        hasTextLine |= lineCount == 0 || !isSimilar || (signature & DIGIT) == 0;
-      }
+      completeRowCount += validFieldCounts.contains(fieldCount) ? 1 : 0;
+      minLineFieldCount = Math.min(minLineFieldCount, fieldCount);
       lineCount++;
     }
-    signature = 0;
     fieldCount = 1;
     isLineBlank = true;
-  }
-
-  private static int classifyCharacter(char character) {
-    if (Character.isLetterOrDigit(character)) {
-      return Character.isDigit(character) ? DIGIT : LETTER;
-    }
-    return character == '"' || character == '\\' ? 0 : PUNCTUATION;
   }
 }

@@ -159,28 +159,50 @@ class InputFilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"2\n3", "2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n3\n4"})
-  void literalQuotesAroundOneMalformedRowNeedTheQuoteOption(String innerLines) throws IOException {
+  void readsATsvCellWithOneIncompleteRow(String innerLines) throws IOException {
     Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + innerLines + "\tc\"\n");
+
+    assertThat(readRows(file)).endsWith(createRow("1", "a\n" + innerLines + "\tc"));
+  }
+
+  @Test
+  void literalQuotesBeforeAnEmptyTsvFieldNeedTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n\"a\t1\nb\t2\nc\"\t\n");
 
     assertThatThrownBy(() -> readRows(file))
         .hasMessageContainingAll("items.tsv:2:", "--quote none");
   }
 
+  @Test
+  void readsAnEscapedTsvExportOfAMultilineKeyBesideNull() {
+    Path file = directory.resolve("export.tsv");
+    List<List<String>> rows = List.of(createRow("id", "text"), createRow("a\tb\nc", null));
+    FileRows.writeRows(file, FileFormats.chooseFormat(file, ESCAPED), rows);
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED))).isEqualTo(rows);
+  }
+
+  @Test
+  void readsATsvCellWithATabBeforeAnEmptyColumn() throws IOException {
+    Path file = writeFile("items.tsv", "id\ttext\t\n1\t\"a\nb\tc\"\t\n");
+
+    assertThat(readRows(file)).endsWith(createRow("1", "a\nb\tc"));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id\tname\n\"a\t1\nb\t2\nc\"\t\n",
-        "id,name\n1,\"a\n2,b\n3,c\"\n4,\"Heroes\"\n",
-        "id;name;price\nA-1;\"Deluxe;1,5\nA-2;monitor 27\";2\n",
-        "name,id\n\"Deluxe,1\nmonitor 27\",2\n",
-        "user,note\nBob,\"a\nMary O'Neil,b\"\n"
+        "name,address,phone\nAl,\"12 Main St, Apt 4\nSpringfield, IL 62701\",555\n",
+        "key,text\nbye,\"Thanks for your order.\nBest regards,\"\n",
+        "id,note\n2,\"Paid\n1,200 USD\"\n",
+        "id;points;kind\n1;\"1;2\n3;4\";line\n"
       })
-  void literalQuotesAroundSimilarRowsNeedTheQuoteOption(String text) throws IOException {
+  void readsAMultilineCsvCellWhoseLinesAreCompleteRows(String text) throws IOException {
     Path file = writeFile("items.csv", text);
+    String expectedCell = text.substring(text.indexOf('"') + 1, text.lastIndexOf('"'));
 
     for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
-      assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), options)))
-          .hasMessageContainingAll("items.csv:2:", "--quote none");
+      assertThat(readRows(new InputFiles(List.of(file), options)).getLast()).contains(expectedCell);
     }
   }
 

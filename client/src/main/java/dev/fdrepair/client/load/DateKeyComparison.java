@@ -4,6 +4,7 @@ import dev.fdrepair.client.load.proto.DateLayoutSummary;
 import dev.fdrepair.client.load.proto.KeyColumnSummary;
 import dev.fdrepair.client.load.proto.SpellingDifference;
 import dev.fdrepair.core.table.KeyDate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ public record DateKeyComparison(KeyColumnSummary stored, KeyColumnSummary loaded
   private static final double MIN_NAMED_CODE_SHARE = 0.5;
 
   private static final int MIN_SWAPPED_VALUES = 4;
+  private static final int MIN_SERIES_MONTHS = 4;
+  private static final int MIN_SERIAL_NUMBERS = 10;
 
   /** The bit set of 1 to 31. */
   private static final long ALL_DAYS = 0xFFFF_FFFEL;
@@ -34,7 +37,10 @@ public record DateKeyComparison(KeyColumnSummary stored, KeyColumnSummary loaded
       return null;
     }
     // Other stored codes justify nothing, because a spreadsheet converts them to dates.
-    boolean areCodes = hasCodeLayout(second) || (first.isInteger() && hasCodeLayout(first));
+    boolean areCodes =
+        hasCodeLayout(second)
+            || (first.isInteger() && hasCodeLayout(first))
+            || hasCodePrefixes(first, second);
     boolean areSwapped =
         isFirstStored != isSecondStored && first.layout() == second.layout() && swapsFields(first);
     if (!areCodes
@@ -50,9 +56,32 @@ public record DateKeyComparison(KeyColumnSummary stored, KeyColumnSummary loaded
   private KeyDate applyColumnOrder(KeyDate date, boolean isStored) {
     KeyDate ownDate =
         date.excludeOrders(getLayout(isStored ? stored : loaded, date).getExcludedOrders());
-    KeyDate commonDate =
-        ownDate.excludeOrders(getLayout(isStored ? loaded : stored, date).getExcludedOrders());
-    return commonDate.readings().isEmpty() ? ownDate : commonDate;
+    int excludedOrders = getLayout(isStored ? loaded : stored, date).getExcludedOrders();
+    return ownDate.hasOnlyOrders(excludedOrders) ? ownDate : ownDate.excludeOrders(excludedOrders);
+  }
+
+  /**
+   * Whether two different names of one month are prefixes of serial numbers, as in PRO-12 and
+   * DES-12: the cells of their layout have many numbers, but fewer months than a quarterly series.
+   */
+  private boolean hasCodePrefixes(KeyDate first, KeyDate second) {
+    if (!first.isNamedMonth()
+        || first.layout() != second.layout()
+        || first.namePrefix().equals(second.namePrefix())) {
+      return false;
+    }
+    // Bit 0 represents the names that are no months.
+    return Long.bitCount(mergeFieldValues(first, 0) >>> 1) < MIN_SERIES_MONTHS
+        && Long.bitCount(mergeFieldValues(first, 2)) >= MIN_SERIAL_NUMBERS;
+  }
+
+  /** Returns the bit set of one field's stored and loaded values in the layout of {@code date}. */
+  private long mergeFieldValues(KeyDate date, int fieldIndex) {
+    long values = 0;
+    for (DateLayoutSummary layout : List.of(getLayout(stored, date), getLayout(loaded, date))) {
+      values |= fieldIndex < layout.getFieldValuesCount() ? layout.getFieldValues(fieldIndex) : 0;
+    }
+    return values;
   }
 
   private boolean hasCodeLayout(KeyDate date) {

@@ -12,6 +12,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout identifies the separator and the kinds of fields
  * @param fields the numbers of a delimited date, in the order of the text
+ * @param namePrefix the first three letters of a leading name in upper case, or the empty string
  * @param readings one for each valid field order and century
  * @param isCode whether the cell is neither a plausible date nor a placeholder, like 13/13/01
  */
-public record KeyDate(int layout, List<Integer> fields, List<Reading> readings, boolean isCode) {
+public record KeyDate(
+    int layout, List<Integer> fields, String namePrefix, List<Reading> readings, boolean isCode) {
   static final int DAY_FIRST = 1;
   static final int MONTH_FIRST = 2;
   static final int YEAR_FIRST = 4;
@@ -118,10 +121,20 @@ public record KeyDate(int layout, List<Integer> fields, List<Reading> readings, 
    * with the year first, because a column can mix the other two orders.
    */
   public KeyDate excludeOrders(int orders) {
-    int excluded = (getOrders() & ~orders) == 0 ? orders & YEAR_FIRST : orders;
+    int excluded = hasOnlyOrders(orders) ? orders & YEAR_FIRST : orders;
     List<Reading> remaining =
         readings.stream().filter(reading -> (reading.order & excluded) == 0).toList();
-    return new KeyDate(layout, fields, remaining, isCode);
+    return new KeyDate(layout, fields, namePrefix, remaining, isCode);
+  }
+
+  /** Whether the bit set {@code orders} contains the field order of every reading. */
+  public boolean hasOnlyOrders(int orders) {
+    return (getOrders() & ~orders) == 0;
+  }
+
+  /** Whether the cell is a name and one number, like Jan-26. */
+  public boolean isNamedMonth() {
+    return !namePrefix.isEmpty() && (layout & NO_DAY_FLAG) != 0;
   }
 
   /** Returns the bit set of the field orders that do not fit, or 0 if the cell is no date. */
@@ -211,7 +224,10 @@ public record KeyDate(int layout, List<Integer> fields, List<Reading> readings, 
   private static KeyDate createDate(
       int layout, List<Integer> fields, List<Reading> readings, String text) {
     boolean isDate = !readings.isEmpty() && isPlausibleYear(readings.getFirst().time.getYear());
-    return new KeyDate(layout, fields, readings, !isDate && !PLACEHOLDER.matcher(text).find());
+    String namePrefix =
+        (layout & NAMED_FIRST_FLAG) == 0 ? "" : text.substring(0, 3).toUpperCase(Locale.ROOT);
+    return new KeyDate(
+        layout, fields, namePrefix, readings, !isDate && !PLACEHOLDER.matcher(text).find());
   }
 
   private static boolean isPlausibleYear(int year) {

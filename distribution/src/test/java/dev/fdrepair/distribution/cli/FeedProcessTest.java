@@ -1,5 +1,6 @@
 package dev.fdrepair.distribution.cli;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -399,18 +400,43 @@ class FeedProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(chars = {',', ';'})
-  void literalQuotesInCsvMergeNoRows(char delimiter) throws IOException {
-    CLUSTER.writeFile("feed.csv", "id,name\n1,\"a\n2,b\n3,c\"\n".replace(',', delimiter));
+  @ValueSource(
+      strings = {
+        "id,name\n1,\"a\n2,b\n3,c\"\n",
+        "id;name\n1;\"a\n2;b\n3;c\"\n",
+        "id,name\n1,\"a\nBob,b\"\n",
+        "id\n\"a\nb\nc\"\n",
+        "id\tname\n1\t\"a\n2\n3\tc\"\n",
+        "id\tname\n1\t\"a\n2\tb\"\n3\t\"c\nd\"\n",
+        "id\tname\n\"1\"\t\"a\n2\tb\"\n"
+      })
+  void literalQuotesInCsvMergeNoRows(String text) throws IOException {
+    expectMergedRows(text, "");
+  }
 
-    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv --key id").stderr())
-        .contains("feed.csv:2:", "--quote none");
-    assertThat(
-            CLUSTER
-                .runJson("load " + table + " DIR/feed.csv --key id --quote none")
-                .get("rows")
-                .asInt())
-        .isEqualTo(3);
+  @Test
+  void literalQuotesBeforeNullInEscapedTsvMergeNoRows() throws IOException {
+    expectMergedRows("id\tname\n\"a\t1\nb\t2\nc\"\t\n", " --escape \\");
+  }
+
+  private void expectMergedRows(String text, String options) throws IOException {
+    CLUSTER.writeFile("feed.csv", text);
+    String command = "load " + table + " DIR/feed.csv --key id" + options;
+
+    assertThat(CLUSTER.runCommand(0, command).stderr()).contains("feed.csv:2:", "--quote none");
+    long rowCount = CLUSTER.runJson(command).get("rows").asLong();
+    expectFailure(
+        "loaded row count",
+        () -> assertThat(rowCount).as("loaded row count").isEqualTo(text.lines().count() - 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', ';'})
+  void loadsLiteralQuotesWithQuoteNone(char delimiter) throws IOException {
+    CLUSTER.writeFile("feed.csv", "id,name\n1,\"a\n2,b\n3,c\"\n".replace(',', delimiter));
+    String command = "load " + table + " DIR/feed.csv --key id --quote none";
+
+    assertThat(CLUSTER.runJson(command).get("rows").asInt()).isEqualTo(3);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -202,6 +203,58 @@ class KeySpellingTest {
         .hasMessageContaining("can be one date");
   }
 
+  @ParameterizedTest
+  @CsvSource({"yy/MM/dd, MM/dd/yy", "M/d/yy, yy/MM/dd"})
+  void refusesAChangeBetweenYearFirstAndMonthFirst(String storedFormat, String feedFormat) {
+    var _ = loadKeys(formatDates(storedFormat, "2026-01-01", "2026-03-22", Period.ofDays(1)));
+    String[] feedKeys = formatDates(feedFormat, "2026-03-13", "2026-03-22", Period.ofDays(1));
+
+    assertThatThrownBy(() -> loadKeys(feedKeys)).hasMessageContaining("(9 in all)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PRO-, DES-, 1, 119", "LED-, GEN-, 2001, 2049", "SEP-, SET-, 1, 39"})
+  void acceptsCodesWhosePrefixesNameOneMonth(
+      String storedPrefix, String feedPrefix, int firstNumber, int lastNumber) {
+    var _ = loadKeys(createNumberedKeys(storedPrefix, firstNumber, lastNumber));
+    var _ = loadKeys(createNumberedKeys(feedPrefix, firstNumber, lastNumber));
+
+    assertThat(readKeys()).hasSize(2 * (lastNumber - firstNumber + 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P1Y, Dec-2020", "P1Y, DEC-20", "P1Y, December-20", "P3M, Dez-20", "P2Y, Dez-20"})
+  void refusesARespelledMonthOfALongSeries(Period step, String feedKey) {
+    var _ = loadKeys(formatDates("MMM-yy", "2010-12-01", "2026-01-01", step));
+
+    assertThatThrownBy(() -> loadKeys(feedKey)).hasMessageContaining("another row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2026-01|2026-02, 2026-01-01|2026-02-01",
+    "2026-01|2026-02, 202601|202602",
+    "Jan-26|Feb-26, 1/1/2026|2/1/2026",
+    "2026-01-01|2026-02-01, Jan-26|Feb-26",
+    "02/01/2026|13/01/2026, 01/02/2026",
+    "2026-01-31, Sat 31 Jan 2026",
+    "2026-01-31, 31 sausis 2026",
+    "2026-01-31, 2026年1月31日",
+    "31/01/2026|30/02/26|31/02/26, 31/01/26",
+    "Jan 2026|Total 2025|Total 2026, JAN 2026",
+    "Dec-16|Dec-17|Dec-18|Dec-19|Dec-20|Dec-21|Dec-22|Dec-23|Dec-24|Dec-25, Dez-25"
+  })
+  void respelledDatesInsertNoRows(String storedText, String feedText) {
+    String[] storedKeys = storedText.split("\\|", -1);
+    var _ = loadKeys(storedKeys);
+    var _ = loadKeys(feedText.split("\\|", -1));
+    List<String> keys = readKeys();
+
+    expectFailure(
+        "keys after the feed",
+        () -> assertThat(keys).as("keys after the feed").hasSameSizeAs(storedKeys));
+  }
+
   @Test
   void refusesAWeekOfDaysInTheFieldOfTheYear() {
     var _ = loadKeys(formatDates("dd/MM/yy", "2026-01-01", "2027-01-01", Period.ofDays(1)));
@@ -303,6 +356,12 @@ class KeySpellingTest {
     return LocalDate.parse(start)
         .datesUntil(LocalDate.parse(end), step)
         .map(DateTimeFormatter.ofPattern(format, Locale.US)::format)
+        .toArray(String[]::new);
+  }
+
+  private static String[] createNumberedKeys(String prefix, int firstNumber, int lastNumber) {
+    return IntStream.rangeClosed(firstNumber, lastNumber)
+        .mapToObj(number -> prefix + number)
         .toArray(String[]::new);
   }
 
