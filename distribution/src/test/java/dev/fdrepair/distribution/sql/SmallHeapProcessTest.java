@@ -251,6 +251,36 @@ class SmallHeapProcessTest {
     assertThat(client.getPassClient().verifyTable(TABLE, 0, _ -> {}).getViolations()).isZero();
   }
 
+  @Test
+  void groupSummaryBeyondTheBudgetAbortsOnlyThePass() {
+    int columnCount = 28;
+    var random = new Random(1);
+    List<String> dependents =
+        IntStream.range(0, columnCount).mapToObj(index -> "c" + index).toList();
+    List<List<String>> rows = new ArrayList<>();
+    for (int id = 0; id < 5; id++) {
+      List<String> row = new ArrayList<>(List.of("" + id, "key"));
+      for (int column = 0; column < columnCount; column++) {
+        byte[] bytes = new byte[128 << 10];
+        random.nextBytes(bytes);
+        row.add(HexFormat.of().formatHex(bytes));
+      }
+      rows.add(row);
+    }
+    client
+        .getLoader()
+        .loadRows(
+            LoadRequest.of(TABLE, List.of("id"), List.of()),
+            new ListRowSource(
+                Stream.concat(Stream.of("id", "zip"), dependents.stream()).toList(), rows),
+            _ -> {});
+    client.getAdminClient().setRules(TABLE, "zip -> " + String.join(", ", dependents));
+
+    Pass pass = client.getPassClient().repairTable(TABLE, PassOptions.getDefaultInstance());
+
+    assertThat(pass.getAbortReason()).contains("memory");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 110, 1000000", "1, 30000, 4000", "3, 300, 1000000"})
   void passRepairsAGroupWhoseDistinctValuesExceedTheHeap(

@@ -61,7 +61,7 @@ public final class GroupSummary {
   public static GroupSummary of(long rowCount, long weight, List<ColumnSummary> columns) {
     List<Integer> valueColumns = columns.stream().map(ColumnSummary::column).toList();
     var format = new SummaryFormat(valueColumns, true);
-    var writer = new SummaryWriter(format);
+    var writer = new SummaryWriter(format, _ -> {});
     columns.forEach(writer::addColumn);
     return new GroupSummary(format, valueColumns, writer.finishSummary(rowCount, weight));
   }

@@ -3,21 +3,34 @@ package dev.fdrepair.repair.count;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** Encodes one summary after another in a {@link SummaryFormat}. Not thread-safe. */
 public final class SummaryWriter {
-  private final SummaryFormat format;
-  private final byte[] flags;
-  private final MessageWriter columns = new MessageWriter();
-  private final MessageWriter buffer = new MessageWriter();
+  private static final int MAX_UNRESERVED_SUMMARY_BYTES = 64 << 10;
+  private static final int MAX_REUSED_COLUMN_BYTES = 1 << 20;
+  private static final long BUFFER_COUNT = 2;
 
-  public SummaryWriter(SummaryFormat format) {
+  private final SummaryFormat format;
+  private final LongConsumer memoryReserver;
+  private final byte[] flags;
+  private final MessageWriter buffer = new MessageWriter();
+  private MessageWriter columns = new MessageWriter();
+  private long maxSummaryBytes = MAX_UNRESERVED_SUMMARY_BYTES;
+
+  /**
+   * Creates a writer that passes the byte count of its buffers' growth to {@code memoryReserver}
+   * before it appends a column. The writer is unusable once that call has thrown.
+   */
+  public SummaryWriter(SummaryFormat format, LongConsumer memoryReserver) {
     this.format = format;
+    this.memoryReserver = memoryReserver;
     flags = new byte[format.getFlagsLength()];
   }
 
   /** Appends the next value columns, in each of which all rows have one wire value. */
   public void addUniformColumns(ByteSlice encodedValues) {
+    reserveColumnBytes(encodedValues.getLength());
     columns.writeRawBytes(encodedValues);
   }
 
@@ -29,6 +42,7 @@ public final class SummaryWriter {
     flags[bit / Byte.SIZE] |= (byte) (columnFlags << (bit % Byte.SIZE));
     buffer.clear();
     format.writeDetails(buffer, counts);
+    reserveColumnBytes(buffer.getSize());
     columns.writeValue(buffer.asSlice().array(), 0, buffer.getSize());
   }
 
@@ -41,7 +55,19 @@ public final class SummaryWriter {
     buffer.writeRawBytes(flags, 0, flags.length);
     buffer.writeRawBytes(columns.asSlice());
     Arrays.fill(flags, (byte) 0);
-    columns.clear();
+    if (columns.getSize() > MAX_REUSED_COLUMN_BYTES) {
+      columns = new MessageWriter();
+    } else {
+      columns.clear();
+    }
     return buffer.asSlice();
+  }
+
+  private void reserveColumnBytes(int byteCount) {
+    long summaryBytes = (long) columns.getSize() + byteCount;
+    if (summaryBytes > maxSummaryBytes) {
+      memoryReserver.accept(BUFFER_COUNT * (summaryBytes - maxSummaryBytes));
+      maxSummaryBytes = summaryBytes;
+    }
   }
 }

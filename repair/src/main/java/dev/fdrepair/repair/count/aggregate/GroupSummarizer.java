@@ -11,6 +11,7 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Computes encoded summaries, each of which is valid until the next call. Not thread-safe. */
 final class GroupSummarizer {
@@ -42,10 +43,10 @@ final class GroupSummarizer {
     ByteSlice getBytes(int variant, int offset, int maxLength);
   }
 
-  GroupSummarizer(Grouping grouping, TallyFormat format) {
+  GroupSummarizer(Grouping grouping, TallyFormat format, LongConsumer memoryReserver) {
     columns = grouping.getValueColumns();
     this.format = format;
-    writer = new SummaryWriter(new SummaryFormat(grouping));
+    writer = new SummaryWriter(new SummaryFormat(grouping), memoryReserver);
   }
 
   /** Returns the summary of {@code group}, or of an absent group for {@link GroupStore#NONE}. */

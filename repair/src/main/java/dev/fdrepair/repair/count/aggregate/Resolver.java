@@ -10,10 +10,10 @@ final class Resolver {
   /** Every worker may look up a group with so many rows, so its summary is cached. */
   private static final int MIN_CACHED_ROW_COUNT = 64;
 
-  /** The buffers of the summarizer, and its copies of spilled tuples, per byte of a summary. */
-  private static final long SUMMARY_COPY_COUNT = 4;
-
-  private static final int MAX_UNRESERVED_SUMMARY_BYTES = 64 << 10;
+  /**
+   * A decoded summary and the copies of spilled tuples are as large as the summarizer's buffers.
+   */
+  private static final long HEAP_BYTES_PER_BUFFER_BYTE = 2;
 
   private final GroupingChannel channel;
   private final GroupStore store;
@@ -23,12 +23,15 @@ final class Resolver {
   /** A superset of the violating groups. */
   private final BitSet candidateGroups = new BitSet();
 
-  private int maxSummaryBytes = MAX_UNRESERVED_SUMMARY_BYTES;
-
   Resolver(GroupingChannel channel) {
     this.channel = channel;
     store = new GroupStore(channel);
-    summarizer = new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat());
+    summarizer =
+        new GroupSummarizer(
+            channel.getGrouping(),
+            channel.getTallyFormat(),
+            byteCount ->
+                channel.getContext().slabs().reserveBytes(HEAP_BYTES_PER_BUFFER_BYTE * byteCount));
   }
 
   GroupStore getStore() {
@@ -50,7 +53,7 @@ final class Resolver {
   ByteSlice summarizeGroup(int group) {
     ByteSlice summary = cachedSummaries.get(group);
     if (summary == null) {
-      summary = computeSummary(group);
+      summary = summarizer.summarizeGroup(store, group);
       if (summary.openReader().readVarint() >= MIN_CACHED_ROW_COUNT) {
         cachedSummaries.put(group, ByteSlice.of(summary.toByteArray()));
       }
@@ -67,25 +70,14 @@ final class Resolver {
         group >= 0 && group < end;
         group = candidateGroups.nextSetBit(group + 1)) {
       if (!hasSeveralTuples(group)
-          || !search.examineGroup(store, group, computeSummary(group), /* isSplit= */ false)) {
+          || !search.examineGroup(
+              store, group, summarizer.summarizeGroup(store, group), /* isSplit= */ false)) {
         candidateGroups.clear(group);
       } else if (channel.isFull()) {
         return group + 1;
       }
     }
     return end;
-  }
-
-  private ByteSlice computeSummary(int group) {
-    ByteSlice summary = summarizer.summarizeGroup(store, group);
-    if (summary.getLength() > maxSummaryBytes) {
-      channel
-          .getContext()
-          .slabs()
-          .reserveBytes(SUMMARY_COPY_COUNT * (summary.getLength() - maxSummaryBytes));
-      maxSummaryBytes = summary.getLength();
-    }
-    return summary;
   }
 
   private boolean hasSeveralTuples(int group) {

@@ -66,7 +66,9 @@ final class RoutedCounter implements LookupCounter {
             context,
             grouping,
             context.hasher().createKeyHasher(grouping, route.getIndex().getGrouping()));
-    summarizer = new GroupSummarizer(grouping, channel.getTallyFormat());
+    summarizer =
+        new GroupSummarizer(
+            grouping, channel.getTallyFormat(), channel.getContext().slabs()::reserveBytes);
     parts = new GroupStore(channel.getTallyFormat(), context.slabs());
     rejectedKeys = new ByteStringInterner(context.slabs());
     lookups = new Lookups(channel);

@@ -36,6 +36,7 @@ final class SplitGroups {
   private static final int UPDATE_ROUND_COUNT = 3;
 
   private final GroupingChannel channel;
+  private final SummaryWriter summaryWriter;
   private final @Nullable KeyIndex index;
   private final List<ValueCounter> valueCounters = new ArrayList<>();
 
@@ -82,7 +83,8 @@ final class SplitGroups {
           grouping.withValueColumns(List.of(grouping.getValueColumns().get(position)));
       format = new TallyFormat(channel.getContext().table().getRuleSet(), columnGrouping);
       summaryFormat = new SummaryFormat(columnGrouping);
-      summarizer = new GroupSummarizer(columnGrouping, format);
+      summarizer =
+          new GroupSummarizer(columnGrouping, format, channel.getContext().slabs()::reserveBytes);
       unsentChanges = new GroupStore(format, channel.getContext().slabs());
       outgoingChanges = new GroupStore(format, channel.getContext().slabs());
       counts = new GroupStore(format, channel.getContext().slabs());
@@ -184,6 +186,8 @@ final class SplitGroups {
   SplitGroups(GroupingChannel channel, @Nullable KeyIndex index) {
     this.channel = channel;
     this.index = index;
+    summaryWriter =
+        new SummaryWriter(channel.getSummaryFormat(), channel.getContext().slabs()::reserveBytes);
     localVariants = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
     if (index != null && index.hasSplitKeys()) {
       for (int position = 0;
@@ -210,7 +214,10 @@ final class SplitGroups {
   ByteSlice getSummary(int group) {
     ByteSlice summary = summariesByGroup.get(group);
     return summary == null
-        ? new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat())
+        ? new GroupSummarizer(
+                channel.getGrouping(),
+                channel.getTallyFormat(),
+                channel.getContext().slabs()::reserveBytes)
             .summarizeAbsentGroup()
         : summary;
   }
@@ -318,7 +325,6 @@ final class SplitGroups {
 
   private void broadcastSummary(int group) {
     Table<Integer, Integer, GroupSummary> parts = partsByGroup.get(group);
-    var summary = new SummaryWriter(channel.getSummaryFormat());
     for (ValueCounter counter : valueCounters) {
       int column = channel.getGrouping().getValueColumns().get(counter.position);
       var builder = new ColumnSummaryBuilder(column);
@@ -326,13 +332,13 @@ final class SplitGroups {
           .row(counter.position)
           .values()
           .forEach(part -> builder.addSummary(part.decodeColumn(column)));
-      summary.addColumn(builder.buildSummary());
+      summaryWriter.addColumn(builder.buildSummary());
     }
     Collection<GroupSummary> firstColumnParts = parts.row(0).values();
     MessageWriter writer = channel.startBroadcast(MessageType.SPLIT_SUMMARY);
     writer.writeByteString(localVariants.getKey(group));
     writer.writeByteString(
-        summary.finishSummary(
+        summaryWriter.finishSummary(
             firstColumnParts.stream().mapToLong(GroupSummary::rowCount).sum(),
             firstColumnParts.stream().mapToLong(GroupSummary::weight).sum()));
   }

@@ -103,7 +103,11 @@ final class TupleFetcher {
   TupleFetcher(GroupingChannel channel, KeyIndex index) {
     this.channel = channel;
     this.index = index;
-    summarizer = new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat());
+    summarizer =
+        new GroupSummarizer(
+            channel.getGrouping(),
+            channel.getTallyFormat(),
+            channel.getContext().slabs()::reserveBytes);
     tally = new long[channel.getTallyFormat().getWidth()];
   }
 

@@ -1,0 +1,15 @@
+# One group with long values in many columns ended nodes
+
+**Found by** the tester of the memory fixes.
+
+**Symptom.** A rule had 28 dependents, and one group had 7 rows with cells of 256 KiB. `check` and `repair` ended two of three nodes of
+128 MiB with an `OutOfMemoryError`.
+
+**Cause.** A group's summary holds three values of every dependent, here 21 MiB. `Resolver` reserved for it only after it was complete,
+and the other users of `SummaryWriter` reserved nothing.
+
+**Fix.** `SummaryWriter` reserves before it appends a column, also for split groups and lookups, and drops a large column buffer after each
+summary. A job whose summary exceeds the budget aborts with the message that asks for a larger `--memory`. An ordinary pass pays one comparison
+per column of a summary.
+
+**Test.** `SmallHeapProcessTest.groupSummaryBeyondTheBudgetAbortsOnlyThePass`, whose node ended without the fix.
