@@ -10,4 +10,10 @@ After its next start, all nodes refused clients that used another name for a hos
 **Fix.** `ClusterIdentity` makes the same check first, before the process listens or saves anything. A cluster that is already marked stays
 so, because nothing tells it from a restored copy.
 
-**Test.** `ClusterIdentityTest.startAtTheFormerAddressIsRefusedAndRecordsNoRestore`, which failed without the fix.
+The tester of that fix found a gap: the check needs the move in the stored shard map, and the first start at the new address can end before
+it has one. The file `address` therefore keeps the hashes of the node's former addresses, in a new field, and a start at one of them with a
+lower count is refused too. Refusing every lower count would also refuse a restore from an outdated cluster directory, and not marking such
+a start would let a copy join its original.
+
+**Test.** `ClusterIdentityTest.startAtTheFormerAddressIsRefusedAndRecordsNoRestore` and `formerAddressIsRefusedBeforeTheShardMapHasTheMove`.
+Each failed without its fix.

@@ -22,16 +22,21 @@ record AddressChecks(ControllerClient controller, int localNodeId, String localA
 
   static void checkNotReplaced(ShardMap shardMap, int localNodeId) {
     if (!shardMap.getAddress(localNodeId).equals(shardMap.getConfiguredAddress(localNodeId))) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION,
-          ("node %1$d has been replaced by a node at %2$s, and must not run at %3$s."
-                  + " If all nodes have been restored from a backup, set node.%1$d.replacement_count=%4$d for that copy's nodes and clients")
-              .formatted(
-                  localNodeId,
-                  shardMap.getAddress(localNodeId),
-                  shardMap.getConfiguredAddress(localNodeId),
-                  shardMap.getReplacementCount(localNodeId)));
+      throw createReplacementError(
+          localNodeId,
+          shardMap.getAddress(localNodeId).toString(),
+          shardMap.getConfiguredAddress(localNodeId),
+          shardMap.getReplacementCount(localNodeId));
     }
+  }
+
+  static FdRepairException createReplacementError(
+      int nodeId, String newAddress, NodeAddress formerAddress, int replacementCount) {
+    return new FdRepairException(
+        ErrorCode.FAILED_PRECONDITION,
+        ("node %1$d has been replaced by a node at %2$s, and must not run at %3$s."
+                + " If all nodes have been restored from a backup, set node.%1$d.replacement_count=%4$d for that copy's nodes and clients")
+            .formatted(nodeId, newAddress, formerAddress, replacementCount));
   }
 
   /**

@@ -86,9 +86,19 @@ public final class ClusterIdentity implements PeerCheck {
                 ? ClusterOrigin.RESTORED_VALUE
                 : ClusterOrigin.UPGRADED_VALUE);
       }
-    } else if (initial.getAddressHashes(localNodeId) != localHash
-        && replacementCount <= initial.getReplacementCount()) {
-      initial.setOrigin(ClusterOrigin.RESTORED_VALUE);
+    } else if (initial.getAddressHashes(localNodeId) != localHash) {
+      if (replacementCount > initial.getReplacementCount()) {
+        initial.addFormerAddressHashes(initial.getAddressHashes(localNodeId));
+      } else if (replacementCount < initial.getReplacementCount()
+          && initial.getFormerAddressHashesList().contains(localHash)) {
+        throw AddressChecks.createReplacementError(
+            localNodeId,
+            "another address",
+            config.getNode(localNodeId).address(),
+            initial.getReplacementCount());
+      } else {
+        initial.setOrigin(ClusterOrigin.RESTORED_VALUE);
+      }
     }
     this.state =
         initial

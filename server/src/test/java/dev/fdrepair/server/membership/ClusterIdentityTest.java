@@ -93,6 +93,26 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void formerAddressIsRefusedBeforeTheShardMapHasTheMove() {
+    var _ = startNode("10 11 12");
+    var _ = startNode("+20 11 12");
+
+    assertThatThrownBy(() -> startNode("10 11 12"))
+        .hasMessageContainingAll("has been replaced", "node.0.replacement_count=1");
+
+    assertThat(startNode("+20 11 12").getOrigin()).isEqualTo(ClusterOrigin.CREATED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30 31 32", "+30 31 32", "+10 31 32"})
+  void copyOfAMovedNodeIsRestoredBeforeTheShardMapHasTheMove(String ports) {
+    var _ = startNode("10 11 12");
+    var _ = startNode("+20 11 12");
+
+    assertThat(startNode(ports).getOrigin()).isEqualTo(ClusterOrigin.RESTORED);
+  }
+
+  @Test
   void emptyReplacementAssumesNoProxyUntilItHasItsMove() {
     ClusterIdentity node = openIdentity("+20 11 12");
     assertIsRefused(node, "20 31 32");
