@@ -19,3 +19,5 @@ positions looked like a proof, but a confirming write has them too if it ended a
 revert an acknowledged write. The cell is counted as skipped, and a reject of the later pass restores it.
 
 **Test.** `LegacyHistoryRejectTest`. Its cases for the first cause failed without the fix.
+`repeatedRewriteIsRestoredThroughTheFirstPass` shows case 2 as an expected failure, with the complete history as its control.
+`ExpectedFailure` is in the module `workload` for that test, because `storage` cannot depend on `testkit`.

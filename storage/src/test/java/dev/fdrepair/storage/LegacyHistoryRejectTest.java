@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.Value;
@@ -74,6 +75,24 @@ class LegacyHistoryRejectTest {
     assertThat(writeRejection(secondLog).restoredCellCount()).isEqualTo(2);
   }
 
+  @Test
+  void repeatedRewriteIsRestoredThroughTheFirstPass() {
+    RewriteLog firstLog = loadAndRepairRow("99999");
+    var _ = loadAndRepairRow("99999");
+    assertThat(writeRejection(fixture.store.openLive(), firstLog).restoredCellCount())
+        .as("restored cells with the complete history")
+        .isEqualTo(2);
+
+    UndoPatch patch = writeRejection(firstLog);
+
+    expectFailure(
+        "restored cells with the legacy history",
+        () ->
+            assertThat(patch.restoredCellCount())
+                .as("restored cells with the legacy history")
+                .isEqualTo(2));
+  }
+
   private RewriteLog loadAndRepairRow(String zip) {
     fixture.loadRows(List.of(List.of("1", zip, "Bostn")));
     long passId = fixture.addMarker();
@@ -97,11 +116,15 @@ class LegacyHistoryRejectTest {
   }
 
   private UndoPatch writeRejection(RewriteLog log) {
+    return writeRejection(createLegacySnapshot(), log);
+  }
+
+  private UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log) {
     return new ReviewPatches(
             fixture.files,
             List.of(log.getDecisionId(0), log.getDecisionId(1)),
             column -> column == CITY ? List.of(ZIP) : List.of())
-        .writeRejection(createLegacySnapshot(), log, /* isDryRun= */ false);
+        .writeRejection(snapshot, log, /* isDryRun= */ false);
   }
 
   /** Returns the live row with only the history fields of storage format version 4. */
