@@ -12,4 +12,7 @@ and the other users of `SummaryWriter` reserved nothing.
 summary. A job whose summary exceeds the budget aborts with the message that asks for a larger `--memory`. An ordinary pass pays one comparison
 per column of a summary.
 
+Reserving all buffers of split groups and lookups aborted a `merge` of one column of 1 MiB cells with a node down, in 7 of 7 runs.
+Their first 14 MiB per grouping, which is what one such column needs, therefore stay outside the budget.
+
 **Test.** `SmallHeapProcessTest.groupSummaryBeyondTheBudgetAbortsOnlyThePass`, whose node ended without the fix.

@@ -9,10 +9,14 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /** The formats of one grouping, and the messages of its counters. One thread at a time uses it. */
 final class GroupingChannel {
+  /** The heap outside the budget covers the summary buffers of one column of 1 MiB cells. */
+  private static final long MAX_UNRESERVED_BUFFER_BYTES = 14 << 20;
+
   /** The bulk messages of one grouping and round take one part in this many of the budget. */
   private static final int ROUNDS_PER_BUDGET = 128;
 
@@ -23,6 +27,7 @@ final class GroupingChannel {
   private final ToLongFunction<ByteSlice> keyHasher;
   private final TallyFormat tallyFormat;
   private final SummaryFormat summaryFormat;
+  private final AtomicLong summaryBufferBytes = new AtomicLong();
   private final Channel channel = new Channel();
 
   @FunctionalInterface
@@ -57,6 +62,14 @@ final class GroupingChannel {
 
   SummaryFormat getSummaryFormat() {
     return summaryFormat;
+  }
+
+  /** Accounts for {@code byteCount} more bytes in a summary writer, or throws ABORTED. */
+  void reserveSummaryBytes(long byteCount) {
+    long excessBytes = summaryBufferBytes.addAndGet(byteCount) - MAX_UNRESERVED_BUFFER_BYTES;
+    if (excessBytes > 0) {
+      getContext().slabs().reserveBytes(Math.min(byteCount, excessBytes));
+    }
   }
 
   Channel getChannel() {

@@ -67,8 +67,7 @@ final class RoutedCounter implements LookupCounter {
             grouping,
             context.hasher().createKeyHasher(grouping, route.getIndex().getGrouping()));
     summarizer =
-        new GroupSummarizer(
-            grouping, channel.getTallyFormat(), channel.getContext().slabs()::reserveBytes);
+        new GroupSummarizer(grouping, channel.getTallyFormat(), channel::reserveSummaryBytes);
     parts = new GroupStore(channel.getTallyFormat(), context.slabs());
     rejectedKeys = new ByteStringInterner(context.slabs());
     lookups = new Lookups(channel);

@@ -83,8 +83,7 @@ final class SplitGroups {
           grouping.withValueColumns(List.of(grouping.getValueColumns().get(position)));
       format = new TallyFormat(channel.getContext().table().getRuleSet(), columnGrouping);
       summaryFormat = new SummaryFormat(columnGrouping);
-      summarizer =
-          new GroupSummarizer(columnGrouping, format, channel.getContext().slabs()::reserveBytes);
+      summarizer = new GroupSummarizer(columnGrouping, format, channel::reserveSummaryBytes);
       unsentChanges = new GroupStore(format, channel.getContext().slabs());
       outgoingChanges = new GroupStore(format, channel.getContext().slabs());
       counts = new GroupStore(format, channel.getContext().slabs());
@@ -186,8 +185,7 @@ final class SplitGroups {
   SplitGroups(GroupingChannel channel, @Nullable KeyIndex index) {
     this.channel = channel;
     this.index = index;
-    summaryWriter =
-        new SummaryWriter(channel.getSummaryFormat(), channel.getContext().slabs()::reserveBytes);
+    summaryWriter = new SummaryWriter(channel.getSummaryFormat(), channel::reserveSummaryBytes);
     localVariants = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
     if (index != null && index.hasSplitKeys()) {
       for (int position = 0;
@@ -215,9 +213,7 @@ final class SplitGroups {
     ByteSlice summary = summariesByGroup.get(group);
     return summary == null
         ? new GroupSummarizer(
-                channel.getGrouping(),
-                channel.getTallyFormat(),
-                channel.getContext().slabs()::reserveBytes)
+                channel.getGrouping(), channel.getTallyFormat(), channel::reserveSummaryBytes)
             .summarizeAbsentGroup()
         : summary;
   }

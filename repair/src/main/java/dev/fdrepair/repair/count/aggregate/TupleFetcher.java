@@ -105,9 +105,7 @@ final class TupleFetcher {
     this.index = index;
     summarizer =
         new GroupSummarizer(
-            channel.getGrouping(),
-            channel.getTallyFormat(),
-            channel.getContext().slabs()::reserveBytes);
+            channel.getGrouping(), channel.getTallyFormat(), channel::reserveSummaryBytes);
     tally = new long[channel.getTallyFormat().getWidth()];
   }
 
