@@ -102,7 +102,12 @@ public interface Scheduler extends AutoCloseable {
    * background tasks. Returns, or throws one of the failures, only after every call has ended.
    */
   default void runInParallel(int count, IntConsumer action) {
-    runOnTasks(Math.min(count, getParallelism()), () -> {}, count, action);
+    runInParallel(count, count, action);
+  }
+
+  /** Like {@link #runInParallel(int, IntConsumer)}, on at most {@code maxTaskCount} tasks. */
+  default void runInParallel(int count, int maxTaskCount, IntConsumer action) {
+    runOnTasks(Math.min(Math.min(count, maxTaskCount), getParallelism()), () -> {}, count, action);
   }
 
   /**

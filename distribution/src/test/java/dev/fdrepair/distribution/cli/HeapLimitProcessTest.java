@@ -27,6 +27,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -201,6 +202,36 @@ class HeapLimitProcessTest {
         checkNodes(cluster);
       }
     }
+  }
+
+  @Test
+  void mergeOfValuesOfTheMaximumLengthCommitsWithOneNodeDown() throws IOException {
+    var data =
+        new LimitTable(
+            3_070,
+            3,
+            "c1 -> c2",
+            (row, column) ->
+                row < 3_000 ? "v" + row / 5 : column == 1 ? "key" : createRandomCell(row));
+    PassOptions options =
+        PassOptions.newBuilder().setPolicy(PassOptions.Policy.MERGE).setMaxRewriteShare(1).build();
+    try (LocalCluster cluster = LocalCluster.create(directory, 3, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        createTable(client, data);
+        cluster.getNodes().getLast().kill();
+
+        Pass pass = client.getPassClient().repairTable(LimitRequests.TABLE, options);
+
+        assertThat(pass.getAbortReason()).isEmpty();
+      }
+    }
+  }
+
+  private static String createRandomCell(int seed) {
+    byte[] bytes = new byte[1 << 19];
+    new Random(seed).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +129,10 @@ public final class PatchContent {
         }
       }
     }
+  }
+
+  long getMaxSegmentBytes() {
+    return IntStream.range(0, segments.getSize()).mapToLong(segments::getLength).max().orElse(0);
   }
 
   /** Writes a durable patch file with {@code decisions}, and returns its name. */

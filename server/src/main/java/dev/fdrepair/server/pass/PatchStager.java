@@ -50,6 +50,12 @@ public final class PatchStager {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(20);
 
+  /** An encoder holds up to a quarter of this, in unreserved copies of a rewrite of 1 MiB cells. */
+  private static final long HEAP_BYTES_PER_ENCODER = 120 << 20;
+
+  /** Concurrent file writers hold 3 copies of a segment each, in at most 1/8 of the heap. */
+  private static final long HEAP_BYTES_PER_SEGMENT_BYTE = 3 * 8;
+
   private final Environment environment;
   private final int nodeId;
   private final ShardHost host;
@@ -149,7 +155,11 @@ public final class PatchStager {
           content.addRewrites(batches, index -> decisions.listPatchRewrites(firstBatch + index)));
       batchCount += batches.size();
     }
-    environment.scheduler().runInParallel(tasks.size(), index -> tasks.get(index).run());
+    long heapBytes = environment.memory().getHeapBytes();
+    int encoderCount = Math.clamp(heapBytes / HEAP_BYTES_PER_ENCODER, 1, Integer.MAX_VALUE);
+    environment
+        .scheduler()
+        .runInParallel(tasks.size(), encoderCount, index -> tasks.get(index).run());
     Runnable transfer =
         () -> {
           if (input.share().hasSecondaries()) {
@@ -162,14 +172,24 @@ public final class PatchStager {
     for (Part part : Iterables.filter(input.parts(), input.share()::isPrimary)) {
       PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));
       DecisionRecords shardRecords = stagings.isEmpty() ? records : new DecisionRecords(pool);
+      var firstWrite = new CompletableFuture<Boolean>();
       Supplier<CompletableFuture<?>> staging =
-          () -> stageFile(part, operation, content.writeFile(shardRecords));
+          () -> {
+            try {
+              return stageFile(part, operation, content.writeFile(shardRecords));
+            } finally {
+              firstWrite.complete(true);
+            }
+          };
       stagings.add(
           environment
               .scheduler()
               .startBackgroundTask(
                   "stage-patch",
                   Executors.callable(() -> retryStaging(staging, input.cancellation()))));
+      if (HEAP_BYTES_PER_SEGMENT_BYTE * content.getMaxSegmentBytes() * tasks.size() > heapBytes) {
+        input.cancellation().await(firstWrite);
+      }
     }
     return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
   }
