@@ -7,6 +7,6 @@
 **Cause.** `ValueTerm` takes several wrong dependents of one group for a copied record, and disregards their spelling. From three
 cells, a detach was cheaper.
 
-**Fix.** The spelling counts if a cell is a variant of its reference value.
+**Fix.** The spelling counts if all differing cells are variants of their reference values, and [no values of other keys](bug-from-overwrites-similar-entity.md).
 
 **Test.** `ReferenceDecisionTest.rowWithVariantsOfTheReferenceValuesKeepsItsKey`.

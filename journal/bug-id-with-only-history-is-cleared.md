@@ -7,7 +7,6 @@ SKU to NULL in all rows of 11111.
 
 **Cause.** The key resembles a default, and its group has the counts of one. `DefaultKeyDetector` has no other evidence.
 
-**Fix.** A key that [lies among other ids](bug-default-key-replaces-real-keys.md) is ambiguous, so the pass aborts and names it. With
-`--max-rewrite-share 1` it is still cleared, since a default is more probable than the only history of a table.
+**Fix.** A key that [lies among other ids](bug-default-key-replaces-real-keys.md) is ambiguous, so the pass aborts and names it.
 
 **Test.** `RepairDecisionTest.idThatResemblesADefaultKeepsOneOfTwoHistories`.

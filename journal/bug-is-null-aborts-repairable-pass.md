@@ -19,7 +19,7 @@ value in the `is null` column. That value has four possible sources:
 
 | Source | Verdict |
 |---|---|
-| The row's own value, which the pass has cleared | Restored |
+| The row's own value, which the pass has cleared | Restored, unless it [would overturn a vote](bug-is-null-spreads-deletion-date.md) |
 | The winner of the row's group, or its reference value | Written |
 | A value that lost to NULL in the row's group | The row would violate that group's rule. Either the row loses a correct determinant, or all NULLs of the group are overwritten |
 | An unrelated row's value, or a constant | Nothing relates it to the row. Under `deleted_at is null` it deletes a live row |

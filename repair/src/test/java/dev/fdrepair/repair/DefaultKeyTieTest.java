@@ -15,26 +15,29 @@ class DefaultKeyTieTest {
   void realKeyWinsAndKeepsItsDependent(int tieCount, int priceCount) {
     for (String directive : List.of("", "prefer latest day for price", "protect price")) {
       VersionedTable table = createTable(directive);
-      List<String> expected =
-          IntStream.range(0, 2 * tieCount)
-              .map(row -> row / 2)
-              .mapToObj(tie ->
-                  "B%d %d %d.95 %d"
-                      .formatted(
-                          700000 + tie * 7919,
-                          40000 + tie * 26,
-                          15 + tie % priceCount * 9,
-                          5 + tie))
-              .toList();
-      table.addRows(
-          expected.size(),
-          row ->
-              row % 2 == 0 ? expected.get(row) : expected.get(row).replaceFirst(" \\d+", " 99999"));
+      List<String> expected = addTies(table, tieCount, priceCount);
 
       table.runPass();
 
       assertThat(table.getRows()).as(directive).endsWith(expected.toArray(String[]::new));
     }
+  }
+
+  @Test
+  void defaultKeyBesideASecondCodeAndHistoriesLosesItsTies() {
+    VersionedTable table =
+        createTable("prefer latest day for price")
+            .addRows("B900000 99998 1.00 1")
+            .addRows(
+                60,
+                row ->
+                    "B%d %d %d.49 %d"
+                        .formatted(600000 + row % 5 * 31, 30000 + row % 5, 600 + row, 1 + row));
+    List<String> expected = addTies(table, 12, 12);
+
+    table.runPass();
+
+    assertThat(table.getRows()).endsWith(expected.toArray(String[]::new));
   }
 
   @Test
@@ -78,6 +81,23 @@ class DefaultKeyTieTest {
     table.runPass();
 
     assertThat(table.getRows()).filteredOn(row -> row.matches("B7\\d+ 40\\d+ .*")).hasSize(96);
+  }
+
+  /** Returns the added rows as they are correct. */
+  private static List<String> addTies(VersionedTable table, int tieCount, int priceCount) {
+    List<String> expected =
+        IntStream.range(0, 2 * tieCount)
+            .map(row -> row / 2)
+            .mapToObj(tie ->
+                "B%d %d %d.95 %d"
+                    .formatted(
+                        700000 + tie * 7919, 40000 + tie * 26, 15 + tie % priceCount * 9, 5 + tie))
+            .toList();
+    table.addRows(
+        expected.size(),
+        row ->
+            row % 2 == 0 ? expected.get(row) : expected.get(row).replaceFirst(" \\d+", " 99999"));
+    return expected;
   }
 
   private static VersionedTable createTable(String directive) {

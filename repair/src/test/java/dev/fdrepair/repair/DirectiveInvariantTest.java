@@ -159,7 +159,7 @@ class DirectiveInvariantTest {
   void isolatedIdWithAUsualRowCountTripsAGuardUnlessItIsProtected() {
     VersionedTable table = createPriceHistory("11111", "prefer latest month for price");
 
-    assertThat(listLimitBreaches(table, 0.1))
+    assertThat(listLimitBreaches(table, 1))
         .singleElement()
         .asString()
         .contains("ignore sku = '11111'", "`protect sku`");
@@ -232,9 +232,8 @@ class DirectiveInvariantTest {
     table.addRows(200_000, row -> "617-%d Oak%1$d 1".formatted(2_000_000 + row / 2));
 
     assertThat(listLimitBreaches(table, 0.1))
-        .singleElement()
-        .asString()
-        .contains("60 different values");
+        .hasSize(2)
+        .allMatch(message -> message.contains("60 different values"));
   }
 
   @ParameterizedTest

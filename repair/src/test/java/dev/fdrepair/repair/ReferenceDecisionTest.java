@@ -75,6 +75,39 @@ class ReferenceDecisionTest {
     assertThat(table.getRows()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowWithTheKeyOfASimilarEntityKeepsItsDependents(boolean hasSimilarCodes) {
+    var random = new Random(1);
+    var table = new VersionedTable("sku name slug code", "sku -> name, slug, code from catalog");
+    for (int index = 0; index < 500; index++) {
+      String model = createWord(random);
+      String previousCells = "";
+      for (String size : List.of("L", "XL")) {
+        String key = "P" + (100000 + 610 * index + size.length());
+        List<String> cells =
+            List.of(
+                model + "_Shirt_" + size,
+                "shirt-" + model + size,
+                hasSimilarCodes ? model + "/" + size : createWord(random));
+        for (int rule = 0; rule < cells.size(); rule++) {
+          table.setReferenceValue(rule, key, cells.get(rule));
+        }
+        table.addRows(3, _ -> key + " " + String.join(" ", cells));
+        if (index % 50 == 0 && !previousCells.isEmpty()) {
+          table.addRows(key + " " + previousCells);
+        }
+        previousCells = String.join(" ", cells);
+      }
+    }
+    UnaryOperator<String> dependents = row -> row.substring(row.indexOf(' '));
+    List<String> expected = table.getRows().stream().map(dependents).toList();
+
+table.runPass().stream().filter(d->d.chosen().size()>1).distinct().forEach(d->System.out.println("PROBE "+d));
+
+    assertThat(table.getRows().stream().map(dependents).toList()).isEqualTo(expected);
+  }
+
   private static String createWord(Random random) {
     return Character.toString(random.nextInt('A', 'Z'))
         + random.ints(10, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());

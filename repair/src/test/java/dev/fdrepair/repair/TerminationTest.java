@@ -111,6 +111,27 @@ class TerminationTest {
   }
 
   @Test
+  void valueThatLostTheVoteIsNotRestoredAndSpreadToItsGroup() {
+    var table =
+        new VersionedTable(
+                "email name account deleted",
+                "email -> name where deleted is null",
+                "account -> deleted",
+                "protect email, name, account")
+            .addRows(
+                1200,
+                row ->
+                    "u%d@x.org N%1$d A%1$d %s"
+                        .formatted(
+                            row / 3, row / 3 % 9 == 0 ? "2025-01-" + (10 + row / 3 % 19) : "-"))
+            .addRows("info@x.org Ann X -", "info@x.org Bob Y 2026-01-01")
+            .addRows(50, _ -> "bob@x.org Bob Y -");
+
+    assertThatThrownBy(table::runPass)
+        .hasMessageContainingAll("the pass found no repair", "email -> name");
+  }
+
+  @Test
   void passInventsNoValueToTakeRowsOutOfAnIsNullRule() {
     var table =
         new VersionedTable(

@@ -152,7 +152,8 @@ public final class DefaultKeyDetector {
         findAcceptedKeyHashes(table, exchange, groups),
         groupCounts[ruleCount] == 0
             ? Set.of()
-            : IdSequences.shareKeys(exchange, IdSequences.selectMembers(counter, candidateKeys)));
+            : IdSequences.shareKeys(
+                exchange, IdSequences.selectMembers(counter, candidateKeys, 1)));
   }
 
   /**

@@ -23,6 +23,7 @@ import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -299,11 +300,25 @@ final class DetachFallback {
     for (int input : rules.getInputs(dispute.getGroup().getDeterminant())) {
       if (row.getValue(input) == null
           && rules.getTable().getSnapshot().getValue(row.getIndex(), input) != null
-          && isForced(row, dispute.getColumn())) {
+          && isForced(row, dispute.getColumn())
+          && !wouldOverturnVote(row, input)) {
         return input;
       }
     }
     return RuleIndex.NONE;
+  }
+
+  /**
+   * Whether the value of {@code column} has lost a vote, and the row cannot leave a group that
+   * determines it.
+   */
+  private boolean wouldOverturnVote(DisputedRow row, int column) {
+    return states.getState(row.getIndex(), column) == CellState.FREE
+        && Arrays.stream(rules.getDeterminantsOf(column))
+            .anyMatch(determinant ->
+                !rules.getRule(determinant, column).isApproximate()
+                    && row.findGroup(determinant, row) != null
+                    && chooseInput(row, determinant) == RuleIndex.NONE);
   }
 
   private boolean isForced(DisputedRow row, int column) {

@@ -32,6 +32,9 @@ final class IdSequences {
   /** The largest gap between a key and the ids on both sides of it. */
   private static final int MAX_GAP = 128;
 
+  /** Fewer neighbors may be further default codes, such as 99998. */
+  private static final int MIN_TIE_NEIGHBOR_COUNT = 10;
+
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
   private IdSequences() {}
@@ -59,7 +62,10 @@ final class IdSequences {
     Set<Condition> markers = shareKeys(exchange, keys);
     return markers.isEmpty()
         ? markers
-        : Sets.difference(markers, shareKeys(exchange, selectMembers(counter, List.copyOf(keys))))
+        : Sets.difference(
+                markers,
+                shareKeys(
+                    exchange, selectMembers(counter, List.copyOf(keys), MIN_TIE_NEIGHBOR_COUNT)))
             .immutableCopy();
   }
 
@@ -75,10 +81,11 @@ final class IdSequences {
   }
 
   /**
-   * Returns those of {@code keys} that have an adjacent id, or ids within {@link #MAX_GAP} on both
-   * sides. Collective.
+   * Returns those of {@code keys} that have ids within {@link #MAX_GAP} on both sides, or an
+   * adjacent id and {@code minNeighborCount} in that distance. Collective.
    */
-  static List<GroupKey> selectMembers(GroupCounter counter, List<GroupKey> keys) {
+  static List<GroupKey> selectMembers(
+      GroupCounter counter, List<GroupKey> keys, int minNeighborCount) {
     List<GroupKey> neighbors = new ArrayList<>();
     for (GroupKey key : keys) {
       for (int offset = -MAX_GAP; offset <= MAX_GAP; offset++) {
@@ -97,8 +104,10 @@ final class IdSequences {
     }
     return keys.stream()
         .filter(key ->
-            hasNeighbor(ids, key, -1, 1)
-                || (hasNeighbor(ids, key, -MAX_GAP, -1) && hasNeighbor(ids, key, 1, MAX_GAP)))
+            (countNeighbors(ids, key, -1, 1) > 0
+                    && countNeighbors(ids, key, -MAX_GAP, MAX_GAP) >= minNeighborCount)
+                || (countNeighbors(ids, key, -MAX_GAP, -1) > 0
+                    && countNeighbors(ids, key, 1, MAX_GAP) > 0))
         .toList();
   }
 
@@ -126,10 +135,11 @@ final class IdSequences {
         .toList();
   }
 
-  private static boolean hasNeighbor(
+  private static long countNeighbors(
       Set<GroupKey> ids, GroupKey key, int minOffset, int maxOffset) {
     return IntStream.rangeClosed(minOffset, maxOffset)
-        .anyMatch(offset -> offset != 0 && ids.contains(addOffset(key, offset)));
+        .filter(offset -> offset != 0 && ids.contains(addOffset(key, offset)))
+        .count();
   }
 
   /**

@@ -80,7 +80,7 @@ class RepairDecisionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 5", "12, 3000", "12, 0", "5, 0", "5, 3000"})
+  @CsvSource({"12, 5", "12, 3000", "12, 0", "2, 0", "5, 0", "5, 5", "5, 3000"})
   void realKeyWinsATieWithADefaultKeyBesideUnrelatedHistories(int tieCount, int historyCount) {
     List<String> lines = new ArrayList<>();
     for (int index = 0; index < tieCount; index++) {
@@ -142,7 +142,9 @@ class RepairDecisionTest {
     loadLines("id,phone,street,day", lines);
 
     assertThat(runPass().getAbortReason()).contains("ignore phone = '123-456-7890'");
-    assertThat(runPass(1).getState()).isEqualTo(Pass.State.COMMITTED);
+    fixture.admin.setRules(
+        TABLE, "phone -> street\nprefer latest day for street\nignore phone = '123-456-7890'");
+    assertThat(runPass().getState()).isEqualTo(Pass.State.COMMITTED);
 
     assertThat(countMatchingCells("street", "Elm" + 23 * 37)).isOne();
   }

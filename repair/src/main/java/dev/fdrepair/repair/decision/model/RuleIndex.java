@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.decision.model;
 
 import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Rule;
@@ -13,7 +14,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class RuleIndex {
   public static final int NONE = -1;
 
   private final WorkingTable table;
+  private final Map<Integer, long[]> referenceHashesByRule = new ConcurrentHashMap<>();
   private final RuleGraph graph;
 
   /** The graph without the subsumed rules, whose further key columns determine nothing. */
@@ -215,6 +219,28 @@ public final class RuleIndex {
 
   public RuleSet.@Nullable Preference getPreference(int column) {
     return preferences[column];
+  }
+
+  /** Whether the reference table of {@code rule} has {@code value} for any key. */
+  public boolean isReferenceValue(Rule rule, Value value) {
+    long[] hashes =
+        referenceHashesByRule.computeIfAbsent(
+            rule.index(),
+            index ->
+                getTable()
+                    .getRuleSet()
+                    .referenceValues()
+                    .getOrDefault(index, Map.of())
+                    .values()
+                    .stream()
+                    .mapToLong(RuleIndex::hashValue)
+                    .sorted()
+                    .toArray());
+    return Arrays.binarySearch(hashes, hashValue(value)) >= 0;
+  }
+
+  private static long hashValue(Value value) {
+    return Hashes.hashStable(value.getBytes(), 0, value.getLength());
   }
 
   /** Whether {@code prefer edits} or {@code prefer latest} names the column. */
