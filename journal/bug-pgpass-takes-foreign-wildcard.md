@@ -11,7 +11,8 @@ removed the line of a proxy, or of a server with the same password.
 that 0.2.0 wrote, one of which is current. A line for another address than a node's is removed only if some node has no line yet, and that
 address has the cluster's password for every role of the file.
 
-**Limits.** A proxy that has all those lines cannot be told from a former node when a node moves. A file of 0.2.0 stays as it is if all its
+**Limits.** After an edit of an address, [a proxy that has all those lines](bug-pgpass-loses-proxy-lines.md) cannot be told from a former node.
+A file of 0.2.0 stays as it is if all its
 passwords were changed before its first migration.
 
 **Tests.** `ClusterDirectoryTest.pgpassKeepsAWildcardLineOfARoleThatHasNoOtherLine` and the four after it failed without the fix.

@@ -127,9 +127,10 @@ public record ClusterDirectory(Path path) {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    ClusterConfig previous = exists() ? readConfig() : config;
     writePrivateFile(getConfigFile(), text.toString());
     if (Files.exists(getPgpassFile())) {
-      writePrivateFile(getPgpassFile(), readPgpass(config).formatText());
+      writePrivateFile(getPgpassFile(), readPgpass(config).formatText(readPgpass(previous)));
     }
   }
 

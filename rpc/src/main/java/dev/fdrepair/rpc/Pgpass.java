@@ -77,16 +77,25 @@ final class Pgpass {
 
   /** Returns the adapted file. A role whose lines an operator has removed stays absent. */
   String formatText() {
-    return formatFile(listStoredRoles());
+    return formatFile(listStoredRoles(), this::isClusterAddress);
+  }
+
+  /** Like {@link #formatText()}, but the former addresses are those of {@code previous}. */
+  String formatText(Pgpass previous) {
+    return formatFile(
+        listStoredRoles(),
+        address -> addresses.contains(address) || previous.isClusterAddress(address));
   }
 
   /** Returns the file of a new cluster, with every client role. */
   String formatInitialText() {
-    return formatFile(CLIENT_ROLES);
+    return formatFile(CLIENT_ROLES, this::isClusterAddress);
   }
 
-  private String formatFile(List<Role> roles) {
-    return Stream.concat(formatLines(roles), lines.stream().filter(line -> !isClusterLine(line)))
+  private String formatFile(List<Role> roles, Predicate<String> isReplacedAddress) {
+    return Stream.concat(
+            formatLines(roles),
+            lines.stream().filter(line -> !isClusterLine(line, isReplacedAddress)))
         .map(line -> line + "\n")
         .collect(Collectors.joining());
   }
@@ -110,13 +119,13 @@ final class Pgpass {
     return storedPasswords.getOrDefault(role, List.of());
   }
 
-  private boolean isClusterLine(String line) {
+  private boolean isClusterLine(String line, Predicate<String> isReplacedAddress) {
     return CLIENT_ROLES.stream()
         .anyMatch(role ->
             parseEntry(line, role)
                 .anyMatch(entry ->
                     getStoredPasswords(role).contains(entry.password)
-                        && isClusterAddress(entry.address)));
+                        && isReplacedAddress.test(entry.address)));
   }
 
   /**
