@@ -13,11 +13,13 @@ restored value, but its determinants with the stored one.
 The first guess was that the checker was wrong, because a write of the pass's value repeats what is stored. The lost exception of a
 second run showed that only the checker's order agrees with the `superseded` flag.
 
-**Limit.** A history has no entry for a write of the stored value. If a client writes the pass's value and then the old value during one
-reject, the exception stays, on the values that the reviewer chose.
+The first fix counted the cell's changes. Its tester showed that the exception stayed after a write of the pass's value and then the old one,
+because the first of them is no change of the stored value. So it did after a third value of over 512 bytes, which a history forgets.
+Therefore a change stores `replaced_write_position`, the position of the write before it. If that follows the marker, the cell has changed.
 
-**Cost.** `STORAGE_FILE` is 7, so that the unmerged rejects of earlier releases keep their effect. No layout changes. Merging a mark into a
-row that was written during the reject reads that row's other entries.
+**Cost.** `STORAGE_FILE` is 7, so that the unmerged rejects of earlier releases keep their effect. A cell that is changed after an earlier update
+stores one more varint. Merging a mark into a row that was written during the reject reads that row's other entries.
 
-**Tests.** `ReviewTest.determinantWrittenDuringARejectIsComparedWithItsRestoredValue` and
-`ExceptionOverlayTest.rejectWithTwoConcurrentChangesKeepsTheEffectOfItsVersion`, which failed without the fix.
+**Tests.** `ReviewTest.determinantWrittenDuringARejectIsComparedWithItsRestoredValue`, and in `ExceptionOverlayTest`
+`rejectWithTwoConcurrentChangesKeepsTheEffectOfItsVersion` and `replacedWriteDuringARejectIsComparedWithTheRestoredValue`, which failed
+without the fix. `TableModel` compares every write after the marker with the restored value.

@@ -113,12 +113,16 @@ record CellWrites(
     } else {
       row.writeCell(first, CellOrigin.EDIT, firstStamp);
     }
+    var columns = new BitSet();
+    columns.set(column);
+    if (!laterEdits.isEmpty()) {
+      // A marker seals the memtable, so the first write follows the same markers as the others.
+      row.updateHistory(history -> history.recordWrite(columns, firstStamp.position()));
+    }
     for (CellChange edit : laterEdits) {
       row.applyChange(column, row.getValue(column), edit, lastEditPosition);
     }
     row.updateHistory(history -> {
-      var columns = new BitSet();
-      columns.set(column);
       history.recordWrite(columns, lastPosition);
       history.endLegacyExceptions(column, firstStamp.position());
     });

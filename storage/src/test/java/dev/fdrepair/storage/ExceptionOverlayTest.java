@@ -87,6 +87,40 @@ class ExceptionOverlayTest {
     assertThat(findMark() != null).isEqualTo(isInForce);
   }
 
+  @ParameterizedTest
+  @CsvSource({"Bostn,1,true", "Boston,1,false", "Austin,1,false", "Austin,100,false"})
+  void replacedWriteDuringARejectIsComparedWithTheRestoredValue(
+      String text, int repeatCount, boolean isInForce) {
+    for (boolean isLoad : List.of(false, true)) {
+      fixture = new StoreFixture();
+      loadRow("02134");
+      long rejectId = stageReject(List.of(ZIP));
+
+      fixture.putCell("1", CITY, text.repeat(repeatCount));
+      if (isLoad) {
+        loadRow("02134");
+      } else {
+        fixture.putCell("1", CITY, "Bostn");
+      }
+      fixture.commitOperation(rejectId);
+
+      assertThat(findMark() != null).as("isLoad = %s", isLoad).isEqualTo(isInForce);
+    }
+  }
+
+  @Test
+  void writeBeforeARejectDoesNotEndItsException() {
+    loadRow("02134");
+    fixture.putCell("1", CITY, "Austin");
+    fixture.putCell("1", CITY, "Bostn");
+    long rejectId = stageReject(List.of(ZIP));
+
+    fixture.putCell("1", CITY, "Bostn");
+    fixture.commitOperation(rejectId);
+
+    assertThat(findMark()).isNotNull();
+  }
+
   @Test
   void markRecordsAColumnThatChangedDuringTheReject() {
     loadRow("02134");

@@ -146,9 +146,13 @@ final class TableModel {
     }
   }
 
+  /** A write of any value to a cell of an existing row. */
+  private record CellUpdate(List<Value> key, Cell cell, long position) {}
+
   final Map<List<Value>, List<ModelCell>> rows = new LinkedHashMap<>();
   long repairPosition;
   private final Schema schema;
+  private final List<CellUpdate> updates = new ArrayList<>();
 
   TableModel(Schema schema) {
     this.schema = schema;
@@ -157,6 +161,7 @@ final class TableModel {
   TableModel createCopy() {
     var copy = new TableModel(schema);
     rows.forEach((key, cells) -> copy.rows.put(key, new ArrayList<>(cells)));
+    copy.updates.addAll(updates);
     copy.repairPosition = repairPosition;
     return copy;
   }
@@ -170,6 +175,7 @@ final class TableModel {
     List<ModelCell> row = rows.get(key);
     if (row != null) {
       for (Cell cell : cells) {
+        updates.add(new CellUpdate(key, cell, position));
         ModelCell written = row.get(cell.column()).withWrite(cell.value(), origin, position, time);
         ModelCell previous = row.set(cell.column(), written);
         if (!Objects.equals(previous.value(), written.value())
@@ -223,10 +229,6 @@ final class TableModel {
     List<ModelCell> row = rows.get(key);
     ModelCell cell = row.get(column);
     boolean isReinserted = row.get(schema.keyColumns().getFirst()).isChangedAfter(markerPosition);
-    long writtenChangeCount =
-        cell.history().changes().stream()
-            .takeWhile(change -> !change.origin().isMadeByPass())
-            .count();
     return rewrites.stream()
         .filter(rewrite ->
             rewrite.key().equals(key)
@@ -236,8 +238,12 @@ final class TableModel {
         .findFirst()
         .map(rewrite ->
             isReinserted
-                || writtenChangeCount > 1
-                || !Objects.equals(Value.ofNullable(cell.value()), rewrite.newValue()))
+                || updates.stream()
+                    .anyMatch(update ->
+                        update.position() > markerPosition
+                            && update.key().equals(key)
+                            && update.cell().column() == column
+                            && !Objects.equals(update.cell().value(), rewrite.newValue())))
         .orElse(cell.isChangedAfter(markerPosition));
   }
 

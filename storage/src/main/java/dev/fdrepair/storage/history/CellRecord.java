@@ -31,6 +31,7 @@ final class CellRecord {
   long changePosition;
 
   long rewritePosition;
+  long replacedWritePosition;
   ValuePositions valuePositions;
 
   private long overruledEditTime;
@@ -68,6 +69,7 @@ final class CellRecord {
             stored.hasRewriteDigest() ? decodeDigest(stored.getRewriteDigest()) : null);
     changePosition = stored.getChangePosition();
     rewritePosition = stored.getRewritePosition();
+    replacedWritePosition = stored.getReplacedWritePosition();
     valuePositions = ValuePositions.decodePositions(stored);
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
@@ -135,7 +137,8 @@ final class CellRecord {
         StoredCellHistory.newBuilder()
             .setColumn(column)
             .setChangePosition(changePosition)
-            .setRewritePosition(rewritePosition);
+            .setRewritePosition(rewritePosition)
+            .setReplacedWritePosition(replacedWritePosition);
     valuePositions.encodePositions(cell);
     RewriteDigest digest = history.digest();
     if (digest != null) {

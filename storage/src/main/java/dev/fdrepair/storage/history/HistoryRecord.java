@@ -147,12 +147,16 @@ public final class HistoryRecord {
    * position}.
    */
   public boolean isWrittenAfter(int column, long position) {
+    return findWritePosition(column) > position;
+  }
+
+  private long findWritePosition(int column) {
     for (Write write : writes) {
       if (write.columns().get(column)) {
-        return write.position() > position;
+        return write.position();
       }
     }
-    return insertPosition > position;
+    return insertPosition;
   }
 
   /**
@@ -197,6 +201,8 @@ public final class HistoryRecord {
     boolean followsRewrite = cell.history.countRewrites() > 0;
     if (!change.origin().isMadeByPass()) {
       cell.rewritePosition = 0;
+      long previousPosition = findWritePosition(column);
+      cell.replacedWritePosition = previousPosition == insertPosition ? 0 : previousPosition;
     } else if (!followsRewrite
         && (!cell.history.changes().isEmpty() || isWrittenAfter(column, insertPosition))) {
       cell.rewritePosition = position;
@@ -290,14 +296,11 @@ public final class HistoryRecord {
   }
 
   /**
-   * For a cell that had a pass's value at {@code position}, whether writes have changed it more
-   * than once since, or have reinserted its row.
+   * Whether the row was reinserted after {@code position}, or a client or a load has replaced a
+   * value that was written after it. That write may have repeated the stored value.
    */
   public boolean hasIntermediateValue(int column, long position) {
-    List<CellChange> changes = decodeCell(column, null).history.changes();
-    return insertPosition > position
-        || (changes.size() > 1
-            && changes.stream().limit(2).noneMatch(change -> change.origin().isMadeByPass()));
+    return insertPosition > position || decodeCell(column, null).replacedWritePosition > position;
   }
 
   /** Applies a client's write of any value to the marks. See {@link #LEGACY_EXCEPTION_VERSION}. */

@@ -382,7 +382,7 @@ class ReviewTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Nort,2", "Nort Nort,2", "North,0", "South,0", "South Nort,0"})
+  @CsvSource({"Nort,2", "Nort Nort,2", "North,0", "South,0", "South Nort,0", "North Nort,0"})
   void determinantWrittenDuringARejectIsComparedWithItsRestoredValue(
       String branches, long expectedCellCount) {
     fixture.admin.dropTable(TABLE);
