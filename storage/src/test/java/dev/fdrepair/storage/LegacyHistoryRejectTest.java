@@ -93,6 +93,25 @@ class LegacyHistoryRejectTest {
                 .isEqualTo(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterRewriteOfTheDeterminantIsAChange(boolean isRepeatedAfterUndo) {
+    RewriteLog log = loadAndRepairRow("99999");
+    if (isRepeatedAfterUndo) {
+      var _ = fixture.runUndo(log.getOperationId());
+      var _ = loadAndRepairRow("99999");
+      fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
+    } else {
+      var _ = fixture.runPass(ZIP, "99999");
+    }
+    assertThat(writeRejection(fixture.store.openLive(), log).skippedCellCount()).isOne();
+
+    UndoPatch patch = writeRejection(log);
+
+    String description = "skipped cells with the legacy history";
+    expectFailure(description, () -> assertThat(patch.skippedCellCount()).as(description).isOne());
+  }
+
   private RewriteLog loadAndRepairRow(String zip) {
     fixture.loadRows(List.of(List.of("1", zip, "Bostn")));
     long passId = fixture.addMarker();
