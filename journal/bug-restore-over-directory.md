@@ -6,9 +6,16 @@ The backup was then unpacked in place. The cluster was `Ready` with 212 rows.
 **Cause.** Unpacking leaves the files that the backup lacks: the placements, the shard map and the replicas of later generations. Those
 replicas had the newest logs, so the restored ones caught up with them. Shards that had never moved kept the backup's state.
 
-**Fix.** Each start writes its number into a file, and then into the name of a marker. An older backup replaces the file but leaves the
-marker, and the node refuses to start. So it does if the identity file has a format that precedes markers. A crash cannot cause a refusal,
-because the count is durable before its marker exists. A missing or corrupt count skips the check.
+**Fix.** Each start appends its number to a history file, and then writes it into the name of a marker. A backup replaces the history but
+leaves the marker, and the node refuses to start with a marker that the history lacks. So it does if the identity file has a format that
+precedes markers. A crash cannot cause a refusal, because the history is durable before its marker exists. On a full disk, the node
+retries both writes every 250 ms.
+
+A marker that precedes the whole history is accepted: a backup that is refreshed in place keeps those of the node's former disk. Two disks
+share no state that orders them, so a start's number is at least the wall-clock time. Within the last 1,000 starts of one disk, no clock matters.
+
+**Failed attempt.** The first fix compared the markers with a count of starts, which began at 1 on an empty disk. The reviewers found both
+consequences: a replaced disk accepted the backup, and the cluster was `Ready` with 7 of 30 rows; and a refreshed backup was refused.
 
 | Rejected option | Reason |
 |---|---|
@@ -19,7 +26,12 @@ because the count is durable before its marker exists. A missing or corrupt coun
 **Cost.** Two small durable writes per start. A restore in place is also refused if no replica has moved, although it would be right, so
 a rehearsal behaves like the real restore.
 
-**Not detected.** The check needs a later marker than the backup's count. There is none if only earlier releases have run since the backup,
-if the disk was full at each start since, or if the directory itself comes from an older backup and has had too few starts to pass that count.
+A backup that was refreshed over one from an abandoned history, after the restore of a still older backup, is refused too. It has that history's files.
 
-**Test.** `MixedDirectoryProcessTest`.
+**Not detected (open).**
+
+- Only earlier releases have run since the backup. They write no marker.
+- The disk was replaced, and at its last start the clock was earlier than the first start in the backup's history.
+- The backup's history is corrupt, which skips the check, or no start since the backup could write a marker.
+
+**Tests.** `MixedDirectoryProcessTest`, which has an expected failure for each undetected case.

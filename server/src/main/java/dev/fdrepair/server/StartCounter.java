@@ -1,71 +1,120 @@
 package dev.fdrepair.server;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.Int64Value;
+import com.google.protobuf.Empty;
+import com.google.protobuf.ListValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.raft.FrameFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
- * Detects a backup that was copied over a later state of its data directory. Each start stores its
- * number N first in the file {@code start-count}, and then in the name of the marker {@code
- * started-N}. Such a copy replaces the count, but leaves the later marker.
+ * Detects a backup that was copied over a later state of its data directory. Each start appends its
+ * number N to the file {@code start-history}, and then replaces the marker {@code started-N}. Such
+ * a copy replaces the history, but leaves a marker that this history lacks.
+ *
+ * <p>N is at least the wall-clock time in milliseconds, which orders the histories of a node's
+ * successive disks. A marker that precedes the whole history comes from an earlier backup.
  */
 final class StartCounter {
   private static final Logger LOGGER = LoggerFactory.getLogger(StartCounter.class);
-  private static final String COUNT_FILE = "start-count";
+  private static final String HISTORY_FILE = "start-history";
   private static final String MARKER_PREFIX = "started-";
+  private static final int MAX_HISTORY_LENGTH = 1000;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
-  /** A backup in an earlier format has no count, and replaces only the directory's version. */
+  /** A backup in an earlier format has no history, and replaces only the directory's version. */
   private static final int FIRST_FORMAT_VERSION = 7;
 
   private final Disk disk;
   private final Path directory;
+  private final FrameFile historyFile;
 
   StartCounter(Disk disk, Path dataDirectory) {
     this.disk = disk;
     this.directory = dataDirectory;
+    this.historyFile = new FrameFile(disk, dataDirectory.resolve(HISTORY_FILE));
   }
 
-  /** Throws INVALID_INPUT if a marker is later than the count or than {@code formatVersion}. */
+  /** Throws INVALID_INPUT if a marker contradicts the history or {@code formatVersion}. */
   void checkMarkers(int formatVersion) {
-    // A concurrent start writes the count before its marker, so the count is read second.
+    // A concurrent start writes the history before its marker, so the history is read second.
     List<Long> markers = listMarkers();
-    long count = formatVersion < FIRST_FORMAT_VERSION ? 0 : readCount().orElse(Long.MAX_VALUE);
-    if (markers.stream().anyMatch(marker -> marker > count)) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "the data directory %s mixes a backup with later files. Move it away, and restore the backup into an empty directory"
-              .formatted(directory));
+    List<Long> history = readHistory();
+    for (long marker : markers) {
+      if (formatVersion < FIRST_FORMAT_VERSION
+          || (!history.isEmpty() && marker > history.getFirst() && !history.contains(marker))) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "the data directory %s mixes a backup with later files, such as %s. Stop all nodes, move all of their data directories away, and restore each backup into an empty directory"
+                .formatted(directory, MARKER_PREFIX + marker));
+      }
     }
   }
 
-  /** Only logs a failure, because a node must start on a full disk in order to free space. */
-  void recordStart() {
+  /** Retries a failure in the background, because a node must start on a full disk to free it. */
+  void recordStart(Scheduler scheduler) {
+    if (!tryRecordStart(scheduler, Level.WARN)) {
+      scheduleRetry(scheduler, scheduler.createSerialExecutor(HISTORY_FILE));
+    }
+  }
+
+  private void scheduleRetry(Scheduler scheduler, Executor executor) {
+    Runnable retry =
+        () -> {
+          if (!tryRecordStart(scheduler, Level.DEBUG)) {
+            scheduleRetry(scheduler, executor);
+          }
+        };
+    scheduler.schedule(RETRY_DELAY, () -> executor.execute(retry));
+  }
+
+  private boolean tryRecordStart(Scheduler scheduler, Level failureLevel) {
     try {
       List<Long> markers = listMarkers();
-      long count = markers.stream().reduce(readCount().orElse(0L), Math::max) + 1;
-      for (Path file : List.of(directory.resolve(COUNT_FILE), getMarkerFile(count))) {
-        new FrameFile(disk, file).writeMessage(Int64Value.of(count));
-      }
+      List<Long> history = new ArrayList<>(readHistory());
+      long startNumber =
+          Stream.concat(markers.stream(), history.stream())
+              .map(number -> number + 1)
+              .reduce(scheduler.getCurrentTimeMillis(), Math::max);
+      history.add(startNumber);
+      writeHistory(history);
+      new FrameFile(disk, getMarkerFile(startNumber)).writeMessage(Empty.getDefaultInstance());
       markers.forEach(marker -> disk.deleteRecursively(getMarkerFile(marker)));
+      return true;
     } catch (FdRepairException | UncheckedIOException failure) {
-      LOGGER.warn("Cannot record this start in {}: {}", directory, failure.getMessage());
+      LOGGER
+          .atLevel(failureLevel)
+          .log("Cannot record this start in {}: {}", directory, failure.getMessage());
+      return false;
     }
   }
 
-  private Optional<Long> readCount() {
-    return new FrameFile(disk, directory.resolve(COUNT_FILE))
-        .readRecoverableMessage(Int64Value.parser())
-        .map(Int64Value::getValue);
+  /** Returns the start numbers in ascending order, or none if the file is missing or corrupt. */
+  private List<Long> readHistory() {
+    return historyFile.readRecoverableMessage(ListValue.parser()).stream()
+        .flatMap(list -> list.getValuesList().stream())
+        .map(value -> (long) value.getNumberValue())
+        .toList();
+  }
+
+  private void writeHistory(List<Long> history) {
+    ListValue.Builder list = ListValue.newBuilder();
+    history.stream()
+        .skip(Math.max(0, history.size() - MAX_HISTORY_LENGTH))
+        .forEach(number -> list.addValuesBuilder().setNumberValue(number.doubleValue()));
+    historyFile.writeMessage(list.build());
   }
 
   private List<Long> listMarkers() {
@@ -75,7 +124,7 @@ final class StartCounter {
         .toList();
   }
 
-  private Path getMarkerFile(long count) {
-    return directory.resolve(MARKER_PREFIX + count);
+  private Path getMarkerFile(long startNumber) {
+    return directory.resolve(MARKER_PREFIX + startNumber);
   }
 }
