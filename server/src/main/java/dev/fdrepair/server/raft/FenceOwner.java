@@ -43,7 +43,9 @@ final class FenceOwner {
   /** The fences that a start by {@link RaftOptions#trustDisk} has taken from the disk. */
   private final List<Fence> storedFences;
 
+  /** The nodes that have failed to issue a ticket during the current outage of a peer. */
   private final Set<Integer> unreachableHolders = new HashSet<>();
+
   private boolean isCreatingFence;
   private boolean isStopped;
 
@@ -93,6 +95,9 @@ final class FenceOwner {
   /** Fences the silent peer, if there is exactly one and the log {@code isCaughtUp}. */
   void createFenceIfNeeded(boolean isCaughtUp) {
     List<Integer> silentNodes = getPeerNodes().stream().filter(detector::isSilent).toList();
+    if (silentNodes.isEmpty()) {
+      unreachableHolders.clear();
+    }
     if (fences.isEmpty()
         && !isCreatingFence
         && isCaughtUp

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.raft;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.server.raft.Placement;
@@ -69,6 +70,48 @@ class FenceTest {
     restartWithDisk(restartedNode, disk);
 
     assertRecovery();
+  }
+
+  /** The two outages differ by one maintenance period, and so by one attempt to fence. */
+  @ParameterizedTest
+  @ValueSource(ints = {900, 1800})
+  void witnessThatWasUnreachableInAnEarlierOutageHoldsTheNextFence(int outageMillis) {
+    startCluster(4, 3);
+    List.of(3, 2).forEach(node -> cluster.processes[node].kill());
+    cluster.simulation.runFor(Duration.ofMillis(outageMillis));
+    for (int node : List.of(2, 3)) {
+      cluster.startNode(node);
+      cluster.runForSeconds(10);
+    }
+
+    cluster.processes[2].kill();
+    cluster.simulation.runFor(FENCE_CREATION_TIME);
+    restartWithDisk(0, cluster.disks[0]);
+
+    assertRecovery();
+  }
+
+  @Test
+  void leaderRejoinsAfterAFullDiskBesideADeadNode() {
+    startCluster(4, 3);
+    killAndWait(2);
+
+    fillAndFreeLeaderDisk();
+
+    assertRecovery();
+  }
+
+  @Test
+  void leaderOfThreeNodesRejoinsAfterAFullDiskBesideADeadNode() {
+    startCluster(3, 3);
+    killAndWait(2);
+
+    fillAndFreeLeaderDisk();
+
+    String description = "leaders after space is freed";
+    expectFailure(
+        description, () -> assertThat(cluster.streamLeaders()).as(description).isNotEmpty());
+    assertGroupWaitsForNode2(ReplicaState.AWAITING_REPORTS);
   }
 
   /** Only the killed node has the last commands after the restart. */
@@ -480,6 +523,15 @@ class FenceTest {
     assertThat(cluster.getStatus(0).state()).isEqualTo(expectedStateOfNode0);
     cluster.startNode(2);
     cluster.assertConvergence();
+  }
+
+  private void fillAndFreeLeaderDisk() {
+    cluster.disks[0].setCapacityBytes(cluster.disks[0].getUsedBytes());
+    var _ = cluster.proposeCommand(0);
+    cluster.waitUntil(() -> cluster.getStatus(0).state() == ReplicaState.FAILED);
+    cluster.runForSeconds(12);
+    cluster.disks[0].setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    cluster.runForSeconds(15);
   }
 
   private void killAndWait(int node) {
