@@ -28,6 +28,9 @@ a rehearsal behaves like the real restore.
 
 A backup that was refreshed over one from an abandoned history, after the restore of a still older backup, is refused too. It has that history's files.
 
+An upgrade after a rollback in place is refused as well, because the marker does not show that the earlier release has run since.
+A reviewer noted that a restore would then discard that release's writes, so the error says how to keep them.
+
 **Not detected (open).**
 
 - Only earlier releases have run since the backup. They write no marker.

@@ -171,6 +171,17 @@ class MixedDirectoryProcessTest {
     expectFailure(NO_REFUSAL, this::assertRefusal);
   }
 
+  @Test
+  void upgradeAfterARollbackInPlaceStartsOnceTheMarkerIsDeleted() throws IOException {
+    writeEarlierFormatVersion(dataDirectory);
+    assertThatThrownBy(this::runNode).hasMessageContaining("delete the files started-*");
+
+    Files.delete(findMarkerFile(dataDirectory));
+
+    assertThatCode(this::runNode).doesNotThrowAnyException();
+    assertThatCode(this::runNode).doesNotThrowAnyException();
+  }
+
   private void clearDataDirectory() {
     new FileSystemDisk().deleteRecursively(dataDirectory);
   }

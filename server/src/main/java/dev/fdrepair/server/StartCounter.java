@@ -33,6 +33,8 @@ final class StartCounter {
   private static final String MARKER_PREFIX = "started-";
   private static final int MAX_HISTORY_LENGTH = 1000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final String ROLLBACK_REMEDY =
+      ". But if an earlier release has run on this directory since the backup was unpacked, a restore discards its writes; to keep them, delete the files started-* instead";
 
   /** A backup in an earlier format has no history, and replaces only the directory's version. */
   private static final int FIRST_FORMAT_VERSION = 7;
@@ -52,13 +54,15 @@ final class StartCounter {
     // A concurrent start writes the history before its marker, so the history is read second.
     List<Long> markers = listMarkers();
     List<Long> history = readHistory();
+    boolean isEarlierFormat = formatVersion < FIRST_FORMAT_VERSION;
     for (long marker : markers) {
-      if (formatVersion < FIRST_FORMAT_VERSION
+      if (isEarlierFormat
           || (!history.isEmpty() && marker > history.getFirst() && !history.contains(marker))) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            "the data directory %s mixes a backup with later files, such as %s. Stop all nodes, move all of their data directories away, and restore each backup into an empty directory"
-                .formatted(directory, MARKER_PREFIX + marker));
+            "the data directory %s mixes a backup with later files, such as %s. Stop all nodes, move all of their data directories away, and restore each backup into an empty directory%s"
+                .formatted(
+                    directory, MARKER_PREFIX + marker, isEarlierFormat ? ROLLBACK_REMEDY : ""));
       }
     }
   }
