@@ -22,3 +22,7 @@ working replicas rebuilt, and `cluster start` would wait for it.
 **Open.** A merge whose results exceed both that memory and the free space still fails, with the disk's error. The JVM limits such memory to the
 heap's size, and the network needs its share. A complete fix needs scans that read overlays without storing their merge.
 `OverflowLimitTest` is an expected failure.
+
+The limit is reached well below half of the heap in CSV bytes. The tester of this fix saw scans fail after upserts of 40 MiB with 128 MiB heaps and
+69 MiB with 256 MiB heaps, while 24 MiB with 128 MiB heaps worked. The handover had put 5 to 7 of 7 leaders on one node. By the code, the count also
+includes results that await garbage collection, and a segment's largest column twice. No fix of the count has been tried.

@@ -5,6 +5,8 @@ import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.shard.proto.CommandRequest;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
@@ -13,6 +15,7 @@ import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.StageUndoRequest;
 import dev.fdrepair.storage.RewriteLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -21,11 +24,14 @@ import java.util.function.IntFunction;
 
 /** Serves the calls of {@link ShardOperations}. Handlers run on network threads. */
 final class ParticipantService {
+  /** Covers the leadership transfer from a replica whose disk has just filled. */
+  private static final Duration FULL_DISK_RETRY_DELAY = Duration.ofSeconds(15);
 
+  private final Scheduler scheduler;
   private final IntFunction<ShardReplica> replicas;
 
-  ParticipantService(IntFunction<ShardReplica> replicas) {
-
+  ParticipantService(Scheduler scheduler, IntFunction<ShardReplica> replicas) {
+    this.scheduler = scheduler;
     this.replicas = replicas;
   }
 
@@ -33,7 +39,29 @@ final class ParticipantService {
     dispatcher.register(
         ShardOperations.APPEND_COMMAND, new SharedRequests<>(this::appendCommand)::handleRequest);
     dispatcher.register(
-        ShardOperations.STAGE_UNDO, new SharedRequests<>(this::stageUndo)::handleRequest);
+        ShardOperations.STAGE_UNDO, new SharedRequests<>(this::stageUndoWithRetry)::handleRequest);
+  }
+
+  /**
+   * Retries once if the disk is full. During the delay, the caller's router sends {@code request}
+   * to any new leader. A replica that still leads with a full disk fails with ABORTED, because a
+   * retryable failure would keep the table locked, and so prevent its drop.
+   */
+  private CompletableFuture<Empty> stageUndoWithRetry(StageUndoRequest request) {
+    return stageUndo(request)
+        .exceptionallyCompose(failure -> {
+          if (!(FdRepairException.from(failure) instanceof DiskReserve.DiskFullException)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          var delay = new CompletableFuture<Boolean>();
+          scheduler.schedule(FULL_DISK_RETRY_DELAY, () -> delay.complete(true));
+          return delay.thenCompose(_ -> stageUndo(request));
+        })
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                FdRepairException.from(failure) instanceof DiskReserve.DiskFullException cause
+                    ? new FdRepairException(ErrorCode.ABORTED, cause.getMessage(), cause)
+                    : failure));
   }
 
   private CompletableFuture<Empty> stageUndo(StageUndoRequest request) {

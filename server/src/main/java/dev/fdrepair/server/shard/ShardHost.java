@@ -75,7 +75,7 @@ public final class ShardHost {
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher, memory);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher, memory);
     new ReviewService(this::getReplica).registerHandlers(dispatcher, memory);
-    new ParticipantService(this::getReplica).registerHandlers(dispatcher);
+    new ParticipantService(environment.scheduler(), this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
     dispatcher.register(
         AdminMethods.IS_COMPACTING,

@@ -2,9 +2,6 @@ package dev.fdrepair.server.shard;
 
 import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.table.wire.ReviewMessages;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.storage.ReviewPatches;
@@ -21,19 +18,6 @@ final class UndoTasks {
 
   /** Runs on the shard's Raft executor. The task may run on any thread. */
   static Callable<StagedFile.Builder> createTask(ShardTable table, OperationAttempt undo) {
-    Callable<StagedFile.Builder> writer = createWriter(table, undo);
-    return () -> {
-      try {
-        return writer.call();
-      } catch (DiskReserve.DiskFullException failure) {
-        // A retryable failure would keep the table locked, and so prevent its drop.
-        throw new FdRepairException(ErrorCode.ABORTED, failure.getMessage(), failure);
-      }
-    };
-  }
-
-  private static Callable<StagedFile.Builder> createWriter(
-      ShardTable table, OperationAttempt undo) {
     TableSnapshot snapshot = table.store().openBeforePatch(undo.getOperationId());
     Review review = undo.getReview();
     var patches =

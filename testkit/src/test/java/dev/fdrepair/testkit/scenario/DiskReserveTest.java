@@ -9,6 +9,7 @@ import dev.fdrepair.testkit.sim.SimulatedDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskReserveTest {
@@ -30,6 +31,28 @@ class DiskReserveTest {
 
       assertThat(fixture.passes.getPass(TABLE, number).getAbortReason()).contains("is full");
       fixture.admin.dropTable(TABLE);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,0", "false,1", "false,2", "true,0", "true,1", "true,2"})
+  void passOrUndoCommitsIfOneOfThreeDisksHasJustFilled(boolean isUndo, int nodeId) {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(10);
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+      PassOptions options = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+      if (isUndo) {
+        assertThat(fixture.passes.repairTable(TABLE, options).getAbortReason()).isEmpty();
+      }
+      SimulatedDisk disk = fixture.cluster.getDisk(nodeId);
+      disk.setCapacityBytes(disk.getUsedBytes() + (20 << 20));
+
+      int number =
+          isUndo ? fixture.passes.startUndo(TABLE, 1) : fixture.passes.startRepair(TABLE, options);
+
+      assertThat(fixture.awaitPass(number).getAbortReason()).isEmpty();
+      fixture.simulation.runFor(Duration.ofSeconds(20));
+      assertThat(fixture.countViolations()).isEqualTo(isUndo ? 10 : 0);
     }
   }
 
