@@ -51,3 +51,20 @@ last round of the [access benchmark](../docs/sql.md#performance), which preceded
 
 Java reads are 9% slower and SQL writes 5%; neither was traced to a fix. A comparison of `781457d9` had a first pass of 12.70 s (12.22-16.60)
 before and 15.52 s (15.34-16.67) after, and a nightly pass of 2.80 s on both. Three runs therefore cannot resolve a pass's cost below about 20%.
+
+## With the fixes of default keys, wide segments and full disks
+
+The same command and method. The host was noisier: the first run of each build waited for its CPUs, and latencies are those of the table's first phase.
+
+| | `06095eaa` | `e97ab771` |
+|---|---|---|
+| First pass, s | 16.34 (12.26-46.39) | 18.91 (16.96-27.13) |
+| Its rounds | 104 | 175 |
+| Merge of the feeds, s | 9.03 (7.42-9.82) | 7.63 (6.54-7.92) |
+| Nightly pass, s | 3.65 (3.05-3.98) | 3.26 (2.70-3.45) |
+| Its rounds | 82 | 137 (134-138) |
+| Write p50 during the first pass, ms | 10.6 (7.9-40.4) | 12.1 (10.4-19.0) |
+| Write p99 during the first pass, ms | 126 (62-381) | 153 (147-198) |
+
+Each median time lies within the earlier build's range. The pooled scores of [every table and timeline](../docs/quality.md) are equal at `f46f5f96`
+and `e97ab771`, so the fixes of default keys and reference tables do not change them.

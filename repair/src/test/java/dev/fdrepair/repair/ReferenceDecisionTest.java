@@ -103,7 +103,7 @@ class ReferenceDecisionTest {
     UnaryOperator<String> dependents = row -> row.substring(row.indexOf(' '));
     List<String> expected = table.getRows().stream().map(dependents).toList();
 
-table.runPass().stream().filter(d->d.chosen().size()>1).distinct().forEach(d->System.out.println("PROBE "+d));
+    table.runPass();
 
     assertThat(table.getRows().stream().map(dependents).toList()).isEqualTo(expected);
   }
