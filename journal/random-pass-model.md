@@ -10,3 +10,6 @@ neither from the product. A tester who wrote none of the fixes compared both mod
 and looser in none. Three of its 225 seeds with frequent rejects found two bugs of `reject`, which are fixed.
 
 At `21a85c72`, the new seeds 80000 to 80299 pass on clusters of one and three nodes: 1,377 commits, 289 rejects and 175 undos.
+
+At `e97ab771`, one of the seeds 90000 to 90299 differed, as it does at `f46f5f96`. The model lacked the [documented rule](../docs/review.md) that a
+determinant which the same `reject` restores has not changed. With it, that seed and the seeds 91000 to 91299 pass. Nobody else has checked this addition.

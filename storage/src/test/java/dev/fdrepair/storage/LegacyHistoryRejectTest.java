@@ -112,6 +112,30 @@ class LegacyHistoryRejectTest {
     expectFailure(description, () -> assertThat(patch.skippedCellCount()).as(description).isOne());
   }
 
+  @Test
+  void repeatedCorrectionOfAnotherPassIsNoChange() {
+    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
+    var _ = fixture.runPass(ZIP, "02134");
+    RewriteLog log = fixture.store.findRewriteLog(fixture.runPass(CITY, "Boston")).orElseThrow();
+    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
+    var _ = fixture.runPass(ZIP, "02134");
+    var patches =
+        new ReviewPatches(
+            fixture.files,
+            List.of(log.getDecisionId(0)),
+            column -> column == CITY ? List.of(ZIP) : List.of());
+    assertThat(
+            patches
+                .writeRejection(fixture.store.openLive(), log, /* isDryRun= */ false)
+                .skippedCellCount())
+        .isZero();
+
+    UndoPatch patch = patches.writeRejection(createLegacySnapshot(), log, /* isDryRun= */ false);
+
+    String description = "skipped cells with the legacy history";
+    expectFailure(description, () -> assertThat(patch.skippedCellCount()).as(description).isZero());
+  }
+
   private RewriteLog loadAndRepairRow(String zip) {
     fixture.loadRows(List.of(List.of("1", zip, "Bostn")));
     long passId = fixture.addMarker();
