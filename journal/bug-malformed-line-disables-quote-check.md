@@ -7,7 +7,7 @@ escaped LF.
 
 **Cause.** The CR ended a line, and the check required every merged line to be a complete row.
 
-**Fix.** Under `--escape`, a CR before an escaped LF is data. A field with a malformed line is
+**Fix.** Under `--escape`, a CR before an escaped LF is data. A field with more than one malformed line per 20 similar rows is
 [one cell, with a notice](bug-literal-quotes-in-csv.md). Tolerating any one line per 8 rows [refused valid files](bug-tsv-list-cell-refused.md).
 
 **Test.** `InputFilesTest`: `readsCarriageReturnBeforeEscapedLineFeedAsData`,

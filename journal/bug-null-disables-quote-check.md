@@ -6,9 +6,7 @@
 
 **Cause.** A row without an unquoted value counted as proof of quoting, even if the suspect field was its only value.
 
-**Fix.** The proof needs a second quoted field, or another row that needs quoting. The export of a key that holds TSV rows, with
-NULL in all other columns, has the same bytes. If no other row is quoted, loading it needs `--quote '"'`, as with `06095eaa`.
-Under `--escape`, `06095eaa` loads that export, and demanding a second field refused it. There, one quoted field suffices, and
-[literal quotes get a notice](bug-literal-quotes-in-csv.md).
+**Fix.** The quotes of the suspect row [prove nothing](bug-literal-quotes-in-csv.md). Demanding a second quoted field failed, because
+that can be a literal `"Heroes"`.
 
 **Test.** `InputFilesTest.literalQuotesBeforeAnEmptyTsvFieldNeedTheQuoteOption` and `readsAnEscapedTsvExportOfAMultilineKeyBesideNull`.

@@ -8,7 +8,6 @@ of a cell that holds TSV text.
 **Cause.** The check for literal quotes tolerated one malformed line per eight.
 
 **Fix.** A field with a line of text that is no row is one cell, with a notice.
-The writer quotes all values of a row that could be ambiguous, and the
-reader takes that as proof of quoting.
+The writer [quotes a column name](bug-literal-quotes-in-csv.md) if a row could be ambiguous.
 
 **Test.** `FeedProcessTest.loadsAQuotedTsvCellThatContainsAList`; `InputFilesTest.readsAnExportOfACellWithTsvText`.

@@ -158,7 +158,11 @@ final class CsvEscapeReader extends Reader {
       previousCharacter = character;
     }
     UnquotedLines lines = findings.getCurrentRecord();
-    if (followsEscape) {
+    if (character == dialect.quote() && (followsEscape || state == State.AFTER_QUOTE)) {
+      lines.addEscapedQuote();
+      return;
+    }
+    if (followsEscape && dialect.isSpecial(character)) {
       return;
     }
     if (state == State.QUOTED || !(isLineBreak || character == dialect.delimiter())) {

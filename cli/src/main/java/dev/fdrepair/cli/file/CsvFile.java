@@ -30,6 +30,8 @@ final class CsvFile implements TableFile {
   private final List<String> columnNames;
   private final LongAccumulator firstRepeatedHeaderLine =
       new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator firstSkippedHeaderLine =
+      new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstAmbiguousLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final Supplier<Boolean> usesQuoting = Suppliers.memoize(this::detectQuoting);
 
@@ -77,23 +79,27 @@ final class CsvFile implements TableFile {
         splitter.findRange(split),
         row -> {
           UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
-          if (ambiguity == UnquotedLines.Ambiguity.LIKELY_ROWS && !row.quotesAllValues()) {
+          if (ambiguity == UnquotedLines.Ambiguity.LIKELY_ROWS) {
             firstMergedLine.accumulate(row.getLine());
           }
-          if (ambiguity == UnquotedLines.Ambiguity.LIKELY_ROWS
-              || ambiguity == UnquotedLines.Ambiguity.UNLIKELY_ROWS) {
+          if (ambiguity.hasSeveralRows()) {
             firstAmbiguousLine.accumulate(row.getLine());
           }
           checkFields(row);
           if (row.isHeader()) {
+            firstSkippedHeaderLine.accumulate(row.getLine());
+            return true;
+          }
+          if (row.equalsHeader()) {
             firstRepeatedHeaderLine.accumulate(row.getLine());
           }
-          if (!row.isHeader() || !skipsRepeatedHeaders()) {
-            row.buildRecord().emitRow(sink, row.getLine());
-          }
+          row.buildRecord().emitRow(sink, row.getLine());
           return true;
         });
-    if (firstMergedLine.get() != Long.MAX_VALUE && !hasQuoteOption() && !usesQuoting.get()) {
+    if (firstMergedLine.get() != Long.MAX_VALUE
+        && !hasQuoteOption()
+        && !header.hasQuotedName()
+        && !usesQuoting.get()) {
       throw FileErrors.createError(
           input.describeLine(firstMergedLine.get()),
           "a quoted field spans several lines that are also complete rows"
@@ -112,10 +118,7 @@ final class CsvFile implements TableFile {
     visitRows(
         new CsvRange(0, Long.MAX_VALUE, input.getSkippedLineCount()),
         row -> {
-          UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
-          hasQuoting.set(
-              ambiguity == UnquotedLines.Ambiguity.NEEDS_QUOTING
-                  || (ambiguity != UnquotedLines.Ambiguity.NONE && row.quotesAllValues()));
+          hasQuoting.set(row.consumeAmbiguity().provesQuoting());
           return !hasQuoting.get();
         });
     return hasQuoting.get();
@@ -129,10 +132,10 @@ final class CsvFile implements TableFile {
             columnNames.size(),
             format.dialect(),
             new HeaderFields(
-                header.isInFile() ? header.fields() : List.of(), header.isFullyQuoted()),
+                header.isInFile() ? header.fields() : List.of(), input.hasByteOrderMark()),
             range.precedingLineCount(),
             new UnquotedLines(
-                header.delimiter(),
+                format.dialect(),
                 Range.closed(firstFieldIndex + columnNames.size(), header.fields().size())));
     try (handler) {
       input.parseRecords(
@@ -141,7 +144,15 @@ final class CsvFile implements TableFile {
           MAX_FIELD_LENGTH,
           handler,
           handler.getEscapedLines(),
-          _ -> handler.getLine() <= header.line() || handler.isBlank() || visitor.test(handler));
+          _ -> {
+            if (handler.getLine() > header.line()) {
+              return handler.isBlank() || visitor.test(handler);
+            }
+            if (handler.consumeAmbiguity().hasSeveralRows()) {
+              firstAmbiguousLine.accumulate(handler.getLine());
+            }
+            return true;
+          });
     } catch (CsvParseException failure) {
       // The parser counts lines from the start of the range.
       String cause = String.valueOf(failure.getMessage()).replaceFirst(" \\(record starting.*", "");
@@ -186,27 +197,29 @@ final class CsvFile implements TableFile {
 
   @Override
   public List<String> getRowNotices() {
-    long line = firstRepeatedHeaderLine.get();
-    String notice =
-        skipsRepeatedHeaders()
-            ? ": skipped this and any later repetition of the header"
-            : ": this value equals the header but is read as data; if it is a header, delete it";
     List<String> notices = new ArrayList<>();
-    if (line != Long.MAX_VALUE) {
-      notices.add(input.describeLine(line) + notice);
-    }
-    if (firstAmbiguousLine.get() != Long.MAX_VALUE && !hasQuoteOption()) {
-      notices.add(
-          input.describeLine(firstAmbiguousLine.get())
-              + ": a quoted field spans lines that are also complete rows; this and any later one is read as one cell"
-              + QUOTE_HINT);
+    addRowNotice(
+        firstSkippedHeaderLine,
+        "skipped this and any later repetition of the byte order mark and the header",
+        notices);
+    addRowNotice(
+        firstRepeatedHeaderLine,
+        "this row equals the header; it and any later one is read as data, so delete it if it is a header",
+        notices);
+    if (!hasQuoteOption()) {
+      addRowNotice(
+          firstAmbiguousLine,
+          "a quoted field spans lines that are also complete rows; this and any later one is read as one cell"
+              + QUOTE_HINT,
+          notices);
     }
     return notices;
   }
 
-  /** In a single column, a value can well equal the name. */
-  private boolean skipsRepeatedHeaders() {
-    return header.fields().size() > 1;
+  private void addRowNotice(LongAccumulator firstLine, String text, List<String> notices) {
+    if (firstLine.get() != Long.MAX_VALUE) {
+      notices.add(input.describeLine(firstLine.get()) + ": " + text);
+    }
   }
 
   private void checkFields(CsvRowHandler row) {

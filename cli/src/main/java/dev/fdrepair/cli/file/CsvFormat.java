@@ -5,6 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
@@ -14,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.zip.GZIPOutputStream;
 
 /**
@@ -84,10 +87,14 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
   @Override
   public RowWriter createWriter(Path file, List<String> columnNames) {
     try {
-      byte[] headerBytes = encodeHeader(columnNames);
+      byte[] headerBytes = encodeHeader(columnNames, /* needsQuotes= */ false);
       var output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES);
       output.write(headerBytes);
-      return new CsvRowWriter(createEncoder(output), this, columnNames);
+      return new CsvRowWriter(
+          createEncoder(output),
+          this,
+          columnNames,
+          () -> FileErrors.runUnchecked(() -> quoteHeader(file, columnNames)));
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
@@ -96,17 +103,42 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
   @Override
   public void mergeFiles(List<Path> parts, Path target, List<String> columnNames)
       throws IOException {
-    int headerLength = encodeHeader(columnNames).length;
+    int headerLength = encodeHeader(columnNames, /* needsQuotes= */ false).length;
+    byte[] quotedHeader = encodeHeader(columnNames, /* needsQuotes= */ true);
     Files.move(parts.getFirst(), target);
-    try (FileChannel output = FileChannel.open(target, StandardOpenOption.WRITE)) {
+    for (Path part : parts.subList(1, parts.size())) {
+      boolean hasQuotedHeader = startsWithBytes(part, quotedHeader);
+      if (hasQuotedHeader) {
+        quoteHeader(target, columnNames);
+      }
+      moveRows(part, hasQuotedHeader ? quotedHeader.length : headerLength, target);
+    }
+  }
+
+  /** Rewrites {@code file} with a quoted name, which shows that its quotes are not literal. */
+  private void quoteHeader(Path file, List<String> columnNames) throws IOException {
+    byte[] quotedHeader = encodeHeader(columnNames, /* needsQuotes= */ true);
+    if (!startsWithBytes(file, quotedHeader)) {
+      Path original = Files.move(file, file.resolveSibling("." + UUID.randomUUID()));
+      Files.write(file, quotedHeader);
+      moveRows(original, encodeHeader(columnNames, /* needsQuotes= */ false).length, file);
+    }
+  }
+
+  private static boolean startsWithBytes(Path file, byte[] prefix) throws IOException {
+    try (InputStream bytes = Files.newInputStream(file)) {
+      return Arrays.equals(bytes.readNBytes(prefix.length), prefix);
+    }
+  }
+
+  /** Appends the bytes after {@code headerLength} to {@code target}, and deletes {@code source}. */
+  private static void moveRows(Path source, int headerLength, Path target) throws IOException {
+    try (FileChannel input = FileChannel.open(source, StandardOpenOption.DELETE_ON_CLOSE);
+        FileChannel output = FileChannel.open(target, StandardOpenOption.WRITE)) {
       output.position(output.size());
-      for (Path part : parts.subList(1, parts.size())) {
-        try (FileChannel input = FileChannel.open(part, StandardOpenOption.DELETE_ON_CLOSE)) {
-          long position = headerLength;
-          while (position < input.size()) {
-            position += input.transferTo(position, input.size() - position, output);
-          }
-        }
+      long position = headerLength;
+      while (position < input.size()) {
+        position += input.transferTo(position, input.size() - position, output);
       }
     }
   }
@@ -117,7 +149,7 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
             isGzip ? new GZIPOutputStream(output, BUFFER_BYTES) : output, encoding.newEncoder()));
   }
 
-  private byte[] encodeHeader(List<String> columnNames) throws IOException {
+  private byte[] encodeHeader(List<String> columnNames, boolean needsQuotes) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (Writer text = createEncoder(bytes)) {
       if (header.hasByteOrderMark) {
@@ -127,7 +159,9 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
         text.write("sep=" + dialect.delimiter() + "\n");
       }
       if (header.hasColumnNames) {
-        text.append(String.join(String.valueOf(dialect.delimiter()), formatNames(columnNames)))
+        text.append(
+                String.join(
+                    String.valueOf(dialect.delimiter()), formatNames(columnNames, needsQuotes)))
             .append('\n');
       }
     }
@@ -136,20 +170,19 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
 
   /** Returns the header that a reader of this format would skip among the rows. */
   HeaderFields getHeaderFields(List<String> columnNames) {
-    if (!header.hasColumnNames || columnNames.size() == 1) {
+    if (!header.hasColumnNames) {
       return new HeaderFields(List.of(), false);
     }
     return new HeaderFields(
         Lists.transform(columnNames, name -> header.originalNames.getOrDefault(name, name)),
-        formatNames(columnNames).stream()
-            .allMatch(field -> field.isEmpty() || field.charAt(0) == dialect.quote()));
+        header.hasByteOrderMark);
   }
 
   /**
    * Quotes keep a name's surrounding spaces. Around the first name, they rule out other delimiters
-   * and a byte order mark.
+   * and a byte order mark. With {@code needsQuotes}, at least one name is quoted.
    */
-  private List<String> formatNames(List<String> columnNames) {
+  private List<String> formatNames(List<String> columnNames, boolean needsQuotes) {
     String allNames = String.join("", columnNames);
     boolean hasOtherDelimiter =
         header.originalNames.isEmpty()
@@ -168,6 +201,11 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
             text, !text.equals(text.strip()) || (isAmbiguousStart && fields.isEmpty()), field);
       }
       fields.add(field.toString());
+    }
+    if (needsQuotes
+        && dialect.quote() == '"'
+        && fields.stream().noneMatch(field -> field.startsWith("\""))) {
+      fields.set(0, '"' + fields.getFirst() + '"');
     }
     return fields;
   }

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * @param line 0 if the file has no header and the names are those of {@code --columns}
  * @param fields the header's fields; the last ones may be empty. Surrounding spaces are kept only
  *     between the quotes of a header that also has an unquoted name
- * @param isFullyQuoted whether all names are quoted
+ * @param hasQuotedName whether a name is quoted, which shows that the file uses quoting
  * @param notices the properties of the file whose effect the user may not expect
  * @param sampleRows the first records that follow
  */
@@ -32,7 +32,7 @@ record CsvHeader(
     char delimiter,
     long line,
     List<String> fields,
-    boolean isFullyQuoted,
+    boolean hasQuotedName,
     List<String> notices,
     List<CsvRecord> sampleRows) {
   static final String UNNAMED_COLUMN_PREFIX = "column_";
@@ -193,7 +193,8 @@ record CsvHeader(
             .skip(headerIndex + 1L)
             .filter(row -> !row.getFields().equals(header.getFields()))
             .toList();
-    return Optional.of(new CsvHeader(delimiter, line, fields, isFullyQuoted, notices, rows));
+    return Optional.of(
+        new CsvHeader(delimiter, line, fields, !quotedIndexes.isEmpty(), notices, rows));
   }
 
   /** A title has one value. So has the header of a row index and one column. */

@@ -31,13 +31,11 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final @Nullable EscapedLines escapedLines;
   private final HeaderFields header;
   private boolean matchesHeader;
-  private boolean isFullyQuoted;
+  private boolean repeatsByteOrderMark;
   private long rowLength;
   private boolean hasLargeRowPermit;
   private boolean isBlank;
   private boolean hasExtraValue;
-  private boolean hasUnquotedValue;
-  private int quotedFieldCount;
 
   CsvRowHandler(
       int firstFieldIndex,
@@ -79,23 +77,18 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return isBlank;
   }
 
+  boolean equalsHeader() {
+    return matchesHeader && getFieldCount() == header.fields().size();
+  }
+
+  /** Whether the record is the header of an appended file, with its byte order mark. */
   boolean isHeader() {
-    return matchesHeader
-        && getFieldCount() == header.fields().size()
-        && (header.isFullyQuoted() || !isFullyQuoted);
+    return repeatsByteOrderMark && equalsHeader();
   }
 
   /** Whether a field after the last column is not empty. */
   boolean hasExtraValue() {
     return hasExtraValue;
-  }
-
-  /**
-   * Whether all fields without quotes have the text of NULL. Without an escape character, at least
-   * two fields must have quotes.
-   */
-  boolean quotesAllValues() {
-    return !hasUnquotedValue && (quotedFieldCount > 1 || escapedLines != null);
   }
 
   /** Call it once for each record. */
@@ -114,10 +107,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     rowLength = 0;
     isBlank = true;
     matchesHeader = true;
-    isFullyQuoted = true;
     hasExtraValue = false;
-    hasUnquotedValue = false;
-    quotedFieldCount = 0;
   }
 
   @Override
@@ -131,8 +121,11 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       hasLargeRowPermit = true;
     }
     if (matchesHeader) {
-      matchesHeader = header.matchesField(index, CharBuffer.wrap(buffer, offset, length));
-      isFullyQuoted &= isQuoted || length == 0;
+      CharBuffer field = CharBuffer.wrap(buffer, offset, length);
+      matchesHeader = header.matchesField(index, field);
+      if (index == 0) {
+        repeatsByteOrderMark = !isQuoted && header.repeatsByteOrderMark(field);
+      }
     }
     if (isBlank) {
       isBlank =
@@ -141,8 +134,6 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     }
     boolean hasNullText =
         Arrays.equals(buffer, offset, offset + length, nullValue, 0, nullValue.length);
-    hasUnquotedValue |= !isQuoted && !hasNullText;
-    quotedFieldCount += isQuoted ? 1 : 0;
     if (index < firstFieldIndex) {
       return;
     }

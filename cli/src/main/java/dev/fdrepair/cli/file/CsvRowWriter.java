@@ -20,13 +20,19 @@ final class CsvRowWriter implements RowWriter {
   private final HeaderFields header;
   private final CharMatcher blankCharacters;
   private final StringBuilder line = new StringBuilder();
+  private final int[] fieldEndOffsets;
+  private final Runnable headerQuoter;
+  private boolean hasAmbiguousRow;
 
   /** Null if the encoding has every character. */
   private final @Nullable Charset partialEncoding;
 
-  CsvRowWriter(Writer writer, CsvFormat format, List<String> columnNames) {
+  /** {@code headerQuoter} runs after closing {@code writer} if a row's quotes could be literal. */
+  CsvRowWriter(Writer writer, CsvFormat format, List<String> columnNames, Runnable headerQuoter) {
+    this.headerQuoter = headerQuoter;
     this.writer = writer;
     this.columnNames = columnNames;
+    fieldEndOffsets = new int[columnNames.size()];
     dialect = format.dialect();
     header = format.getHeaderFields(columnNames);
     blankCharacters = CharMatcher.whitespace().or(CharMatcher.is(dialect.delimiter()));
@@ -45,15 +51,15 @@ final class CsvRowWriter implements RowWriter {
   @Override
   public void writeRow(List<@Nullable Value> cells) {
     boolean hasQuotes = dialect.quote() != CsvOptions.NO_QUOTE;
-    boolean equalsHeader = equalsHeader(cells);
-    if (equalsHeader && (!hasQuotes || header.isFullyQuoted())) {
-      throw createCellError(
-          cells, 0, "the row would be read as a repeated header; write Parquet instead");
+    formatRow(cells, _ -> false);
+    if (header.repeatsByteOrderMark(line) && equalsHeader(cells)) {
+      if (!hasQuotes) {
+        throw createCellError(
+            cells, 0, "the row would be read as a repeated header; omit --quote none");
+      }
+      formatRow(cells, column -> column == 0);
     }
-    formatRow(cells, _ -> equalsHeader);
-    if (couldBeSeveralRows(cells)) {
-      formatRow(cells, column -> !dialect.getNullText().equals(String.valueOf(cells.get(column))));
-    }
+    hasAmbiguousRow = hasAmbiguousRow || couldBeSeveralRows();
     if (blankCharacters.matchesAllOf(line) && cells.stream().anyMatch(Objects::nonNull)) {
       if (!hasQuotes || dialect.isNullQuoted()) {
         throw createCellError(
@@ -67,18 +73,25 @@ final class CsvRowWriter implements RowWriter {
   @Override
   public void close() {
     FileErrors.runUnchecked(writer::close);
+    if (hasAmbiguousRow) {
+      headerQuoter.run();
+    }
   }
 
-  /** Quotes around all values of such a {@code line} show a reader that they are not literal. */
-  private boolean couldBeSeveralRows(List<@Nullable Value> cells) {
-    if (line.indexOf("\n") == line.length() - 1 && line.indexOf("\r") < 0) {
+  /** Whether a reader needs proof that the quotes of {@code line} are not literal. */
+  private boolean couldBeSeveralRows() {
+    if (dialect.quote() != '"'
+        || (line.indexOf("\n") == line.length() - 1 && line.indexOf("\r") < 0)) {
       return false;
     }
-    var lines = new UnquotedLines(dialect.delimiter(), Range.singleton(cells.size()));
-    for (Value cell : cells) {
-      char[] text =
-          dialect.removeMarks(Objects.toString(cell, dialect.getNullText())).toCharArray();
-      lines.addField(text, 0, text.length, /* isQuoted= */ true);
+    var lines = new UnquotedLines(dialect, Range.singleton(columnNames.size()));
+    int offset = 0;
+    for (int endOffset : fieldEndOffsets) {
+      lines.startField();
+      for (int index = offset; index < endOffset; index++) {
+        lines.addCharacter(line.charAt(index));
+      }
+      offset = endOffset + 1;
     }
     return lines.getAmbiguity() == UnquotedLines.Ambiguity.LIKELY_ROWS;
   }
@@ -108,6 +121,7 @@ final class CsvRowWriter implements RowWriter {
         throw createCellError(
             cells, column, partialEncoding + " cannot encode this text; pass --encoding utf-8");
       }
+      fieldEndOffsets[column] = line.length();
       line.append(column == cells.size() - 1 ? '\n' : dialect.delimiter());
     }
   }

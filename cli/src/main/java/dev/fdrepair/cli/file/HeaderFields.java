@@ -4,17 +4,20 @@ import com.google.common.base.CharMatcher;
 import java.util.List;
 
 /**
- * Recognizes the copies of a CSV header that concatenating files leaves among the rows. A row that
- * equals the header is data only if all of its fields are quoted, and the header's are not.
- *
- * @param isFullyQuoted whether all fields that are not empty are quoted
+ * Recognizes the copies of a CSV header that concatenating files leaves among the rows. Such a row
+ * can also be data, so it is skipped only if it repeats the file's byte order mark too.
  */
-record HeaderFields(List<String> fields, boolean isFullyQuoted) {
+record HeaderFields(List<String> fields, boolean hasByteOrderMark) {
   /** After the byte order mark of an appended file, the parser takes quotes as text. */
   private static final CharMatcher PADDING = CharMatcher.anyOf(" \t\"" + TextFiles.BYTE_ORDER_MARK);
 
   HeaderFields {
     fields = fields.stream().map(PADDING::trimFrom).toList();
+  }
+
+  /** {@code text} is the start of a row whose first field is unquoted. */
+  boolean repeatsByteOrderMark(CharSequence text) {
+    return hasByteOrderMark && !text.isEmpty() && text.charAt(0) == TextFiles.BYTE_ORDER_MARK;
   }
 
   boolean matchesField(int index, CharSequence field) {

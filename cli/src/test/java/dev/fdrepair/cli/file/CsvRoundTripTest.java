@@ -25,6 +25,9 @@ class CsvRoundTripTest {
         List.of(createRow("a;b"), createRow("1;2")),
         List.of(createRow("id", "a|b"), createRow("1", "x|y")),
         List.of(createRow("id", "city"), createRow("id", "city"), createRow(" id", "city")),
+        List.of(createRow("id", "text"), createRow("1", "a\n2,b\n3,c")),
+        List.of(createRow("id", "text "), createRow("1", "a\n2,b\n3,c")),
+        List.of(createRow("id", "city"), createRow("\uFEFFid", "city")),
         List.of(createRow("word"), createRow("word")));
   }
 
@@ -53,6 +56,14 @@ class CsvRoundTripTest {
     assertThatThrownBy(
             () -> writeParts(options, List.of(createRow("id", "note"), createRow(id, note))))
         .hasMessageContainingAll("starts with '" + id + "'", expectedCause);
+  }
+
+  @Test
+  void readsAWrittenRowThatEqualsTheByteOrderMarkAndTheHeader() throws IOException {
+    List<List<String>> rows = List.of(createRow("id", "city"), createRow("\uFEFFid", "city"));
+    CsvOptions options = CsvOptions.DEFAULT.withOption(CsvOptions.ENCODING, "utf-16");
+
+    assertThat(readRows(writeParts(options, rows))).isEqualTo(rows);
   }
 
   @Test

@@ -173,6 +173,84 @@ class InputFilesTest {
         .hasMessageContainingAll("items.tsv:2:", "--quote none");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tt\n\"a\t1\nb\t2\nc\"\t\"Heroes\"\n",
+        "id\tname\n\"1\"\t\"a\n2\tb\"\n",
+        "id\tname\t\n1\t\"a\t\n2\tb\"\t\n3\t\"c\t\"\n",
+        "id,name\n1,\"a\n2,b\n3,c\"\n4,\"Heroes\"\n",
+        "id,name\n71,\"a\n5,b\n38,c\"\n",
+        "id;name;price\nA-1;\"Deluxe;1,5\nA-2;monitor 27\";2\n",
+        "name,id\n\"Deluxe,1\nmonitor 27\",2\n",
+        "a,b,c,d,e\nAl,\"b,c,d,e\nBo,b,c,d,e\nCy,b\",c,d,e\n"
+      })
+  void literalQuotesAroundRowsNeedTheQuoteOption(String text) throws IOException {
+    Path file = writeFile("items.csv", text);
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.csv:2:", "--quote none", "--quote '\"'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\"a\n2\n", "first,\"a\n"})
+  void literalQuotesAroundManyRowsAndAnIrregularOneNeedTheQuoteOption(String firstLines)
+      throws IOException {
+    Path file = writeFile("items.csv", "id,name\n" + firstLines + "3,b\n".repeat(50) + "4,c\"\n");
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), options)))
+          .hasMessageContainingAll("items.csv:2:", "--quote none");
+    }
+  }
+
+  @Test
+  void namesLiteralQuotesThatStartInTheHeader() throws IOException {
+    var input =
+        new InputFiles(
+            List.of(writeFile("items.csv", "id,\"name\n1,a\"\n2,b\n")), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).hasSize(2);
+    assertThat(input.getFiles().getFirst().getRowNotices())
+        .singleElement()
+        .asString()
+        .contains("items.csv:1:", "--quote none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\nb\tc", "Steps:\n1.\topen\n2.\tclose", "if x:\n\ty()\n\tz()"})
+  void readsAQuotedMultilineCellOfAnEscapedTsvFile(String cell) throws IOException {
+    for (String key : List.of("1", "Al", "A-1")) {
+      Path file = writeFile("items.tsv", "id\tt\n" + key + "\t\"" + cell + "\"\n2\tp\n");
+
+      assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+          .endsWith(createRow(key, cell), createRow("2", "p"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"id\"\t\"t\"\n1\t\"a\n2\tb\"\n3\t\"c\"\n",
+        "id\tt\n1\t\"a\n2\tb\"\n3\t\"5\"\" disk\"\n"
+      })
+  void readsACellWithRowsIfTheHeaderOrADoubledQuoteShowsQuoting(String text) throws IOException {
+    Path file = writeFile("items.tsv", text);
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThat(readRows(new InputFiles(List.of(file), options)))
+          .hasSize(3)
+          .contains(createRow("1", "a\n2\tb"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,city\n", "\"id\",\"city\"\n"})
+  void readsARowThatEqualsTheHeader(String line) throws IOException {
+    assertThat(readRows(writeFile("items.csv", line + line)))
+        .containsExactly(createRow("id", "city"), createRow("id", "city"));
+  }
+
   @Test
   void readsAnEscapedTsvExportOfAMultilineKeyBesideNull() {
     Path file = directory.resolve("export.tsv");

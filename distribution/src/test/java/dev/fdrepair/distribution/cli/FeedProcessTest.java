@@ -213,13 +213,24 @@ class FeedProcessTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", " --on-nodes"})
-  void skipsTheHeadersOfConcatenatedFilesWithANotice(String option) throws IOException {
-    CLUSTER.writeFile("joined.csv", "id,city\n1,Bern\nid,city\n2,Basel\n\uFEFF\"id\",\"city\"\n");
+  void skipsARepeatedHeaderOnlyAfterAByteOrderMark(String option) throws IOException {
+    CLUSTER.writeFile(
+        "joined.csv", "\uFEFFid,city\n1,Bern\nid,city\n2,Basel\n\uFEFF\"id\",\"city\"\n");
 
     assertThat(
             CLUSTER.runCommand(0, "load " + table + " DIR/joined.csv --key id" + option).stderr())
-        .contains("joined.csv:3: skipped");
-    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Bern", "2,Basel");
+        .contains("joined.csv:3: this row equals the header", "joined.csv:5: skipped");
+    assertThat(CLUSTER.readOutput("export " + table))
+        .containsExactly("1,Bern", "2,Basel", "id,city");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"',', ''", ";, ' --on-nodes'"})
+  void refusesLiteralQuotesAroundNumberedRows(char delimiter, String option) throws IOException {
+    CLUSTER.writeFile("feed.csv", "id,name\n1,\"a\n2,b\n3,c\"\n".replace(',', delimiter));
+
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv --key id" + option).stderr())
+        .contains("feed.csv:2:", "--quote none");
   }
 
   @ParameterizedTest
@@ -402,13 +413,10 @@ class FeedProcessTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,name\n1,\"a\n2,b\n3,c\"\n",
-        "id;name\n1;\"a\n2;b\n3;c\"\n",
         "id,name\n1,\"a\nBob,b\"\n",
         "id\n\"a\nb\nc\"\n",
         "id\tname\n1\t\"a\n2\n3\tc\"\n",
-        "id\tname\n1\t\"a\n2\tb\"\n3\t\"c\nd\"\n",
-        "id\tname\n\"1\"\t\"a\n2\tb\"\n"
+        "id\tname\n1\t\"a\n2\tb\"\n3\t\"c\nd\"\n"
       })
   void literalQuotesInCsvMergeNoRows(String text) throws IOException {
     expectMergedRows(text, "");
