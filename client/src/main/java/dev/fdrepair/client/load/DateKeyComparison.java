@@ -1,5 +1,6 @@
 package dev.fdrepair.client.load;
 
+import com.google.common.primitives.Booleans;
 import dev.fdrepair.client.load.proto.DateLayoutSummary;
 import dev.fdrepair.client.load.proto.KeyColumnSummary;
 import dev.fdrepair.client.load.proto.SpellingDifference;
@@ -20,6 +21,10 @@ public record DateKeyComparison(KeyColumnSummary stored, KeyColumnSummary loaded
   /** Few codes are month names by chance, whereas a subtotal can have the layout of Jan 2026. */
   private static final double MIN_NAMED_CODE_SHARE = 0.5;
 
+  /** A smaller share of other days among first days can be typing errors. */
+  private static final double MIN_DAY_SHARE = 0.02;
+
+  private static final int MIN_CODE_INDICATORS = 2;
   private static final int MIN_SWAPPED_VALUES = 4;
   private static final int MIN_SERIES_MONTHS = 4;
   private static final int MIN_SERIAL_NUMBERS = 10;
@@ -36,10 +41,16 @@ public record DateKeyComparison(KeyColumnSummary stored, KeyColumnSummary loaded
     if (!first.hasEqualReading(second, /* requiresEqualOrder= */ false)) {
       return null;
     }
+    boolean needsMonthEvidence =
+        (first.isMonth() || second.isMonth())
+            && (first.isMonth() != second.isMonth() || first.isNumber() || second.isNumber());
+    if (needsMonthEvidence && !(hasMonthLayout(first) && hasMonthLayout(second))) {
+      return null;
+    }
     // Other stored codes justify nothing, because a spreadsheet converts them to dates.
     boolean areCodes =
-        hasCodeLayout(second)
-            || (first.isInteger() && hasCodeLayout(first))
+        (hasCodeLayout(second) && !matchesExplicitDate(first, second))
+            || ((first.isNumber() || first.isNormalized()) && hasCodeLayout(first))
             || hasCodePrefixes(first, second);
     boolean areSwapped =
         isFirstStored != isSecondStored && first.layout() == second.layout() && swapsFields(first);
@@ -60,19 +71,52 @@ public record DateKeyComparison(KeyColumnSummary stored, KeyColumnSummary loaded
     return ownDate.hasOnlyOrders(excludedOrders) ? ownDate : ownDate.excludeOrders(excludedOrders);
   }
 
+  /** Whether the cells in the layout of {@code date} are months, rather than days or ids. */
+  private boolean hasMonthLayout(KeyDate date) {
+    DateLayoutSummary before = getLayout(stored, date);
+    DateLayoutSummary after = getLayout(loaded, date);
+    double rowCount = (double) before.getRowCount() + after.getRowCount();
+    return before.getDayRowCount() + after.getDayRowCount() < MIN_DAY_SHARE * rowCount
+        && before.getCodeRowCount() + after.getCodeRowCount() < MIN_NAMED_CODE_SHARE * rowCount;
+  }
+
   /**
-   * Whether two different names of one month are prefixes of serial numbers, as in PRO-12 and
-   * DES-12: the cells of their layout have many numbers, but fewer months than a quarterly series.
+   * Whether {@code first} is a date with its full year that a code is unlikely to match by chance.
+   * The non-dates in the layout of {@code second} are then typing errors or subtotals.
+   */
+  private boolean matchesExplicitDate(KeyDate first, KeyDate second) {
+    if (!first.hasLongYear() || second.isNumber() || second.isNormalized()) {
+      return false;
+    }
+    if (second.hasEnglishShortName() && second.hasLongYear()) {
+      return first.hasEnglishShortName() || !(first.canBePrefixedCode() || hasCodeLayout(first));
+    }
+    return !first.isMonth() && first.layout() != second.layout() && !hasCodeLayout(first);
+  }
+
+  /**
+   * Whether two short names of one month are prefixes of serial numbers, as in PRO-12 and DES-12.
+   * Their layouts must have fewer months than a quarterly series. One indicator of codes does not
+   * suffice, because a translated annual series often has one.
    */
   private boolean hasCodePrefixes(KeyDate first, KeyDate second) {
-    if (!first.isNamedMonth()
-        || first.layout() != second.layout()
-        || first.namePrefix().equals(second.namePrefix())) {
+    if (!first.canBePrefixedCode()
+        || !second.canBePrefixedCode()
+        || first.leadingName().equalsIgnoreCase(second.leadingName())
+        || (first.hasEnglishShortName() && second.hasEnglishShortName())) {
       return false;
     }
     // Bit 0 represents the names that are no months.
-    return Long.bitCount(mergeFieldValues(first, 0) >>> 1) < MIN_SERIES_MONTHS
-        && Long.bitCount(mergeFieldValues(first, 2)) >= MIN_SERIAL_NUMBERS;
+    long months = (mergeFieldValues(first, 0) | mergeFieldValues(second, 0)) >>> 1;
+    long numbers = mergeFieldValues(first, 2) | mergeFieldValues(second, 2);
+    boolean hasNumberOne = (numbers & (1 << 1)) != 0;
+    int indicatorCount =
+        Booleans.countTrue(
+            hasNumberOne,
+            Long.bitCount(mergeFieldValues(first, 2)) >= MIN_SERIAL_NUMBERS,
+            (first.leadingName() + second.leadingName()).chars().allMatch(Character::isUpperCase),
+            !first.hasEnglishShortName() && !second.hasEnglishShortName());
+    return Long.bitCount(months) < MIN_SERIES_MONTHS && indicatorCount >= MIN_CODE_INDICATORS;
   }
 
   /** Returns the bit set of one field's stored and loaded values in the layout of {@code date}. */

@@ -28,6 +28,7 @@ public final class KeyColumnSummaries {
           DateLayoutSummary.newBuilder()
               .setRowCount(rowCount)
               .setCodeRowCount(date.isCode() ? rowCount : 0)
+              .setDayRowCount(date.isAfterMonthStart() ? rowCount : 0)
               .setExcludedOrders(date.getExcludedOrders());
       date.fields().forEach(value -> layout.addFieldValues(1L << value));
       addLayout(summary, date.layout(), layout.build());
@@ -78,6 +79,7 @@ public final class KeyColumnSummaries {
     total
         .setRowCount(total.getRowCount() + cells.getRowCount())
         .setCodeRowCount(total.getCodeRowCount() + cells.getCodeRowCount())
+        .setDayRowCount(total.getDayRowCount() + cells.getDayRowCount())
         .setExcludedOrders(total.getExcludedOrders() | cells.getExcludedOrders());
     if (total.getFieldValuesCount() == 0) {
       total.addAllFieldValues(cells.getFieldValuesList());

@@ -12,7 +12,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,20 +21,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layout identifies the separator and the kinds of fields
  * @param fields the numbers of a delimited date, in the order of the text
- * @param namePrefix the first three letters of a leading name in upper case, or the empty string
+ * @param leadingName the first field if it is a name, or the empty string
  * @param readings one for each valid field order and century
  * @param isCode whether the cell is neither a plausible date nor a placeholder, like 13/13/01
+ * @param isMonth whether the cell has no day, in which case its readings are first days
  */
 public record KeyDate(
-    int layout, List<Integer> fields, String namePrefix, List<Reading> readings, boolean isCode) {
+    int layout,
+    List<Integer> fields,
+    String leadingName,
+    List<Reading> readings,
+    boolean isCode,
+    boolean isMonth) {
   static final int DAY_FIRST = 1;
   static final int MONTH_FIRST = 2;
   static final int YEAR_FIRST = 4;
   static final int ALL_ORDERS = DAY_FIRST | MONTH_FIRST | YEAR_FIRST;
 
-  /** The digit counts of 46053 and 20260131. */
+  /** The digit counts of 46053, 202601 and 20260131. */
   static final int SERIAL_DIGITS = 5;
 
+  static final int MONTH_DIGITS = 6;
   static final int COMPACT_DIGITS = 8;
 
   /** Two or three fields and an optional time, unless they are ISO 8601. */
@@ -53,6 +59,9 @@ public record KeyDate(
   private static final Pattern PLACEHOLDER =
       Pattern.compile("^(?:0+|-1)$|(?<!\\d)(?:0+\\D|0001|99)");
 
+  private static final Pattern ENGLISH_SHORT_NAME =
+      Pattern.compile(MonthNames.ENGLISH_ABBREVIATION + "|(?i:june|july|sept)");
+
   private static final LocalDate SERIAL_EPOCH = LocalDate.of(1899, 12, 30);
   private static final int MIN_PLAUSIBLE_YEAR = 1500;
   private static final int MAX_PLAUSIBLE_YEAR = 2100;
@@ -68,11 +77,13 @@ public record KeyDate(
   private static final int NAMED_FIRST_FLAG = 32;
   private static final int NAMED_MIDDLE_FLAG = 64;
   private static final int NO_DAY_FLAG = 128;
+  private static final int NORMALIZED_FLAG = 256;
+  private static final int DECIMAL_LAYOUT = SERIAL_LAYOUT | NO_DAY_FLAG;
 
   /** The value of a cell in one field order, which is a single bit. */
   public record Reading(int order, LocalDateTime time) {}
 
-  /** Returns null unless {@code cell} is an integer or has the fields of a date, valid or not. */
+  /** Returns null unless {@code cell} is a number or has the fields of a date, valid or not. */
   public static @Nullable KeyDate parseCell(Value cell) {
     if (cell.getLength() > KeySpellings.MAX_TEXT_BYTES) {
       return null;
@@ -80,21 +91,44 @@ public record KeyDate(
     String text = cell.toString().trim();
     BigDecimal number = KeySpellings.parseNumber(text);
     if (number != null) {
-      return number.scale() > 0 ? null : parseInteger(number, text);
+      return number.scale() > 0 ? parseDecimal(number, text) : parseInteger(number, text);
     }
+    KeyDate date = parseText(text);
+    return date == null ? parseNormalizedText(text) : date;
+  }
+
+  /** Returns null unless {@link DateText} changes {@code text} into the fields of a date. */
+  static @Nullable KeyDate parseNormalizedText(String text) {
+    DateText normalized = DateText.normalizeText(text);
+    KeyDate date = normalized.text().equals(text) ? null : parseText(normalized.text());
+    if (date == null) {
+      return null;
+    }
+    List<Reading> readings =
+        date.readings.stream()
+            .filter(reading ->
+                normalized.weekdays().isEmpty()
+                    || (!date.isMonth
+                        && normalized.weekdays().contains(reading.time.getDayOfWeek())))
+            .toList();
+    return createDate(
+        date.layout | NORMALIZED_FLAG, date.fields, date.leadingName, readings, normalized.text());
+  }
+
+  private static @Nullable KeyDate parseText(String text) {
     Matcher match = DELIMITED_DATE.matcher(text);
     if (match.matches()) {
       return parseFields(match);
     }
-    return SequenceValue.tryParse(cell)
+    return SequenceValue.tryParse(Value.of(text))
         .filter(value -> value.kind() == SequenceValue.Kind.TIMESTAMP)
         .map(value -> value.number().stripTrailingZeros())
         .filter(seconds -> seconds.scale() <= 9)
         .map(seconds ->
             LocalDateTime.ofEpochSecond(seconds.longValue(), 0, ZoneOffset.UTC)
                 .plusNanos(seconds.remainder(BigDecimal.ONE).movePointRight(9).longValue()))
-        .map(
-            time -> createDate(ISO_LAYOUT, List.of(), List.of(new Reading(YEAR_FIRST, time)), text))
+        .map(time ->
+            createDate(ISO_LAYOUT, List.of(), "", List.of(new Reading(YEAR_FIRST, time)), text))
         .orElse(null);
   }
 
@@ -109,7 +143,7 @@ public record KeyDate(
         if (requiresEqualOrder
             ? reading.equals(otherReading)
             : reading.time.equals(otherReading.time)) {
-          return (layout & NO_DAY_FLAG) == (other.layout & NO_DAY_FLAG);
+          return true;
         }
       }
     }
@@ -124,7 +158,7 @@ public record KeyDate(
     int excluded = hasOnlyOrders(orders) ? orders & YEAR_FIRST : orders;
     List<Reading> remaining =
         readings.stream().filter(reading -> (reading.order & excluded) == 0).toList();
-    return new KeyDate(layout, fields, namePrefix, remaining, isCode);
+    return new KeyDate(layout, fields, leadingName, remaining, isCode, isMonth);
   }
 
   /** Whether the bit set {@code orders} contains the field order of every reading. */
@@ -132,18 +166,53 @@ public record KeyDate(
     return (getOrders() & ~orders) == 0;
   }
 
-  /** Whether the cell is a name and one number, like Jan-26. */
-  public boolean isNamedMonth() {
-    return !namePrefix.isEmpty() && (layout & NO_DAY_FLAG) != 0;
+  /** Whether the cell is a short name and one number, like Jan-26 or PRO12. */
+  public boolean canBePrefixedCode() {
+    return isMonth && hasName() && leadingName.length() <= MonthNames.MAX_CODE_PREFIX_LENGTH;
   }
 
-  /** Returns the bit set of the field orders that do not fit, or 0 if the cell is no date. */
+  public boolean hasEnglishShortName() {
+    return ENGLISH_SHORT_NAME.matcher(leadingName).matches();
+  }
+
+  /** Whether the cell is a plausible date, but in no reading the start of a month. */
+  public boolean isAfterMonthStart() {
+    return isPlausibleDate(readings)
+        && readings.stream()
+            .map(Reading::time)
+            .noneMatch(time -> time.equals(time.toLocalDate().withDayOfMonth(1).atStartOfDay()));
+  }
+
+  /**
+   * Returns the bit set of the field orders that do not fit, or 0 if the cell is no date. A day
+   * that only its month lacks, as in 30/02/26, excludes no order.
+   */
   public int getExcludedOrders() {
-    return readings.isEmpty() ? 0 : ALL_ORDERS & ~getOrders();
+    if (readings.isEmpty()) {
+      return 0;
+    }
+    boolean hasTwoDayFields =
+        !fields.isEmpty()
+            && !hasName()
+            && Math.min(fields.getFirst(), fields.getLast()) >= 10
+            && Math.max(fields.getFirst(), fields.getLast()) <= 31
+            && fields.get(1) <= 12;
+    return ALL_ORDERS & ~getOrders() & ~(hasTwoDayFields ? DAY_FIRST | YEAR_FIRST : 0);
   }
 
-  public boolean isInteger() {
-    return layout == SERIAL_LAYOUT || layout == COMPACT_LAYOUT;
+  public boolean isNumber() {
+    return layout == SERIAL_LAYOUT || layout == COMPACT_LAYOUT || layout == DECIMAL_LAYOUT;
+  }
+
+  /** Whether the cell has more than the fields of a date, like Sat 31 Jan 2026 or 2026M01. */
+  public boolean isNormalized() {
+    return (layout & NORMALIZED_FLAG) != 0;
+  }
+
+  /** Whether the year is a delimited field of four digits. */
+  public boolean hasLongYear() {
+    return (layout & ~NORMALIZED_FLAG) == ISO_LAYOUT
+        || (layout & (LONG_FIRST_FLAG | LONG_LAST_FLAG)) != 0;
   }
 
   public boolean hasName() {
@@ -175,9 +244,40 @@ public record KeyDate(
     } else if (digitCount == COMPACT_DIGITS && isPlausibleYear(number / 10_000)) {
       String year = Integer.toString(number / 10_000);
       readings = listReadings(YEAR_FIRST, year, number / 100 % 100, number % 100, Duration.ZERO);
+    } else if (digitCount == MONTH_DIGITS) {
+      readings = listMonthReadings(number / 100, number % 100);
     }
-    return createDate(
-        digitCount == COMPACT_DIGITS ? COMPACT_LAYOUT : SERIAL_LAYOUT, List.of(), readings, text);
+    return new KeyDate(
+        digitCount == COMPACT_DIGITS ? COMPACT_LAYOUT : SERIAL_LAYOUT,
+        List.of(),
+        "",
+        readings,
+        isCodeText(text, readings),
+        digitCount == MONTH_DIGITS);
+  }
+
+  /** Reads 10.2020 and 2020.10 by value, because all spellings of a number must share a hash. */
+  private static KeyDate parseDecimal(BigDecimal value, String text) {
+    List<Reading> readings = List.of();
+    if (value.precision() <= MONTH_DIGITS) {
+      int integer = value.intValue();
+      boolean startsWithYear = isPlausibleYear(integer);
+      BigDecimal fraction =
+          value.subtract(BigDecimal.valueOf(integer)).movePointRight(startsWithYear ? 2 : 4);
+      if (fraction.scale() == 0) {
+        readings =
+            startsWithYear
+                ? listMonthReadings(integer, fraction.intValue())
+                : listMonthReadings(fraction.intValue(), integer);
+      }
+    }
+    return createDate(DECIMAL_LAYOUT, List.of(), "", readings, text);
+  }
+
+  private static List<Reading> listMonthReadings(int year, int month) {
+    return isPlausibleYear(year)
+        ? listReadings(YEAR_FIRST, Integer.toString(year), month, 1, Duration.ZERO)
+        : List.of();
   }
 
   /** {@code match} is a match of {@link #DELIMITED_DATE}. */
@@ -218,16 +318,31 @@ public record KeyDate(
             | (isName(first) ? NAMED_FIRST_FLAG : 0)
             | (isName(middle) ? NAMED_MIDDLE_FLAG : 0)
             | (middle.isEmpty() ? NO_DAY_FLAG : 0);
-    return createDate(layout, fields, readings, match.group().substring(0, match.end("last")));
+    return createDate(
+        layout,
+        fields,
+        isName(first) ? first : "",
+        readings,
+        match.group().substring(0, match.end("last")));
   }
 
   private static KeyDate createDate(
-      int layout, List<Integer> fields, List<Reading> readings, String text) {
-    boolean isDate = !readings.isEmpty() && isPlausibleYear(readings.getFirst().time.getYear());
-    String namePrefix =
-        (layout & NAMED_FIRST_FLAG) == 0 ? "" : text.substring(0, 3).toUpperCase(Locale.ROOT);
+      int layout, List<Integer> fields, String leadingName, List<Reading> readings, String text) {
     return new KeyDate(
-        layout, fields, namePrefix, readings, !isDate && !PLACEHOLDER.matcher(text).find());
+        layout,
+        fields,
+        leadingName,
+        readings,
+        isCodeText(text, readings),
+        (layout & NO_DAY_FLAG) != 0);
+  }
+
+  private static boolean isCodeText(String text, List<Reading> readings) {
+    return !isPlausibleDate(readings) && !PLACEHOLDER.matcher(text).find();
+  }
+
+  private static boolean isPlausibleDate(List<Reading> readings) {
+    return !readings.isEmpty() && isPlausibleYear(readings.getFirst().time.getYear());
   }
 
   private static boolean isPlausibleYear(int year) {

@@ -10,6 +10,7 @@ import dev.fdrepair.core.Value;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -35,15 +36,22 @@ public final class KeyNotation {
       Pattern.compile("(?!-[0.]++$)-?(\\d++)(?:\\.(\\d++))?");
   private static final long NON_ISO_LAYOUT = -1;
   private static final Pattern DATE_FIELD = Pattern.compile("\\d++|\\p{L}{3,}+");
-  private static final Pattern ENGLISH_MONTH =
-      Pattern.compile("(?i)jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec");
+  private static final Pattern ENGLISH_MONTH = Pattern.compile(MonthNames.ENGLISH_ABBREVIATION);
 
   /** The lower bits of a column's flags are the field orders that one of its dates excludes. */
   private static final int DELIMITED_DATE_FLAG = 8;
 
+  /** The forms of numbers that can be dates: 46053, 20260131, 202601, 2026.01 and 01.2026. */
   private static final int SERIAL_DATE_FLAG = 16;
+
   private static final int COMPACT_DATE_FLAG = 32;
-  private static final int COMPACT_CODE_FLAG = 64;
+  private static final int COMPACT_MONTH_FLAG = 64;
+  private static final int YEAR_FIRST_DECIMAL_FLAG = 128;
+  private static final int MONTH_FIRST_DECIMAL_FLAG = 256;
+  private static final int NUMBER_FORM_MASK = 2 * MONTH_FIRST_DECIMAL_FLAG - SERIAL_DATE_FLAG;
+
+  /** A number that is no date sets the flag of its form, shifted by this many bits. */
+  private static final int CODE_FLAG_SHIFT = 16;
 
   /** For each column and parameter, the minimum and the negated maximum. */
   private final long[] bounds;
@@ -73,10 +81,9 @@ public final class KeyNotation {
       addNonIsoLayout(keyIndex);
       if (length == KeyDate.SERIAL_DIGITS) {
         flags[keyIndex] |= SERIAL_DATE_FLAG;
-      } else if (length == KeyDate.COMPACT_DIGITS && (flags[keyIndex] & COMPACT_CODE_FLAG) == 0) {
-        KeyDate date =
-            KeyDate.parseCell(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
-        flags[keyIndex] |= date == null || date.isCode() ? COMPACT_CODE_FLAG : COMPACT_DATE_FLAG;
+      } else if (length == KeyDate.COMPACT_DIGITS || length == KeyDate.MONTH_DIGITS) {
+        int formFlag = length == KeyDate.MONTH_DIGITS ? COMPACT_MONTH_FLAG : COMPACT_DATE_FLAG;
+        addNumberForm(keyIndex, formFlag, () -> new String(bytes, offset, length, UTF_8));
       }
     } else if (canStartTypedText(bytes[offset]) || canEndWithYear(bytes, offset, length)) {
       addText(keyIndex, new String(bytes, offset, length, UTF_8));
@@ -100,10 +107,18 @@ public final class KeyNotation {
         && Arrays.stream(flags).allMatch(KeyNotation::hasOneDateReading);
   }
 
-  /** Whether exactly one field order fits, and the integers are not dates of both kinds. */
+  /** Parses the cell only while all numbers of the form {@code formFlag} have been dates. */
+  private void addNumberForm(int keyIndex, long formFlag, Supplier<String> cell) {
+    long codeFlag = formFlag << CODE_FLAG_SHIFT;
+    if ((flags[keyIndex] & codeFlag) == 0) {
+      KeyDate date = KeyDate.parseCell(Value.of(cell.get()));
+      flags[keyIndex] |= date == null || date.isCode() ? codeFlag : formFlag;
+    }
+  }
+
+  /** Whether exactly one field order fits, and at most one form of numbers has only dates. */
   private static boolean hasOneDateReading(long flags) {
-    long integerFlags = flags & (SERIAL_DATE_FLAG | COMPACT_DATE_FLAG | COMPACT_CODE_FLAG);
-    return integerFlags != (SERIAL_DATE_FLAG | COMPACT_DATE_FLAG)
+    return Long.bitCount(flags & ~(flags >>> CODE_FLAG_SHIFT) & NUMBER_FORM_MASK) <= 1
         && ((flags & DELIMITED_DATE_FLAG) == 0 || Long.bitCount(KeyDate.ALL_ORDERS & ~flags) == 1);
   }
 
@@ -118,7 +133,7 @@ public final class KeyNotation {
   private static boolean canStartTypedText(byte first) {
     return (first >= 0 && first <= '9')
         || HexFormat.isHexDigit(first)
-        || "tTJMNOS".indexOf(first) >= 0;
+        || "tTJMNOSW".indexOf(first) >= 0;
   }
 
   private void addText(int keyIndex, String cell) {
@@ -127,6 +142,11 @@ public final class KeyNotation {
       String integer = number.group(1);
       addDigits(keyIndex, Parameter.MIN_INTEGER_DIGITS, integer.length(), integer.startsWith("0"));
       addFraction(keyIndex, Parameter.MIN_FRACTION_DIGITS, Strings.nullToEmpty(number.group(2)));
+      addNonIsoLayout(keyIndex);
+      addNumberForm(
+          keyIndex,
+          integer.length() == 4 ? YEAR_FIRST_DECIMAL_FLAG : MONTH_FIRST_DECIMAL_FLAG,
+          () -> cell);
       return;
     }
     String text = cell.trim();
@@ -142,6 +162,8 @@ public final class KeyNotation {
       addLetterCase(keyIndex, text);
     } else if (date.matches()) {
       hasKnownFormat &= addDate(keyIndex, date);
+    } else if (isDateAfterNormalization(text)) {
+      hasKnownFormat = false;
     } else if (KeySpellings.SPREADSHEET_DATE.matcher(cell).matches()) {
       addNonIsoLayout(keyIndex);
     } else {
@@ -150,6 +172,11 @@ public final class KeyNotation {
     if (!hasKnownFormat) {
       restrictRange(keyIndex, Parameter.MIN_INTEGER_DIGITS, 1, 0);
     }
+  }
+
+  private static boolean isDateAfterNormalization(String text) {
+    KeyDate date = KeyDate.parseNormalizedText(text);
+    return date != null && !date.readings().isEmpty();
   }
 
   /** Returns false if the month has a name that the parameters do not describe. */

@@ -104,7 +104,18 @@ class KeySpellingTest {
     "1.13.20 1.2.3 1.2.4, 13.1.20, 1",
     "26/01/25 31/12/25, 25/01/26, 0",
     "05/02/30, 30/02/05 30/01/40, 1",
-    "2026-01-01, 2026-01 Feb-26, 0",
+    "2026-01-01 2026-01-02, 2026-01 Feb-26, 0",
+    "2026-01 2026-02, 2026-01-01 2026-01-02, 0",
+    "2026-01 2026-02 2026-01-31, 2026-02-01, 0",
+    "2026-01, 2026-01-01T00:00 2026-01-01T01:00, 0",
+    "2026-01 2026-20 2026-40, 2026-01-01, 0",
+    "202601 202620 202640, 2026-01 20260101, 0",
+    "46023 46024, 202601, 0",
+    "1.2026 1.5 2.75, 2026.01 202601, 0",
+    "1.2.10. 1.13.10., 13.1.10., 0",
+    "PRO01 PRO02 PRO08, DES01 DES02 DES08, 1",
+    "PRO11 PRO12, DES-11 DES-12, 1",
+    "SEP01 SEP02, SET01 SET02, 1",
     "SEP-10 ABC-10 XYZ-10, SET-10, 1",
     "2026-01-02 1/31/2026, 2/1/2026, 1",
     "1.10 2.10 3.2, 1.1 2.1 3.10, 1",
@@ -213,7 +224,14 @@ class KeySpellingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PRO-, DES-, 1, 119", "LED-, GEN-, 2001, 2049", "SEP-, SET-, 1, 39"})
+  @CsvSource({
+    "PRO-, DES-, 1, 119",
+    "LED-, GEN-, 2001, 2049",
+    "SEP-, SET-, 1, 39",
+    "MAR-, MARS-, 1, 119",
+    "MAR-, MARS-, 10, 40",
+    "mar-, mars-, 1, 40"
+  })
   void acceptsCodesWhosePrefixesNameOneMonth(
       String storedPrefix, String feedPrefix, int firstNumber, int lastNumber) {
     var _ = loadKeys(createNumberedKeys(storedPrefix, firstNumber, lastNumber));
@@ -233,18 +251,62 @@ class KeySpellingTest {
   @ParameterizedTest
   @CsvSource({
     "2026-01|2026-02, 2026-01-01|2026-02-01",
+    "2026-01|2026-02, 2026-02-01 00:00:00",
     "2026-01|2026-02, 202601|202602",
+    "2026-01|2026-02, 46023|46054",
+    "2026-01|2026-02, 2026M01",
     "Jan-26|Feb-26, 1/1/2026|2/1/2026",
-    "2026-01-01|2026-02-01, Jan-26|Feb-26",
+    "Jan-26|Feb-26, 26-Jan|26-Feb",
+    "2026-01-01|2026-02-01|9999-12-31, Jan-26|Feb-26",
+    "2026-01-01, 2026-01|Feb-26",
     "01.2026|02.2026, 2026-01|2026-02",
-    "14/03/26|15/03/26, 26/03/14|26/03/15",
-    "02/01/2026|13/01/2026, 01/02/2026",
+    "10.2026|11.2026, 202610",
+    "10.2026|11.2026, 2026.1",
+    "202601|202602, 20260101",
+    "202611|202612|202613, 2026-12",
     "2026-01-31, Sat 31 Jan 2026",
+    "2026-01-31, 'Saturday, January 31st, 2026'",
+    "2026-01-31, 'sábado, 31 de enero de 2026'",
+    "Sa. 31.01.2026, Sat 1/31/26",
+    "2026-01-28T10:00:00Z, 'Wed, 28 Jan 2026 10:00:00 GMT'",
+    "2026-01-31T10:00:00Z, Sat Jan 31 10:00:00 UTC 2026",
+    "2026-01-31, 2026. 01. 31.",
     "2026-01-31, 31 sausis 2026",
     "2026-01-31, 2026年1月31日",
+    "2026年1月, 'January, 2026'",
     "31/01/2026|30/02/26|31/02/26, 31/01/26",
+    "2026-01-31, 31.01.2026|30.02.2026|31.02.2026",
     "Jan 2026|Total 2025|Total 2026, JAN 2026",
-    "Dec-16|Dec-17|Dec-18|Dec-19|Dec-20|Dec-21|Dec-22|Dec-23|Dec-24|Dec-25, Dez-25"
+    "2026-01|Total 2025|Total 2026, Jan 2026",
+    "Dec-16|Dec-17|Dec-18|Dec-19|Dec-20|Dec-21|Dec-22|Dec-23|Dec-24|Dec-25, Dez-25",
+    "DEC-24|DEC-25, DEZ-25",
+    "JUN-01|JUN-02, JUNE-01"
+  })
+  void refusesRespelledDatesAndMonths(String storedText, String feedText) {
+    String[] storedKeys = storedText.split("\\|", -1);
+    var _ = loadKeys(storedKeys);
+
+    assertThatThrownBy(() -> loadKeys(feedText.split("\\|", -1)))
+        .hasMessageContaining("can be one date");
+    assertThat(readKeys()).containsExactlyInAnyOrder(storedKeys);
+  }
+
+  @Test
+  void acceptsDatedCodesWhosePrefixesNameWeekdays() {
+    for (String format : List.of("'SO' yyyy-MM-dd", "'DOM' yyyy-MM-dd", "yyyy-MM-dd")) {
+      var _ = loadKeys(formatDates(format, "2026-01-01", "2026-02-01", Period.ofDays(1)));
+    }
+
+    assertThat(readKeys()).hasSize(3 * 31);
+  }
+
+  /** Each feed is also a valid feed of new dates or codes. */
+  @ParameterizedTest
+  @CsvSource({
+    "14/03/26|15/03/26, 26/03/14|26/03/15",
+    "02/01/2026|13/01/2026, 01/02/2026",
+    "11/13/01, 13/11/01|13/13/01|13/14/01",
+    "SEP-01|SEP-02, SET-01|SET-02"
   })
   void respelledDatesInsertNoRows(String storedText, String feedText) {
     String[] storedKeys = storedText.split("\\|", -1);
