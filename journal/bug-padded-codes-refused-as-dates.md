@@ -18,4 +18,8 @@ The inserted cell's layout decides, or that of a stored integer. Any stored code
 Rejected: adding the input's non-dates to the count leaves 60 matches against 40 non-dates. The share of matching inserted keys
 separates nothing: it is 60% for a new aisle, and 3% for a respelled month that overlaps the table by one day.
 
+The tester of key spellings reported the refusal of codes that are all valid dates again. No fix exists: the code `13-1-20` beside `1-13-20` has the
+bytes of 13 January respelled day-first, so accepting it would duplicate that row. In over 200 generated tables of three counters, with a feed
+that continues one of them, no feed was refused.
+
 **Test.** `KeySpellingTest.acceptsNewCodesIfAllStoredCodesAreValidDates`, `refusesAnotherSpelling`.

@@ -30,8 +30,10 @@ record DateText(String text, Set<DayOfWeek> weekdays) {
           new RewriteRule("(\\p{L}++\\.? \\d\\d?)(?:st|nd|rd|th)(?=,? \\d)", "$1"),
           // enero de 2026; January, 2026; Jan '26
           new RewriteRule("(\\p{L}++)(?:(?: de|,) (?=\\d{4})| ?')(\\d++)$", "$1 $2"),
-          // 2026-Jan, and 26-Jan, which a spreadsheet writes for Jan-26
-          new RewriteRule("(\\d{4}|\\d\\d)[- ](" + MonthNames.ENGLISH_ABBREVIATION + ")$", "$2-$1"),
+          // 2026-JAN, and 26-Jan, which a spreadsheet writes for Jan-26. 26-MAR can be a code.
+          new RewriteRule(
+              "(\\d{4}|\\d\\d(?=.[A-Z][a-z]))[- ](" + MonthNames.ENGLISH_ABBREVIATION + ")$",
+              "$2-$1"),
           // Jan 31 10:00:00 UTC 2026
           new RewriteRule(
               "(\\p{L}{3}) ++(\\d\\d?) ([\\d:]{8})(?: UTC| GMT)? (\\d{4})$", "$1 $2 $4 $3"),

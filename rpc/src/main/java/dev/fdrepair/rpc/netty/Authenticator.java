@@ -31,7 +31,7 @@ final class Authenticator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
 
   /** Raised once per release in which any message, or the meaning of any message, changes. */
-  private static final int PROTOCOL_VERSION = 7;
+  private static final int PROTOCOL_VERSION = 8;
 
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();

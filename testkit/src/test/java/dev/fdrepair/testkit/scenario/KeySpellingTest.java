@@ -113,6 +113,7 @@ class KeySpellingTest {
     "46023 46024, 202601, 0",
     "1.2026 1.5 2.75, 2026.01 202601, 0",
     "1.2.10. 1.13.10., 13.1.10., 0",
+    "MAR-10 2010-03, 10-MAR 10-NYC, 0",
     "PRO01 PRO02 PRO08, DES01 DES02 DES08, 1",
     "PRO11 PRO12, DES-11 DES-12, 1",
     "SEP01 SEP02, SET01 SET02, 1",
@@ -300,11 +301,12 @@ class KeySpellingTest {
     assertThat(readKeys()).hasSize(3 * 31);
   }
 
-  /** Each feed is also a valid feed of new dates or codes. */
+  /** Each feed has an unlisted format, or is also a valid feed of new dates or codes. */
   @ParameterizedTest
   @CsvSource({
     "14/03/26|15/03/26, 26/03/14|26/03/15",
     "02/01/2026|13/01/2026, 01/02/2026",
+    "2026-01-31, 2026-W05-6",
     "11/13/01, 13/11/01|13/13/01|13/14/01",
     "SEP-01|SEP-02, SET-01|SET-02"
   })
