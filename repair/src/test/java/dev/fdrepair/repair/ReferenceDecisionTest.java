@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,6 +50,22 @@ class ReferenceDecisionTest {
   @ParameterizedTest
   @MethodSource("listCellErrors")
   void rowWithVariantsOfTheReferenceValuesKeepsItsKey(UnaryOperator<String> cellError) {
+    assertRowsTakeReferenceValues(cells -> cells.stream().map(cellError));
+  }
+
+  @Test
+  void rowWithReformattedCellsAndAnOutdatedCellKeepsItsKey() {
+    var random = new Random(2);
+    assertRowsTakeReferenceValues(cells ->
+        Stream.of(
+            cells.get(0).toUpperCase(Locale.ROOT),
+            cells.get(1).toUpperCase(Locale.ROOT),
+            cells.get(2) + "________",
+            createWord(random)));
+  }
+
+  private static void assertRowsTakeReferenceValues(
+      Function<List<String>, Stream<String>> rowError) {
     var random = new Random(1);
     var table =
         new VersionedTable(
@@ -64,7 +81,7 @@ class ReferenceDecisionTest {
       String correctRow = key + " " + String.join(" ", cells);
       String row =
           index % 50 == 0
-              ? key + " " + cells.stream().map(cellError).collect(Collectors.joining(" "))
+              ? key + " " + rowError.apply(cells).collect(Collectors.joining(" "))
               : correctRow;
       table.addRows(row, row, row);
       expected.addAll(List.of(correctRow, correctRow, correctRow));
