@@ -110,14 +110,16 @@ class TerminationTest {
             "the pass found no repair", "zip -> city", "row (0)", "set its column \"deleted\"");
   }
 
-  @Test
-  void valueThatLostTheVoteIsNotRestoredAndSpreadToItsGroup() {
+  @ParameterizedTest
+  @ValueSource(strings = {"protect account", "name -> account"})
+  void valueThatLostTheVoteIsNotRestoredAndSpreadToItsGroup(String accountRule) {
     var table =
         new VersionedTable(
                 "email name account deleted",
                 "email -> name where deleted is null",
                 "account -> deleted",
-                "protect email, name, account")
+                accountRule,
+                "protect email, name")
             .addRows(
                 1200,
                 row ->

@@ -23,7 +23,6 @@ import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -314,11 +313,26 @@ final class DetachFallback {
    */
   private boolean wouldOverturnVote(DisputedRow row, int column) {
     return states.getState(row.getIndex(), column) == CellState.FREE
-        && Arrays.stream(rules.getDeterminantsOf(column))
-            .anyMatch(determinant ->
-                !rules.getRule(determinant, column).isApproximate()
-                    && row.findGroup(determinant, row) != null
-                    && chooseInput(row, determinant) == RuleIndex.NONE);
+        && hasRigidUpstreamGroup(row, column, new BitSet());
+  }
+
+  /**
+   * Whether a change of {@code column} reaches a group that {@code row} cannot leave, directly or
+   * through the inputs that it clears to leave the others.
+   */
+  private boolean hasRigidUpstreamGroup(DisputedRow row, int column, BitSet visitedColumns) {
+    visitedColumns.set(column);
+    for (int determinant : rules.getDeterminantsOf(column)) {
+      if (!rules.getRule(determinant, column).isApproximate()
+          && row.findGroup(determinant, row) != null) {
+        int input = chooseInput(row, determinant);
+        if (input == RuleIndex.NONE
+            || (!visitedColumns.get(input) && hasRigidUpstreamGroup(row, input, visitedColumns))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isForced(DisputedRow row, int column) {
