@@ -31,10 +31,14 @@ record LogArchive(TableFiles files, StoredArchive stored) implements Archive.Own
     return new Archive(this, stored).findRecord(operationId).map(this::decodeLog);
   }
 
-  /** Returns, in order, at least the logs from {@code firstOperationId} on that have the key. */
-  Iterator<RewriteLog> findCandidates(PrimaryKey key, long firstOperationId) {
+  /**
+   * Returns, in order, at least the logs from {@code firstOperationId} on that have one of {@code
+   * keys}.
+   */
+  Iterator<RewriteLog> findCandidates(List<PrimaryKey> keys, long firstOperationId) {
     return Iterators.transform(
-        new Archive(this, stored).findCandidates(new long[] {key.hash()}, firstOperationId),
+        new Archive(this, stored)
+            .findCandidates(keys.stream().mapToLong(PrimaryKey::hash).toArray(), firstOperationId),
         this::decodeLog);
   }
 

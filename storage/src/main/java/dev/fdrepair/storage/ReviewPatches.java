@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.Explanation;
@@ -7,6 +8,7 @@ import dev.fdrepair.core.table.MarkedCell;
 import dev.fdrepair.core.table.RewriteReason;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,14 +22,24 @@ public final class ReviewPatches {
   private static final String REJECT_PHRASE = "restored by reject";
   private static final Explanation NO_EXPLANATION = new Explanation("", List.of(), 0, List.of());
 
+  /** See {@link TableStore#findLogsOfRows}. */
+  public interface LogFinder {
+    Iterator<RewriteLog> findLogsOfRows(Collection<List<Value>> keys, long firstOperationId);
+  }
+
   private final TableFiles files;
+  private final LogFinder logFinder;
   private final Set<Long> decisionIds;
   private final IntFunction<List<Integer>> determinants;
 
   /** {@code determinants} maps a column to the columns whose write ends an exception in it. */
   public ReviewPatches(
-      TableFiles files, Collection<Long> decisionIds, IntFunction<List<Integer>> determinants) {
+      TableFiles files,
+      LogFinder logFinder,
+      Collection<Long> decisionIds,
+      IntFunction<List<Integer>> determinants) {
     this.files = files;
+    this.logFinder = logFinder;
     this.decisionIds = Set.copyOf(decisionIds);
     this.determinants = determinants;
   }
@@ -41,16 +53,23 @@ public final class ReviewPatches {
    */
   public UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log, boolean isDryRun) {
     var sizeCheck = new RestoredRowCheck(files);
+    var legacyLogs = new LegacyLogReader(logFinder, snapshot, log, isDryRun);
+    List<Integer> entryIndexes = Ints.asList(findEntries(log));
+    int batchEnd = 0;
     long restoredCount = 0;
     long skippedCount = 0;
     try (var writer = new PatchWriter(files)) {
-      for (int index : findEntries(log)) {
-        CellRewrite rewrite = log.getEntry(index).rewrite();
+      for (int i = 0; i < entryIndexes.size(); i++) {
+        if (i == batchEnd) {
+          batchEnd += legacyLogs.readBatch(entryIndexes.subList(i, entryIndexes.size()));
+        }
+        CellRewrite rewrite = log.getEntry(entryIndexes.get(i)).rewrite();
         MergedRow row = snapshot.findRowWithHistory(rewrite.key());
         long markerPosition = log.getMarkerPosition();
-        if (row == null || hasChangedDeterminant(row, rewrite, log, isDryRun, new BitSet())) {
+        if (row == null
+            || hasChangedDeterminant(row, rewrite, log, legacyLogs, isDryRun, new BitSet())) {
           skippedCount++;
-        } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
+        } else if (!isDryRun && isRestorable(row, rewrite, legacyLogs, markerPosition)) {
           sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
@@ -114,17 +133,24 @@ public final class ReviewPatches {
   }
 
   private boolean hasChangedDeterminant(
-      MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
+      MergedRow row,
+      CellRewrite rewrite,
+      RewriteLog log,
+      LegacyLogReader legacyLogs,
+      boolean isDryRun,
+      BitSet visitedColumns) {
     visitedColumns.set(rewrite.column());
-    long markerPosition = log.getMarkerPosition();
     for (int column : determinants.apply(rewrite.column())) {
-      Value value = row.getValue(column);
       Optional<CellRewrite> correction = findRewrite(log, rewrite.key(), column);
       boolean isChanged =
           correction.isPresent()
-              ? isChangedSinceRewrite(row, correction.get(), log, isDryRun, visitedColumns)
-              : row.getHistory().isChangedAfter(column, markerPosition)
-                  || row.getHistory().differsByRepeatedLoad(column, value, markerPosition);
+              ? isChangedSinceRewrite(
+                  row, correction.get(), log, legacyLogs, isDryRun, visitedColumns)
+              : isChangedSinceMarker(
+                  row,
+                  column,
+                  legacyLogs.getCellLog(rewrite.key(), row, column),
+                  log.getMarkerPosition());
       if (isChanged) {
         return true;
       }
@@ -132,20 +158,35 @@ public final class ReviewPatches {
     return false;
   }
 
+  private static boolean isChangedSinceMarker(
+      MergedRow row, int column, LegacyCellLog cellLog, long markerPosition) {
+    return (row.getHistory().isChangedAfter(column, markerPosition)
+            || row.getHistory().differsByRepeatedLoad(column, row.getValue(column), markerPosition)
+            || cellLog.isChangedByLaterPatch())
+        && !cellLog.hasOnlyRepeatedCorrection();
+  }
+
   /**
    * A pass that has corrected a determinant itself has judged the row with both its values, and
    * with no other. A determinant that the same reject restores has not changed.
    */
   private boolean isChangedSinceRewrite(
-      MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
+      MergedRow row,
+      CellRewrite rewrite,
+      RewriteLog log,
+      LegacyLogReader legacyLogs,
+      boolean isDryRun,
+      BitSet visitedColumns) {
     int column = rewrite.column();
     Value value = row.getValue(column);
     if (!Objects.equals(value, rewrite.oldValue()) && !Objects.equals(value, rewrite.newValue())) {
       return true;
     }
-    return row.getHistory().isChangedAfter(column, log.getMarkerPosition())
-        && !row.getHistory().hasLegacyRepeatedWrite(column, value, log.getMarkerPosition())
-        && (isDryRun || !restoresCell(row, rewrite, log, visitedColumns));
+    boolean isChanged =
+        (row.getHistory().isChangedAfter(column, log.getMarkerPosition())
+                && !row.getHistory().hasLegacyRepeatedWrite(column, value, log.getMarkerPosition()))
+            || legacyLogs.getCellLog(rewrite.key(), row, column).hasNewRewrite();
+    return isChanged && (isDryRun || !restoresCell(row, rewrite, log, legacyLogs, visitedColumns));
   }
 
   private static Optional<CellRewrite> findRewrite(RewriteLog log, List<Value> key, int column) {
@@ -157,17 +198,26 @@ public final class ReviewPatches {
 
   /** {@code visitedColumns} ends the recursion under cyclic rules. */
   private boolean restoresCell(
-      MergedRow row, CellRewrite rewrite, RewriteLog log, BitSet visitedColumns) {
+      MergedRow row,
+      CellRewrite rewrite,
+      RewriteLog log,
+      LegacyLogReader legacyLogs,
+      BitSet visitedColumns) {
     return decisionIds.contains(rewrite.decisionId())
-        && isRestorable(row, rewrite, log.getMarkerPosition())
+        && isRestorable(row, rewrite, legacyLogs, log.getMarkerPosition())
         && (visitedColumns.get(rewrite.column())
-            || !hasChangedDeterminant(row, rewrite, log, /* isDryRun= */ false, visitedColumns));
+            || !hasChangedDeterminant(
+                row, rewrite, log, legacyLogs, /* isDryRun= */ false, visitedColumns));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */
-  private static boolean isRestorable(MergedRow row, CellRewrite rewrite, long markerPosition) {
+  private static boolean isRestorable(
+      MergedRow row, CellRewrite rewrite, LegacyLogReader legacyLogs, long markerPosition) {
     return TableSnapshot.isInEffect(row, rewrite)
         && (!row.isWrittenAfter(rewrite.column(), markerPosition)
+            || legacyLogs
+                .getCellLog(rewrite.key(), row, rewrite.column())
+                .isLastWrittenValue(rewrite.oldValue())
             || (row.getHistory().isLastWriteRewritten(rewrite.column())
                 && row.getHistory()
                     .isRewriteOf(rewrite.column(), rewrite.oldValue(), markerPosition)));

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.ReadScope;
+import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.BitSet;
 import java.util.List;
@@ -72,6 +73,11 @@ public final class RewriteLog {
   /** Returns the entries of one row, in column order. */
   public List<LogEntry> findEntries(List<Value> key) {
     return patch.findEntries(PrimaryKey.of(key)).stream().map(this::readEntry).toList();
+  }
+
+  /** Whether a release that stored no positions of rewrites may have merged this log's patch. */
+  boolean hasLegacyFormat() {
+    return patch.formatVersion() <= HistoryRecord.LEGACY_EXCEPTION_VERSION;
   }
 
   Patch getPatch() {

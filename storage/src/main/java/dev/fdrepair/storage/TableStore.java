@@ -18,6 +18,7 @@ import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -512,6 +513,11 @@ public final class TableStore implements AutoCloseable {
    * for {@code key}. It reads files, so it belongs in a task.
    */
   public Iterator<RewriteLog> findLogsOfRow(List<Value> key, long firstOperationId) {
+    return findLogsOfRows(List.of(key), firstOperationId);
+  }
+
+  /** Like {@link #findLogsOfRow}, for any of {@code keys}. It includes all unarchived logs. */
+  public Iterator<RewriteLog> findLogsOfRows(Collection<List<Value>> keys, long firstOperationId) {
     LogArchive archive;
     long firstId;
     List<Long> unarchivedIds;
@@ -522,7 +528,7 @@ public final class TableStore implements AutoCloseable {
     }
     return Iterators.mergeSorted(
         List.of(
-            archive.findCandidates(createKey(key), firstId),
+            archive.findCandidates(keys.stream().map(this::createKey).toList(), firstId),
             unarchivedIds.stream().flatMap(id -> findRewriteLog(id).stream()).iterator()),
         Comparator.comparingLong(RewriteLog::getOperationId));
   }

@@ -158,7 +158,11 @@ class ExceptionOverlayTest {
     RewriteLog log = fixture.store.findRewriteLog(fixture.runPass(CITY, "Boston")).orElseThrow();
     long rejectId = fixture.addMarker();
     UndoPatch patch =
-        new ReviewPatches(fixture.files, List.of(log.getDecisionId(0)), _ -> determinants)
+        new ReviewPatches(
+                fixture.files,
+                fixture.store::findLogsOfRows,
+                List.of(log.getDecisionId(0)),
+                _ -> determinants)
             .writeRejection(fixture.store.openBeforePatch(rejectId), log, /* isDryRun= */ false);
     fixture.store.stagePatch(rejectId, patch.fileName());
     return rejectId;

@@ -2,7 +2,9 @@ package dev.fdrepair.storage;
 
 import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Iterators;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
@@ -13,6 +15,7 @@ import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,32 +68,24 @@ class LegacyHistoryRejectTest {
     assertThat(writeRejection(log).restoredCellCount()).isZero();
   }
 
-  /** The history does not show whether the last write preceded the second rewrite. */
-  @Test
-  void repeatedRewriteIsRestoredOnlyThroughItsOwnPass() {
-    RewriteLog firstLog = loadAndRepairRow("99999");
-    RewriteLog secondLog = loadAndRepairRow("99999");
+  @ParameterizedTest
+  @ValueSource(ints = {5, 600})
+  void repeatedRewriteIsRestoredThroughEitherPass(int zipLength) {
+    RewriteLog firstLog = loadAndRepairRow("9".repeat(zipLength));
+    RewriteLog secondLog = loadAndRepairRow("9".repeat(zipLength));
 
-    assertThat(writeRejection(firstLog).skippedCellCount()).isEqualTo(2);
-    assertThat(writeRejection(secondLog).restoredCellCount()).isEqualTo(2);
+    assertCounts(firstLog, 2, 0);
+    assertCounts(secondLog, 2, 0);
   }
 
   @Test
-  void repeatedRewriteIsRestoredThroughTheFirstPass() {
-    RewriteLog firstLog = loadAndRepairRow("99999");
+  void writeThatConfirmsARepeatedRewriteIsKept() {
+    RewriteLog log = loadAndRepairRow("99999");
     var _ = loadAndRepairRow("99999");
-    assertThat(writeRejection(fixture.store.openLive(), firstLog).restoredCellCount())
-        .as("restored cells with the complete history")
-        .isEqualTo(2);
+    fixture.putCell("1", CITY, "Boston");
+    fixture.stagePatch(fixture.addMarker(), CITY, "Salem");
 
-    UndoPatch patch = writeRejection(firstLog);
-
-    expectFailure(
-        "restored cells with the legacy history",
-        () ->
-            assertThat(patch.restoredCellCount())
-                .as("restored cells with the legacy history")
-                .isEqualTo(2));
+    assertCounts(log, 1, 1);
   }
 
   @ParameterizedTest
@@ -104,36 +99,94 @@ class LegacyHistoryRejectTest {
     } else {
       var _ = fixture.runPass(ZIP, "99999");
     }
-    assertThat(writeRejection(fixture.store.openLive(), log).skippedCellCount()).isOne();
 
-    UndoPatch patch = writeRejection(log);
+    assertCounts(log, 0, 1);
+  }
 
-    String description = "skipped cells with the legacy history";
-    expectFailure(description, () -> assertThat(patch.skippedCellCount()).as(description).isOne());
+  @Test
+  void rewriteOfAnUncorrectedDeterminantIsAChangeUntilItIsUndone() {
+    RewriteLog log = repairRowInTwoPasses().getLast();
+
+    long passId = fixture.runPass(ZIP, "10001");
+    assertCounts(log, 0, 1);
+
+    var _ = fixture.runUndo(passId);
+    assertCounts(log, 1, 0);
+  }
+
+  @Test
+  void laterDryRunIsNoChange() {
+    RewriteLog log = repairRowInTwoPasses().getLast();
+
+    fixture.stagePatch(fixture.addMarker(), ZIP, "10001");
+
+    assertCounts(log, 1, 0);
+  }
+
+  @Test
+  void undoOfAnEarlierCorrectionIsAChange() {
+    List<RewriteLog> logs = repairRowInTwoPasses();
+
+    var _ = fixture.runUndo(logs.getFirst().getOperationId());
+
+    assertCounts(logs.getLast(), 0, 1);
   }
 
   @Test
   void repeatedCorrectionOfAnotherPassIsNoChange() {
-    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
-    var _ = fixture.runPass(ZIP, "02134");
-    RewriteLog log = fixture.store.findRewriteLog(fixture.runPass(CITY, "Boston")).orElseThrow();
-    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
-    var _ = fixture.runPass(ZIP, "02134");
-    var patches =
-        new ReviewPatches(
-            fixture.files,
-            List.of(log.getDecisionId(0)),
-            column -> column == CITY ? List.of(ZIP) : List.of());
-    assertThat(
-            patches
-                .writeRejection(fixture.store.openLive(), log, /* isDryRun= */ false)
-                .skippedCellCount())
-        .isZero();
+    RewriteLog log = repairRowInTwoPasses().getLast();
 
-    UndoPatch patch = patches.writeRejection(createLegacySnapshot(), log, /* isDryRun= */ false);
+    var _ = loadRowAndRepairZip();
+
+    assertCounts(log, 0, 0);
+  }
+
+  /** The legacy history and the logs equal those of the next test. */
+  @Test
+  void determinantThatFeedsHaveReplacedIsAChange() {
+    RewriteLog log = repairCityBetweenFeeds("10001");
+
+    assertCounts(log, 0, 1);
+  }
+
+  @Test
+  void twiceRepeatedCorrectionOfAnotherPassIsNoChange() {
+    RewriteLog log = repairCityBetweenFeeds("02134");
+    assertThat(writeCurrentRejection(log).skippedCellCount()).isZero();
+
+    UndoPatch patch = writeRejection(log);
 
     String description = "skipped cells with the legacy history";
     expectFailure(description, () -> assertThat(patch.skippedCellCount()).as(description).isZero());
+  }
+
+  /** Checks the complete history first, as a control. */
+  private void assertCounts(RewriteLog log, long restoredCount, long skippedCount) {
+    assertThat(List.of(writeCurrentRejection(log), writeRejection(log)))
+        .extracting(UndoPatch::restoredCellCount, UndoPatch::skippedCellCount)
+        .containsOnly(tuple(restoredCount, skippedCount));
+  }
+
+  private RewriteLog repairCityBetweenFeeds(String zip) {
+    var _ = loadRowAndRepairZip();
+    fixture.loadRows(List.of(List.of("1", zip, "Bostn")));
+    RewriteLog log = runPass(CITY, "Boston");
+    var _ = loadRowAndRepairZip();
+    var _ = loadRowAndRepairZip();
+    return log;
+  }
+
+  private List<RewriteLog> repairRowInTwoPasses() {
+    return List.of(loadRowAndRepairZip(), runPass(CITY, "Boston"));
+  }
+
+  private RewriteLog loadRowAndRepairZip() {
+    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
+    return runPass(ZIP, "02134");
+  }
+
+  private RewriteLog runPass(int column, String value) {
+    return fixture.store.findRewriteLog(fixture.runPass(column, value)).orElseThrow();
   }
 
   private RewriteLog loadAndRepairRow(String zip) {
@@ -159,13 +212,38 @@ class LegacyHistoryRejectTest {
   }
 
   private UndoPatch writeRejection(RewriteLog log) {
-    return writeRejection(createLegacySnapshot(), log);
+    return writePatch(
+        createLegacySnapshot(),
+        createLegacyLog(log),
+        (keys, firstId) ->
+            Iterators.transform(
+                fixture.store.findLogsOfRows(keys, firstId),
+                LegacyHistoryRejectTest::createLegacyLog));
   }
 
-  private UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log) {
+  private UndoPatch writeCurrentRejection(RewriteLog log) {
+    return writePatch(fixture.store.openLive(), log, fixture.store::findLogsOfRows);
+  }
+
+  private static RewriteLog createLegacyLog(RewriteLog log) {
+    Patch patch = log.getPatch();
+    return new RewriteLog(
+        log.getOperationId(),
+        new Patch(
+            patch.fileName(),
+            patch.segments(),
+            patch.decisionBlocks(),
+            HistoryRecord.LEGACY_EXCEPTION_VERSION),
+        log.getMarkerPosition(),
+        log::getSupersededEntries);
+  }
+
+  private UndoPatch writePatch(
+      TableSnapshot snapshot, RewriteLog log, ReviewPatches.LogFinder logFinder) {
     return new ReviewPatches(
             fixture.files,
-            List.of(log.getDecisionId(0), log.getDecisionId(1)),
+            logFinder,
+            IntStream.range(0, log.getEntryCount()).mapToObj(log::getDecisionId).toList(),
             column -> column == CITY ? List.of(ZIP) : List.of())
         .writeRejection(snapshot, log, /* isDryRun= */ false);
   }

@@ -295,7 +295,9 @@ class RandomHistoryTest {
             .filter(_ -> random.nextBoolean())
             .toList();
     List<Integer> determinants = selectColumns();
-    var patches = new ReviewPatches(fixture.files, decisionIds, _ -> determinants);
+    var patches =
+        new ReviewPatches(
+            fixture.files, fixture.store::findLogsOfRows, decisionIds, _ -> determinants);
     long reviewId = fixture.addMarker();
     TableSnapshot snapshot = fixture.store.openBeforePatch(reviewId);
     UndoPatch patch =

@@ -44,7 +44,7 @@ public record RewriteDigest(List<Long> replacedHashes, boolean isRepeatedLoad) {
   }
 
   /** The hash of a value is odd, so it differs from that of NULL. */
-  private static long hashValue(@Nullable Value value) {
+  public static long hashValue(@Nullable Value value) {
     return value == null ? 0 : Hashes.hashStable(value.getBytes(), 0, value.getLength()) | 1;
   }
 }
