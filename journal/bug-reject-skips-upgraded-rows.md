@@ -11,13 +11,18 @@ After the upgrade, a reject of an old pass gave different results in 7 of 600 ro
    The earlier release skipped it too.
 
 **Fix of case 1.** If the rejected pass rewrote the determinant, it has one of that rewrite's values, and its history shows no new value
-from a client or a load, the position is disregarded. The log has no values for a determinant that the pass did not rewrite, so there
-the position still decides, and the cell is counted as skipped.
+from a client or a load, the position is disregarded.
 
-**Case 2 stays.** The history does not say whether the last write came before the second rewrite, or confirmed it. Equal write and change
-positions looked like a proof, but a confirming write has them too if it ended an exception or superseded a rewrite. Restoring would then
-revert an acknowledged write. The cell is counted as skipped, and a reject of the later pass restores it.
+For a determinant that another pass corrected, `LegacyCellLog` shows that this correction was the last entry before the rejected pass, and
+that no entry precedes the repeated load. The determinant then had its current value at the rejected pass.
 
-**Test.** `LegacyHistoryRejectTest`. Its cases for the first cause failed without the fix.
-`repeatedRewriteIsRestoredThroughTheFirstPass` shows case 2 as an expected failure, with the complete history as its control.
-`ExpectedFailure` is in the module `workload` for that test, because `storage` cannot depend on `testkit`.
+**Fix of case 2.** The history does not say whether the last write came before the second rewrite, or confirmed it. Equal write and change
+positions looked like a proof, but a confirming write has them too if it ended an exception or superseded a rewrite. The first log entry
+after the last write has the written value as its old value, whether or not it was committed, so it decides.
+
+**Open, because the fact is not stored.** If feeds have repeated another pass's correction twice, the history has evicted the determinant's
+value at the rejected pass. A load of another value just before that pass leaves the same history and the same logs, and there the cell must
+be skipped. So both are skipped and counted. A replaced value of over 512 bytes evicts it after one feed.
+
+**Test.** `LegacyHistoryRejectTest`. `determinantThatFeedsHaveReplacedIsAChange` and the expected failure
+`twiceRepeatedCorrectionOfAnotherPassIsNoChange` are the two indistinguishable sequences.

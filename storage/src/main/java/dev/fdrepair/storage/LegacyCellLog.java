@@ -112,10 +112,13 @@ final class LegacyCellLog {
         && Objects.equals(history.changes().get(1).oldValue(), value);
   }
 
-  /** Whether the last write by a client or a load is known to have written {@code value}. */
+  /** Whether the last write by a client or a load wrote {@code value}, and confirmed no rewrite. */
   boolean isLastWrittenValue(@Nullable Value value) {
     return firstEntryAfterWrite != null
-        && firstEntryAfterWrite.oldHash == RewriteDigest.hashValue(value);
+        && firstEntryAfterWrite.oldHash == RewriteDigest.hashValue(value)
+        && row.getCellHistory(column).changes().stream()
+            .noneMatch(change ->
+                change.origin().isMadeByPass() && Objects.equals(change.newValue(), value));
   }
 
   private boolean isInHistory(Transition rewrite) {

@@ -115,6 +115,15 @@ class LegacyHistoryRejectTest {
   }
 
   @Test
+  void writeThatConfirmsARevertingPassIsNoRepeatedLoad() {
+    RewriteLog log = loadAndRepairRow("99999");
+    var _ = fixture.runPass(CITY, "Bostn");
+    var _ = loadAndRepairRow("99999");
+
+    assertCounts(log, 1, 1);
+  }
+
+  @Test
   void laterDryRunIsNoChange() {
     RewriteLog log = repairRowInTwoPasses().getLast();
 
