@@ -145,6 +145,7 @@ class MixedDirectoryProcessTest {
     for (Path stateDirectory : List.of(backupDirectory, dataDirectory)) {
       Files.delete(findMarkerFile(stateDirectory));
       Files.delete(stateDirectory.resolve("start-history"));
+      Files.delete(stateDirectory.resolve("start-history.copy"));
       writeEarlierFormatVersion(stateDirectory);
     }
     copyTopLevelFiles(backupDirectory, dataDirectory);
@@ -157,7 +158,30 @@ class MixedDirectoryProcessTest {
     Files.writeString(backupDirectory.resolve("start-history"), "corrupt");
     copyTopLevelFiles(backupDirectory, dataDirectory);
 
-    expectFailure(NO_REFUSAL, this::assertRefusal);
+    assertRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"start-history", "start-history.copy", "start-history*"})
+  void refreshedBackupWithACorruptHistoryStarts(String fileGlob) throws IOException {
+    copyTopLevelFiles(dataDirectory, backupDirectory);
+    try (var files = Files.newDirectoryStream(backupDirectory, fileGlob)) {
+      for (Path file : files) {
+        Files.writeString(file, "corrupt");
+      }
+    }
+    copyTopLevelFiles(backupDirectory, dataDirectory);
+
+    assertThatCode(this::runNode).doesNotThrowAnyException();
+  }
+
+  @Test
+  void temporaryMarkerOfACrashedStartIsDeleted() throws IOException {
+    Path temporaryFile = Files.createFile(dataDirectory.resolve("started-1.tmp"));
+
+    runNode();
+
+    assertThat(temporaryFile).doesNotExist();
   }
 
   @Test

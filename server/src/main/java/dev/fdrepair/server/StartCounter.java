@@ -41,12 +41,17 @@ final class StartCounter {
 
   private final Disk disk;
   private final Path directory;
-  private final FrameFile historyFile;
+
+  /** The second file is a copy, which is read only if the first is missing or corrupt. */
+  private final List<FrameFile> historyFiles;
 
   StartCounter(Disk disk, Path dataDirectory) {
     this.disk = disk;
     this.directory = dataDirectory;
-    this.historyFile = new FrameFile(disk, dataDirectory.resolve(HISTORY_FILE));
+    this.historyFiles =
+        Stream.of(HISTORY_FILE, HISTORY_FILE + ".copy")
+            .map(name -> new FrameFile(disk, dataDirectory.resolve(name)))
+            .toList();
   }
 
   /** Throws INVALID_INPUT if a marker contradicts the history or {@code formatVersion}. */
@@ -94,8 +99,9 @@ final class StartCounter {
               .reduce(scheduler.getCurrentTimeMillis(), Math::max);
       history.add(startNumber);
       writeHistory(history);
+      List<String> obsoleteNames = listMarkerFileNames();
       new FrameFile(disk, getMarkerFile(startNumber)).writeMessage(Empty.getDefaultInstance());
-      markers.forEach(marker -> disk.deleteRecursively(getMarkerFile(marker)));
+      obsoleteNames.forEach(name -> disk.deleteRecursively(directory.resolve(name)));
       return true;
     } catch (FdRepairException | UncheckedIOException failure) {
       LOGGER
@@ -105,9 +111,11 @@ final class StartCounter {
     }
   }
 
-  /** Returns the start numbers in ascending order, or none if the file is missing or corrupt. */
+  /** Returns the start numbers in ascending order, or none if no file is readable. */
   private List<Long> readHistory() {
-    return historyFile.readRecoverableMessage(ListValue.parser()).stream()
+    return historyFiles.stream()
+        .flatMap(file -> file.readRecoverableMessage(ListValue.parser()).stream())
+        .limit(1)
         .flatMap(list -> list.getValuesList().stream())
         .map(value -> (long) value.getNumberValue())
         .toList();
@@ -118,12 +126,18 @@ final class StartCounter {
     history.stream()
         .skip(Math.max(0, history.size() - MAX_HISTORY_LENGTH))
         .forEach(number -> list.addValuesBuilder().setNumberValue(number.doubleValue()));
-    historyFile.writeMessage(list.build());
+    historyFiles.forEach(file -> file.writeMessage(list.build()));
+  }
+
+  /** Includes the temporary file that a crash during the write of a marker leaves. */
+  private List<String> listMarkerFileNames() {
+    return disk.listDirectory(directory).stream()
+        .filter(name -> name.startsWith(MARKER_PREFIX))
+        .toList();
   }
 
   private List<Long> listMarkers() {
-    return disk.listDirectory(directory).stream()
-        .filter(name -> name.startsWith(MARKER_PREFIX))
+    return listMarkerFileNames().stream()
         .flatMap(name -> Stream.ofNullable(Longs.tryParse(name.substring(MARKER_PREFIX.length()))))
         .toList();
   }
