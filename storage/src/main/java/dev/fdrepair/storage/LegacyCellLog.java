@@ -75,7 +75,8 @@ final class LegacyCellLog {
     }
     if (!isUndo) {
       laterRewrites.add(transition);
-    } else if (!laterRewrites.remove(new Transition(transition.newHash, transition.oldHash))) {
+    } else if (!laterRewrites.remove(
+        new Transition(/* oldHash= */ transition.newHash, /* newHash= */ transition.oldHash))) {
       isEarlierRewriteUndone = true;
       markerRewrite = null;
     }
