@@ -17,11 +17,12 @@ know which of them were committed, so a rewrite counts only if the cell's histor
 | Compare the change's time with the pass's | The shard lacks the time of a legacy pass, a spread edit has the edit's time, and an undo leaves no change. |
 
 **Result.** About 31,600 random sequences of passes, dry runs, undos, loads and edits on one row were rejected with the legacy and the
-complete history. Cells that should be skipped were restored or marked in 3,520 sequences before the fix, and the fix corrected 3,460.
-In the sampled rest, the determinant has returned to one of the two values that the rejected pass judged, and the history has evicted
+complete history. Cells that should be skipped were restored or marked in 3,520 sequences before the fix, and in 46 after it, of which 4 are new.
+These stay open. In the sampled ones, the determinant has returned to one of the two values that the rejected pass judged, and the history has evicted
 the change in between or has no position for it.
 
 **Cost.** A reject of a legacy pass reads the logs of the rows that have changed since. In 57 of the sequences it newly skips a cell,
 for example because a later dry run proposed a rewrite that the history has from an earlier pass.
 
-**Tests.** `LegacyHistoryRejectTest`, with the complete history as the control of each case.
+**Tests.** `LegacyHistoryRejectTest`, with the complete history as the control of each case. The expected failures
+`editThatAPassCorrectedBeforeAFeedIsAChange` and `dryRunThatProposesAnEarlierCorrectionIsNoChange` show what is open.

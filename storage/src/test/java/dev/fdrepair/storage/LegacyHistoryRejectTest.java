@@ -161,12 +161,38 @@ class LegacyHistoryRejectTest {
   @Test
   void twiceRepeatedCorrectionOfAnotherPassIsNoChange() {
     RewriteLog log = repairCityBetweenFeeds("02134");
-    assertThat(writeCurrentRejection(log).skippedCellCount()).isZero();
 
+    expectWrongLegacySkipCount(log, 0);
+  }
+
+  @Test
+  void editThatAPassCorrectedBeforeAFeedIsAChange() {
+    RewriteLog log = loadAndRepairRow("99999");
+    fixture.putCell("1", ZIP, "99999");
+    var _ = fixture.runPass(ZIP, "02134");
+    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
+
+    expectWrongLegacySkipCount(log, 1);
+  }
+
+  @Test
+  void dryRunThatProposesAnEarlierCorrectionIsNoChange() {
+    var _ = loadRowAndRepairZip();
+    fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
+    RewriteLog log = runPass(CITY, "Boston");
+    var _ = fixture.runUndo(log.getOperationId());
+    fixture.stagePatch(fixture.addMarker(), ZIP, "02134");
+
+    expectWrongLegacySkipCount(log, 0);
+  }
+
+  private void expectWrongLegacySkipCount(RewriteLog log, long expectedCount) {
+    assertThat(writeCurrentRejection(log).skippedCellCount()).isEqualTo(expectedCount);
     UndoPatch patch = writeRejection(log);
-
     String description = "skipped cells with the legacy history";
-    expectFailure(description, () -> assertThat(patch.skippedCellCount()).as(description).isZero());
+    expectFailure(
+        description,
+        () -> assertThat(patch.skippedCellCount()).as(description).isEqualTo(expectedCount));
   }
 
   /** Checks the complete history first, as a control. */
