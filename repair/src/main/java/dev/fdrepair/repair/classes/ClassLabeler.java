@@ -8,7 +8,9 @@ import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,7 @@ final class ClassLabeler {
 
   @FunctionalInterface
   private interface RangeAction {
-    void processRange(KeyFunction keyFunction, int range, MemoryAccount keyMemory);
+    void processRange(KeyFunction keyFunction, MemoryAccount keyMemory);
   }
 
   /** Keys are processed in {@code rangeCount} hash ranges, which is equal on all workers. */
@@ -53,24 +55,31 @@ final class ClassLabeler {
   /** Returns a label for each cell. Labels are equal across workers exactly within a component. */
   long[] computeLabels(List<KeyFunction> keyFunctions) {
     forEachRange(
-        keyFunctions,
-        (keyFunction, range, keyMemory) -> visitKeys(keyFunction, range, keyMemory, (_, _) -> {}));
+        keyFunctions, (keyFunction, keyMemory) -> visitKeys(keyFunction, keyMemory, (_, _) -> {}));
     var contraction =
         new StarContraction(exchange, cellCount, StarContraction.DEFAULT_MAX_GATHERED_EDGES);
     forEachRange(
-        keyFunctions,
-        (keyFunction, range, keyMemory) -> linkWorkers(keyFunction, range, keyMemory, contraction));
+        keyFunctions, (keyFunction, keyMemory) -> linkWorkers(keyFunction, keyMemory, contraction));
     long[] rootLabels = contraction.computeLabels();
     return IntStream.range(0, cellCount)
         .mapToLong(cell -> rootLabels[localClasses.findRoot(cell)])
         .toArray();
   }
 
+  /** Passes {@code action} one key function per range, which reads only the keys of that range. */
   private void forEachRange(List<KeyFunction> keyFunctions, RangeAction action) {
     for (KeyFunction keyFunction : keyFunctions) {
-      for (int range = 0; range < rangeCount; range++) {
+      int[] rangesByCell = new int[cellCount];
+      if (rangeCount > 1) {
+        Arrays.setAll(
+            rangesByCell,
+            cell -> Math.floorMod(Objects.hashCode(keyFunction.getKey(cell)), rangeCount));
+      }
+      for (int index = 0; index < rangeCount; index++) {
+        int range = index;
         try (MemoryAccount keyMemory = memory.openChild()) {
-          action.processRange(keyFunction, range, keyMemory);
+          action.processRange(
+              cell -> rangesByCell[cell] == range ? keyFunction.getKey(cell) : null, keyMemory);
         }
       }
     }
@@ -78,15 +87,12 @@ final class ClassLabeler {
 
   /** Unites the local cells of each key in the range, and reports each key's first cell. */
   private void visitKeys(
-      KeyFunction keyFunction,
-      int range,
-      MemoryAccount keyMemory,
-      ObjIntConsumer<Value> firstCellListener) {
+      KeyFunction keyFunction, MemoryAccount keyMemory, ObjIntConsumer<Value> firstCellListener) {
     var firstCells = new Object2IntOpenHashMap<Value>();
     firstCells.defaultReturnValue(ABSENT);
     for (int cell = 0; cell < cellCount; cell++) {
       Value key = keyFunction.getKey(cell);
-      if (key == null || Math.floorMod(key.hashCode(), rangeCount) != range) {
+      if (key == null) {
         continue;
       }
       int firstCell = firstCells.putIfAbsent(key, cell);
@@ -101,11 +107,10 @@ final class ClassLabeler {
 
   /** Each key's owner adds edges between the local components that hold the key. */
   private void linkWorkers(
-      KeyFunction keyFunction, int range, MemoryAccount keyMemory, StarContraction contraction) {
+      KeyFunction keyFunction, MemoryAccount keyMemory, StarContraction contraction) {
     var outbox = new Outbox(exchange);
     visitKeys(
         keyFunction,
-        range,
         keyMemory,
         (key, cell) -> {
           MessageWriter writer = outbox.getWriter(Reduction.getOwner(key, exchange));

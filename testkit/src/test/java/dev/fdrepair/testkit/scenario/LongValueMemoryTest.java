@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One group with long values has the same rewrites under a small and a large memory budget. */
+/** Groups with long values have the same rewrites under a small and a large memory budget. */
 class LongValueMemoryTest {
   private static final long LARGE_HEAP_BYTES = 16L << 30;
 
@@ -50,6 +50,25 @@ class LongValueMemoryTest {
     assertThat(hashRewrites(nodeCount, 24 << 20, rows, rules, Policy.GUARDED))
         .hasSize(298)
         .isEqualTo(hashRewrites(1, LARGE_HEAP_BYTES, rows, rules, Policy.GUARDED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void mergeRepairsManyGroupsOfLongValues(int nodeCount) {
+    List<List<String>> rows =
+        IntStream.range(0, 300)
+            .mapToObj(row ->
+                List.of(
+                    "" + row,
+                    "key" + row / 3,
+                    row % 3 == 0 ? "wrong" : row / 3 + "x".repeat(100_000),
+                    "1"))
+            .toList();
+    String rules = "k -> v";
+
+    assertThat(hashRewrites(nodeCount, 24 << 20, rows, rules, Policy.MERGE))
+        .hasSize(100)
+        .isEqualTo(hashRewrites(1, LARGE_HEAP_BYTES, rows, rules, Policy.MERGE));
   }
 
   /** Runs a pass, and returns the sorted hashes of its log's rows. */
