@@ -338,7 +338,7 @@ class SmallHeapProcessTest {
   }
 
   @Test
-  void passWhoseSampleExceedsTheHeapAborts() {
+  void passWhoseSampleExceedsTheHeapCommits() {
     List<String> columns = IntStream.range(0, 400).mapToObj(index -> "c" + index).toList();
     String padding = "x".repeat(200);
     List<List<String>> rows =
@@ -362,7 +362,44 @@ class SmallHeapProcessTest {
             .getPassClient()
             .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
 
-    assertThat(pass.getAbortReason()).contains("memory budget");
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(client.getPassClient().verifyTable(TABLE, 0, _ -> {}).getViolations()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1000, 3", "1500, 600, 60"})
+  void passRepairsAWideTableAfterAnUpsertOfAllCells(
+      int dependentCount, int rowCount, int errorInterval) {
+    List<String> columns = IntStream.range(0, 1_600).mapToObj(index -> "c" + index).toList();
+    for (String prefix : List.of("old", "new")) {
+      List<List<String>> rows = new ArrayList<>();
+      for (int id = 0; id < rowCount; id++) {
+        List<String> row = new ArrayList<>(Collections.nCopies(columns.size(), prefix + id / 10));
+        row.set(0, "" + id);
+        row.set(1, "key" + id / 10);
+        if (id % errorInterval == 0) {
+          row.set(2, prefix + "typo" + id);
+        }
+        rows.add(row);
+      }
+      client
+          .getLoader()
+          .loadRows(
+              LoadRequest.of(TABLE, List.of("c0"), List.of()),
+              new ListRowSource(columns, rows),
+              _ -> {});
+    }
+    client
+        .getAdminClient()
+        .setRules(TABLE, "c1 -> " + String.join(", ", columns.subList(2, 2 + dependentCount)));
+
+    Pass pass =
+        client
+            .getPassClient()
+            .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(client.getPassClient().verifyTable(TABLE, 0, _ -> {}).getViolations()).isZero();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -34,6 +35,9 @@ record BatchPlan(IntList starts, LongList byteCounts) {
   private static final int INCLUDED_DISPUTE_COUNT = 3;
 
   private static final long OBJECT_BYTES_PER_DISPUTE = 700;
+
+  /** The estimates per entry cover so many bytes of a row's cell references and histories. */
+  private static final long INCLUDED_ROW_BYTES = 600;
 
   /** A cell is in the row, in the summary of its group and in a side of its dispute. */
   private static final long CELL_COPY_COUNT = 3;
@@ -87,14 +91,17 @@ record BatchPlan(IntList starts, LongList byteCounts) {
       long objectBytesPerEntry) {
     int sampleSize = Math.min(entryCount, MAX_SAMPLED_ROW_COUNT);
     long cellBytes = 0;
+    long rowBytes = 0;
     for (long index = 0; index < sampleSize; index++) {
       int entry = (int) (index * entryCount / sampleSize);
+      rowBytes += estimateRowBytes(context.rules(), rowsByEntry.applyAsInt(entry));
       cellBytes +=
           Math.max(
               countCellBytes(context.rules(), rowsByEntry.applyAsInt(entry)),
               countValueBytes(groupsByEntry.apply(entry).summary()));
     }
     long copiedCellBytes = CELL_COPY_COUNT * cellBytes / Math.max(1, sampleSize);
+    long extraRowBytes = Math.max(0, rowBytes / Math.max(1, sampleSize) - INCLUDED_ROW_BYTES);
     long maxBatchBytes = Math.max(MIN_BATCH_BYTES, context.getBatchBytes());
     var plan = new BatchPlan(IntArrayList.of(0), new LongArrayList());
     for (int end = 0; end < entryCount; ) {
@@ -110,6 +117,9 @@ record BatchPlan(IntList starts, LongList byteCounts) {
         long summaryBytes = group.countSummaryBytes();
         if (summaryBytes > MAX_UNMEASURED_SUMMARY_BYTES && measuredGroups.add(group)) {
           maxCopyBytes += SUMMARY_COPY_COUNT * summaryBytes;
+        }
+        if (end == 0 || rowsByEntry.applyAsInt(end) != rowsByEntry.applyAsInt(end - 1)) {
+          batchBytes += extraRowBytes;
         }
         int extraCount =
             Math.max(0, disputeCountsByEntry.applyAsInt(end++) - INCLUDED_DISPUTE_COUNT);
@@ -135,6 +145,15 @@ record BatchPlan(IntList starts, LongList byteCounts) {
 
   long getByteCount(int batch) {
     return batch < getBatchCount() ? byteCounts.getLong(batch) : 0;
+  }
+
+  /** A row has a reference per column, and the histories of its cells under a rule. */
+  private static long estimateRowBytes(RuleIndex rules, int row) {
+    return (long) Integer.BYTES * rules.getColumnCount()
+        + rules.getTable().getSnapshot().getHistory(row).cellsByColumn().entrySet().stream()
+            .filter(cell -> rules.isUnderRule(cell.getKey()))
+            .mapToLong(cell -> RowTimeline.estimateHeapBytes(cell.getValue()))
+            .sum();
   }
 
   private static int countValueBytes(GroupSummary summary) {

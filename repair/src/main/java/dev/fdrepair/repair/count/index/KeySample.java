@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ final class KeySample {
 
   static final int MIN_SPLIT_VARIANT_COUNT = 6;
   private static final int FREQUENT_KEY_SIZE = 3;
+
+  /** The hashers of all tasks take at most this fraction of the available memory. */
+  private static final int HASHER_MEMORY_DIVISOR = 4;
 
   private static final Reduction<Counts> SUM =
       new Reduction<>(new RecordCodec<>(Counts::writeTo, Counts::readFrom), Counts::addCounts);
@@ -92,12 +96,19 @@ final class KeySample {
   /** Returns the statistics of each of {@code groupings}. A collective call of two rounds. */
   Map<Grouping, KeyStatistics> estimateStatistics(List<Grouping> groupings) {
     Sources sources = drawRows();
+    List<Sources.Range> ranges = sources.listRanges(Integer.MAX_VALUE);
     List<List<LongArrayList>> tuplesByBatch =
-        context
-            .scheduler()
-            .mapInParallel(
-                sources.listRanges(Integer.MAX_VALUE),
-                range -> hashSample(sources, range, groupings));
+        new ArrayList<>(Collections.nCopies(ranges.size(), List.of()));
+    long taskBytes =
+        Math.max(1, new RowHasher(context, sources, groupings, 1).estimateBlockBytes());
+    long availableBytes =
+        context.exchange().getMemory().getAvailableBytes() / HASHER_MEMORY_DIVISOR;
+    context
+        .scheduler()
+        .runInParallel(
+            ranges.size(),
+            Math.clamp(availableBytes / taskBytes, 1, Integer.MAX_VALUE),
+            index -> tuplesByBatch.set(index, hashSample(sources, ranges.get(index), groupings)));
     List<Channel> channels =
         context
             .scheduler()

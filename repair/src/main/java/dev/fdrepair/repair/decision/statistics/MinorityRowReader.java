@@ -9,6 +9,7 @@ import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
+import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -129,6 +130,7 @@ public final class MinorityRowReader {
           List<CellChange> changes = cell.changes();
           if (!changes.isEmpty()) {
             cacheValue(row, column, changes.getFirst().newValue());
+            chunkBytes += RowTimeline.estimateHeapBytes(cell);
           }
         });
   }

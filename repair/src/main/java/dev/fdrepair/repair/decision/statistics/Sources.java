@@ -39,7 +39,7 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
   static List<Sources> listCandidates(RuleIndex rules, TableSample sample) {
     return IntStream.range(0, rules.getColumnCount())
         .filter(column -> rules.getDeterminantsOf(column).length == 0)
-        .mapToObj(column -> createCandidate(column, sample.getModel(column).getSampledValues()))
+        .mapToObj(column -> createCandidate(column, sample.countValues(column)))
         .filter(candidate -> candidate.values.size() > 1)
         .toList();
   }

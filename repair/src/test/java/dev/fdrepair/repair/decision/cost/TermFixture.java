@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RewriteReason;
@@ -26,6 +27,7 @@ import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
@@ -94,7 +96,13 @@ public final class TermFixture {
       return new InMemoryCluster(scheduler, 1)
           .runJob(exchange -> {
             TableSample drawn =
-                TableSample.drawSample(table, exchange, rowCount, 1, _ -> new BitSet());
+                TableSample.drawSample(
+                    table,
+                    exchange,
+                    new SlabPool(Long.MAX_VALUE, exchange.getMemory(), ScratchSpace.HEAP),
+                    rowCount,
+                    1,
+                    _ -> new BitSet());
             var minorities =
                 new MinorityCells(rules, List.of(), scheduler, MemoryAccount.createUnlimited());
             return new Models(
