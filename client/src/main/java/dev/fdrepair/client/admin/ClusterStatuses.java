@@ -36,6 +36,11 @@ public final class ClusterStatuses {
     IntStream.range(0, shardMap.getShardCount())
         .filter(shard -> !leaderByGroup.containsKey(shard))
         .forEach(cluster::addLeaderlessShards);
+    for (NodeStatus.Builder node : cluster.getNodesBuilderList()) {
+      node.getReplicasBuilderList().stream()
+          .filter(replica -> !replica.getActive() && !leaderByGroup.containsKey(replica.getGroup()))
+          .forEach(replica -> appendDownNodes(replica, shardMap, nodes));
+    }
     return cluster
         .setShardCount(shardMap.getShardCount())
         .setControllerLeader(leaderByGroup.getOrDefault(ShardMap.CONTROLLER_GROUP, NO_LEADER))
@@ -45,6 +50,23 @@ public final class ClusterStatuses {
                 && cluster.getNodesList().stream()
                     .allMatch(node -> node.getState() == NodeStatus.State.UP))
         .build();
+  }
+
+  /**
+   * Names the nodes that are down and have a replica of the leaderless group of {@code replica}.
+   */
+  private static void appendDownNodes(
+      ReplicaStatus.Builder replica, ShardMap shardMap, List<NodeStatus> nodes) {
+    List<Integer> downNodes =
+        shardMap.getReplicas(replica.getGroup()).stream()
+            .filter(nodeId -> nodes.get(nodeId).getState() == NodeStatus.State.DOWN)
+            .sorted()
+            .toList();
+    if (!downNodes.isEmpty()) {
+      replica.setDetail(
+          "%s; the group has no leader, and its nodes %s are down"
+              .formatted(replica.getDetail(), downNodes));
+    }
   }
 
   /** A node with a new disk does not know at first which replicas have been moved to it. */
