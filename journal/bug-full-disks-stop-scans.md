@@ -24,5 +24,10 @@ heap's size, and the network needs its share. A complete fix needs scans that re
 `OverflowLimitTest` is an expected failure.
 
 The limit is reached well below half of the heap in CSV bytes. The tester of this fix saw scans fail after upserts of 40 MiB with 128 MiB heaps and
-69 MiB with 256 MiB heaps, while 24 MiB with 128 MiB heaps worked. The handover had put 5 to 7 of 7 leaders on one node. By the code, the count also
-includes results that await garbage collection, and a segment's largest column twice. No fix of the count has been tried.
+69 MiB with 256 MiB heaps, while 24 MiB with 128 MiB heaps worked. The handover had put 5 to 7 of 7 leaders on one node. The count also included
+results that awaited garbage collection, and a builder's heap estimate, which has a segment's largest column twice.
+
+It now has each result's encoded size. At the limit, `OverflowMemory` requests a collection and counts again, because nothing else frees
+such memory on an idle node. The pause between two requests is 50 times the last collection's duration. On a heap with the serial collector
+that is a full collection. A merged row still has the replaced values of up to 512 bytes, so it can take over twice its size in the upsert.
+The test is `OverflowLimitTest.limitCountsOnlyTheEncodedBytesOfReachableMerges`.

@@ -174,7 +174,10 @@ final class LayerMerger {
     return inMemoryCapacity >= 0
         ? inMemory.get()
         : files.storeTemporarily(
-            section.byteSize(), inMemory, () -> writeDelta(segment, reference, section));
+            section.byteSize(),
+            inMemory,
+            section::byteSize,
+            () -> writeDelta(segment, reference, section));
   }
 
   private SegmentDelta writeDelta(
@@ -197,6 +200,7 @@ final class LayerMerger {
         : files.storeTemporarily(
             builder.estimateHeapBytes(),
             inMemory,
+            builder::getEncodedByteCount,
             () ->
                 BaseSegment.writeTemporarily(
                     files, createTemporaryName(FileKind.SEGMENT), builder));

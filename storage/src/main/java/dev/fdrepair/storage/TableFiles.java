@@ -23,6 +23,7 @@ import dev.fdrepair.storage.segment.SegmentLayout;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -144,16 +145,20 @@ public final class TableFiles {
    * Returns a result of about {@code byteCount} that need not be durable. It is in memory if the
    * disk is nearly full, because reads must go on, and while half of the heap's size, at most 2
    * GiB, holds all such results.
+   *
+   * @param inMemoryByteCount returns the size of the result of {@code inMemory}
    */
-  <T> T storeTemporarily(long byteCount, Supplier<T> inMemory, Supplier<T> inFile) {
+  <T> T storeTemporarily(
+      long byteCount, Supplier<T> inMemory, LongSupplier inMemoryByteCount, Supplier<T> inFile) {
     OverflowMemory memory = reclaimer.getOverflowMemory();
     if (!DiskReserve.isNearlyFull(environment.disk().getUsableBytes(directory) - byteCount)
-        || memory.getByteCount() + byteCount
-            > MAX_OVERFLOW_BUILDER_COUNT * limits.otherSegments().maxHeapBytes()) {
+        || !memory.tryReclaimMemory(
+            MAX_OVERFLOW_BUILDER_COUNT * limits.otherSegments().maxHeapBytes() - byteCount,
+            getScheduler())) {
       return inFile.get();
     }
     T result = inMemory.get();
-    memory.addOwner(result, byteCount);
+    memory.addOwner(result, inMemoryByteCount.getAsLong());
     return result;
   }
 

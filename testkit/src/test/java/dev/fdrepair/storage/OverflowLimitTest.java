@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.fdrepair.core.Schema;
@@ -10,41 +11,84 @@ import dev.fdrepair.storage.segment.SegmentLimits;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverflowLimitTest {
   private static final Path DIRECTORY = Path.of("/shard");
   private static final Schema SCHEMA = Schema.of(List.of("id", "note"), List.of("id"), List.of());
 
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedDisk disk = simulation.createDisk();
+
+  @AfterEach
+  void closeSimulation() {
+    simulation.close();
+  }
+
   @Test
   void scanOnAFullDiskMergesAnUpsertThatExceedsTheMemory() {
-    try (var simulation = new Simulation(1)) {
-      SimulatedDisk disk = simulation.createDisk();
-      disk.mount().createDirectories(DIRECTORY);
-      var limits = new SegmentLimits(1_000, 8 << 10);
-      var files =
-          new TableFiles(
-              simulation.startProcess(0, disk).getEnvironment(),
-              DIRECTORY,
-              SCHEMA,
-              new StorageLimits(limits, limits, 100, 1 << 14));
-      LayerStack layers =
-          LayerStack.EMPTY.withOverlay(writeLoad(files, 1)).withOverlay(writeLoad(files, 2));
+    TableFiles files = createFiles(8 << 10);
+    LayerStack layers = writeUpsert(files, 400);
 
-      disk.setCapacityBytes(disk.getUsedBytes() + (60 << 20));
+    fillDisk();
 
-      expectFailure(
-          "reserved for the Raft logs",
-          () -> assertThatCode(() -> layers.mergeLayers(files)).doesNotThrowAnyException());
+    expectFailure(
+        "reserved for the Raft logs",
+        () -> assertThatCode(() -> layers.mergeLayers(files)).doesNotThrowAnyException());
+  }
+
+  /** The limit is 25 builders, or 1,300 KiB, of which each upsert takes three quarters. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void limitCountsOnlyTheEncodedBytesOfReachableMerges(int upsertCount) {
+    TableFiles files = createFiles(52 << 10);
+    Deque<LayerStack> stacks = new ArrayDeque<>();
+    for (int index = 0; index < upsertCount; index++) {
+      stacks.add(writeUpsert(files, 900));
+    }
+
+    fillDisk();
+
+    while (!stacks.isEmpty()) {
+      assertThat(
+              stacks.remove().mergeLayers(files).segments().stream()
+                  .mapToInt(TableSegment::getLiveRowCount)
+                  .sum())
+          .isEqualTo(900);
     }
   }
 
-  private static Load writeLoad(TableFiles files, int position) {
+  private TableFiles createFiles(int builderBytes) {
+    disk.mount().createDirectories(DIRECTORY);
+    var limits = new SegmentLimits(1_000, builderBytes);
+    return new TableFiles(
+        simulation.startProcess(0, disk).getEnvironment(),
+        DIRECTORY,
+        SCHEMA,
+        new StorageLimits(limits, limits, 100, 1 << 14));
+  }
+
+  private void fillDisk() {
+    disk.setCapacityBytes(disk.getUsedBytes() + (60 << 20));
+  }
+
+  private static LayerStack writeUpsert(TableFiles files, int rowCount) {
+    return LayerStack.EMPTY
+        .withOverlay(writeLoad(files, 1, rowCount))
+        .withOverlay(writeLoad(files, 2, rowCount));
+  }
+
+  private static Load writeLoad(TableFiles files, int position, int rowCount) {
     var options = new LoadOptions(List.of(0, 1), DuplicatePolicy.ERROR, OptionalInt.empty());
     try (var writer = new LoadWriter(files, options, _ -> {})) {
-      for (int row = 100; row < 500; row++) {
+      for (int row = 100; row < 100 + rowCount; row++) {
         byte[] cells = (row + Integer.toString(position).repeat(1_000)).getBytes(UTF_8);
         writer.addRow(cells, new int[] {0, 0}, new int[] {3, cells.length}, row);
       }

@@ -55,6 +55,7 @@ public final class SegmentBuilder {
   private int codedKeyRowCount = NOT_CODED;
   private int measuredRowCount;
   private long measuredHeapBytes;
+  private long encodedByteCount;
 
   public SegmentBuilder(SegmentLayout layout, SegmentLimits limits) {
     this.layout = layout;
@@ -153,9 +154,11 @@ public final class SegmentBuilder {
     List<@Nullable InMemorySection> sections = new ArrayList<>();
     var smallSections = new SectionBuffer();
     var packedOffsets = IntArrayList.of(0);
+    encodedByteCount = 0;
     encodeSections(
         compression,
         section -> {
+          encodedByteCount += section.byteSize();
           boolean isSmall = section.byteSize() < MIN_UNPACKED_SECTION_BYTES;
           if (isSmall) {
             smallSections.appendBytes(
@@ -175,6 +178,11 @@ public final class SegmentBuilder {
               ? packedSections.openReader(offset, packedOffsets.getInt(index + 1) - offset)
               : section.openReader();
         });
+  }
+
+  /** Returns the size of the latest result of {@link #buildInMemory}. */
+  public long getEncodedByteCount() {
+    return encodedByteCount;
   }
 
   private List<CodedColumn> getCodedKeys() {
