@@ -1,0 +1,12 @@
+# `run` replaces a Parquet part's time zone with UTC (open)
+
+**Found by** the tester of the connectors, on the real program.
+
+**Symptom.** The parts of a directory have one zone and the units `us` and `ns`, and the column has a rewrite. The coarser part becomes
+`timestamp[ns, tz=UTC]`, so its local dates change, but not its instants. A single output file keeps the zone. `06095eaa` does the same.
+
+**Cause.** `ParquetRewrite.findArrowField` finds no source field of the common type, and `ArrowSchemas.convertCommonType` always uses UTC.
+
+**Fix.** None was attempted.
+
+**Test.** None.
