@@ -9,4 +9,4 @@ A plain load of one file works. This is a regression: `run` of `06095eaa` accept
 
 **Fix.** None was attempted.
 
-**Test.** None.
+**Test.** `ParquetFileTest.parsesAnArrowSchemaWithADecimal64` is expected to fail.

@@ -9,4 +9,4 @@ pyarrow, pandas and DuckDB read it. `06095eaa` does the same.
 
 **Fix.** None was attempted.
 
-**Test.** None.
+**Test.** `ParquetFileTest.rewrittenPartInSecondsTakesTheFinerUnit` is expected to fail.

@@ -9,4 +9,4 @@ strings. `06095eaa` does the same.
 
 **Fix.** None was attempted.
 
-**Test.** None.
+**Test.** `ParquetFileTest.equalStructsWithAnotherFieldOrderHaveOneText` is expected to fail.

@@ -9,4 +9,4 @@
 
 **Fix.** None was attempted.
 
-**Test.** None.
+**Test.** `ParquetFileTest.rewrittenPartWithACoarserUnitKeepsItsTimeZone` is expected to fail.

@@ -2,8 +2,10 @@ package dev.fdrepair.cli.file;
 
 import static dev.fdrepair.cli.file.FileRows.createRow;
 import static dev.fdrepair.cli.file.FileRows.readRows;
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.load.RowBuilder;
@@ -509,6 +511,87 @@ class ParquetFileTest {
         .getBitWidth();
   }
 
+  @Test
+  void equalStructsWithAnotherFieldOrderHaveOneText() throws SQLException, IOException {
+    Files.move(
+        writeWithDuckDb("SELECT {x: 1, y: 2} AS v", "snappy"), directory.resolve("a.parquet"));
+    writeWithDuckDb("SELECT {y: 2, x: 1} AS v", "snappy");
+
+    List<List<String>> rows = readRows(directory);
+
+    expectFailure("{\"y\":2,\"x\":1}", () -> assertThat(rows.get(2)).isEqualTo(rows.get(1)));
+  }
+
+  @Test
+  void rewrittenPartWithACoarserUnitKeepsItsTimeZone() throws SQLException, IOException {
+    writeArrowPart(
+        "a.parquet",
+        "1 AS v",
+        Field.nullable("v", new ArrowType.Int(32, true)),
+        Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "Asia/Tokyo")));
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { optional int32 v; optional int64 t (TIMESTAMP(NANOS,true)); }");
+    try (var writer = createParquetWriter(directory.resolve("b.parquet"), schema)) {
+      writer.start();
+      writer.end(Map.of());
+    }
+
+    ArrowType.Timestamp type = rewriteTimestampsOfFirstPart(1);
+
+    expectFailure("but was: \"UTC\"", () -> assertThat(type.getTimezone()).isEqualTo("Asia/Tokyo"));
+  }
+
+  @Test
+  void rewrittenPartInSecondsTakesTheFinerUnit() throws SQLException, IOException {
+    for (TimeUnit unit : List.of(TimeUnit.SECOND, TimeUnit.MILLISECOND)) {
+      writeArrowPart(
+          unit.getFlatbufID() + ".parquet",
+          "'2026-01-02'::TIMESTAMP_MS AS v",
+          Field.nullable("v", new ArrowType.Timestamp(unit, null)),
+          Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC")));
+    }
+
+    ArrowType.Timestamp type = rewriteTimestampsOfFirstPart(0);
+
+    expectFailure(
+        "but was: SECOND", () -> assertThat(type.getUnit()).isEqualTo(TimeUnit.MILLISECOND));
+  }
+
+  @Test
+  void parsesAnArrowSchemaWithADecimal64() {
+    String schema =
+        ArrowSchemas.encodeSchema(
+            List.of(Field.nullable("v", new ArrowType.Decimal(9, 2, 64))), Map.of());
+
+    expectFailure(
+        "ARROW:schema cannot be read",
+        () ->
+            assertThatCode(() -> ArrowSchemas.parseFields(directory, schema))
+                .doesNotThrowAnyException());
+  }
+
+  /** Returns the Arrow type that {@code column} has in the first file of an output directory. */
+  private ArrowType.Timestamp rewriteTimestampsOfFirstPart(int column) throws IOException {
+    var input = new InputFiles(List.of(directory), CsvOptions.DEFAULT);
+    Path output = directory.resolve("output.parquet");
+    rewriteSplits(input, List.of(0), 1, output, Set.of(column));
+    return (ArrowType.Timestamp)
+        ParquetFile.openFile(output).findArrowField(column).orElseThrow().getType();
+  }
+
+  private static ParquetFileWriter createParquetWriter(Path file, MessageType schema)
+      throws IOException {
+    return new ParquetFileWriter(
+        new LocalOutputFile(file),
+        schema,
+        ParquetFileWriter.Mode.CREATE,
+        1024,
+        0,
+        null,
+        ParquetProperties.builder().build());
+  }
+
   private void writeArrowPart(String name, String columns, Field... fields)
       throws SQLException, IOException {
     String options =
@@ -554,15 +637,7 @@ class ParquetFileTest {
   void skipsAnEmptyPage() throws IOException {
     Path file = directory.resolve("part-0");
     MessageType schema = MessageTypeParser.parseMessageType("message m { required int32 id; }");
-    try (var writer =
-        new ParquetFileWriter(
-            new LocalOutputFile(file),
-            schema,
-            ParquetFileWriter.Mode.CREATE,
-            1024,
-            0,
-            null,
-            ParquetProperties.builder().build())) {
+    try (var writer = createParquetWriter(file, schema)) {
       writer.start();
       writer.startBlock(1);
       writer.startColumn(schema.getColumns().getFirst(), 1, CompressionCodecName.UNCOMPRESSED);
@@ -598,13 +673,23 @@ class ParquetFileTest {
   private static void rewriteFiles(Path path, Path target, Set<Integer> rewrittenColumns)
       throws IOException {
     var input = new InputFiles(List.of(path), CsvOptions.DEFAULT);
-    List<String> names = input.getColumnNames();
     List<Integer> fileIndexes = IntStream.range(0, input.getFiles().size()).boxed().toList();
+    rewriteSplits(input, fileIndexes, input.getSplitCount(), target, rewrittenColumns);
+  }
+
+  private static void rewriteSplits(
+      InputFiles input,
+      List<Integer> fileIndexes,
+      int splitCount,
+      Path target,
+      Set<Integer> rewrittenColumns)
+      throws IOException {
+    List<String> names = input.getColumnNames();
     FileFormat format =
         ParquetRewrite.chooseFormat(
             FileFormats.PARQUET, input, fileIndexes, names, rewrittenColumns, _ -> true);
     List<Path> parts = new ArrayList<>();
-    for (int split = 0; split < input.getSplitCount(); split++) {
+    for (int split = 0; split < splitCount; split++) {
       parts.add(target.resolveSibling("part-" + split));
       try (RowWriter writer = format.createWriter(parts.getLast(), names)) {
         input.readSplit(
