@@ -1,0 +1,11 @@
+# A pass after an upsert of long values ends a node that has a retained index (open)
+
+**Found by** the developers, while they repeated the fix for long values on a larger table.
+
+**Symptom.** One node of 128 MiB with four cores had 1.2 million rows in groups of three, and 50 groups had values of 300 kB. 25 s after a first pass,
+an upsert changed one row in each of 2,000 groups, including the long ones. The next pass ended the node with `OutOfMemoryError`. This was run once.
+
+**Cause.** The heap dump has a counter's outgoing message of 29 MB inside `CountPlanner.createCounters`. The counter probably
+queues all changes since the retained index for one round, through `GroupingCounter.addSnapshotChange`.
+
+No fix has been tried, and there is no test.
