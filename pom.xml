@@ -20,6 +20,8 @@
     <module>repair</module>
     <module>rpc</module>
     <module>client</module>
+    <module>formats</module>
+    <module>sql</module>
     <module>microraft</module>
     <module>server</module>
     <module>cli</module>
@@ -86,6 +88,16 @@
       <dependency>
         <groupId>dev.fdrepair</groupId>
         <artifactId>fdrepair-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fdrepair</groupId>
+        <artifactId>fdrepair-formats</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fdrepair</groupId>
+        <artifactId>fdrepair-sql</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,7 +7,7 @@
     <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>fdrepair-server</artifactId>
-  <description>Replication, the controller, pass coordination, the PostgreSQL protocol and metrics.</description>
+  <description>Replication, the controller, pass coordination and metrics.</description>
 
   <dependencies>
     <dependency>
@@ -24,27 +24,15 @@
     </dependency>
     <dependency>
       <groupId>dev.fdrepair</groupId>
-      <artifactId>fdrepair-client</artifactId>
+      <artifactId>fdrepair-sql</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.fdrepair</groupId>
       <artifactId>microraft</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.jsqlparser</groupId>
-      <artifactId>jsqlparser</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.ongres.scram</groupId>
-      <artifactId>scram-common</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

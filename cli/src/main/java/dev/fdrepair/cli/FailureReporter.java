@@ -1,5 +1,6 @@
 package dev.fdrepair.cli;
 
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Json;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.core.ErrorCode;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.cli.command.Commands;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
 import java.io.PrintWriter;
 import java.time.Duration;

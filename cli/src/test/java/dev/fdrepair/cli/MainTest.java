@@ -3,6 +3,7 @@ package dev.fdrepair.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.cli.command.Commands;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;

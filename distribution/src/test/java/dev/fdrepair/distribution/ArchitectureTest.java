@@ -1,10 +1,14 @@
 package dev.fdrepair.distribution;
 
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.fdrepair.server.raft.RaftService;
 import java.nio.file.Files;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
@@ -15,6 +19,17 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.fdrepair");
+
+  /** {@code RaftService} assembles the Raft packages, which all use the types beside it. */
+  @Test
+  void packagesHaveNoCycles() {
+    slices()
+        .matching("dev.fdrepair.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(belongToAnyOf(RaftService.class), alwaysTrue())
+        .check(CLASSES);
+  }
 
   @Test
   void onlyTheRaftAdapterUsesMicroRaft() {
@@ -32,9 +47,7 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideOutsideOfPackages(
-            "dev.fdrepair.rpc.netty..",
-            "dev.fdrepair.server.sql..",
-            "dev.fdrepair.server.metrics..")
+            "dev.fdrepair.rpc.netty..", "dev.fdrepair.sql..", "dev.fdrepair.server.metrics..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.netty..")
@@ -62,7 +75,7 @@ class ArchitectureTest {
             "dev.fdrepair.server..",
             "dev.fdrepair.rpc.exchange..")
         .and()
-        .resideOutsideOfPackages("dev.fdrepair.server.sql..", "dev.fdrepair.server.metrics..")
+        .resideOutsideOfPackages("dev.fdrepair.server.metrics..")
         .and()
         .haveSimpleNameNotStartingWith("NodeProcess")
         .should()

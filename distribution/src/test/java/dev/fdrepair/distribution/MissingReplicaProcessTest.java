@@ -9,7 +9,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.server.NodeProcess;
-import dev.fdrepair.server.raft.OnlyReplicas;
+import dev.fdrepair.server.raft.log.OnlyReplicas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -49,7 +49,16 @@ class OldDataProcessTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96"})
+      strings = {
+        "0.2.0",
+        "bac4071",
+        "87a2dff",
+        "c930cca9",
+        "06095eaa",
+        "45a04ebf",
+        "f46f5f96",
+        "703d3f02"
+      })
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -82,7 +91,16 @@ class OldDataProcessTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96"})
+      strings = {
+        "0.2.0",
+        "bac4071",
+        "87a2dff",
+        "c930cca9",
+        "06095eaa",
+        "45a04ebf",
+        "f46f5f96",
+        "703d3f02"
+      })
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -100,7 +118,8 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96"})
+  @ValueSource(
+      strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96", "703d3f02"})
   void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);

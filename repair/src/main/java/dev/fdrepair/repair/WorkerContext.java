@@ -98,7 +98,7 @@ public record WorkerContext(
     return planCount(new WorkingTable(schema, rules, batches), options, null).isIndexCurrent(index);
   }
 
-  CountPlanner planCount(
+  public CountPlanner planCount(
       WorkingTable table, CountOptions options, @Nullable RetainedIndex retainedIndex) {
     return planCount(table, options, retainedIndex, exchange.getMemory(), scratchSpace);
   }

@@ -15,6 +15,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.BitSet;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.fdrepair.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.repair.pass.RepairPass;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

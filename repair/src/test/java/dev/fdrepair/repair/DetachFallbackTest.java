@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.pass.RepairPass;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -13,6 +13,7 @@ import dev.fdrepair.repair.check.FalseRuleGuard;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.pass.RepairPass;
 import java.util.EnumMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

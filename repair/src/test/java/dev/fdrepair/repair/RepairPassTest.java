@@ -10,6 +10,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.pass.RepairPass;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -9,6 +9,7 @@ import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Arrays;
 import java.util.List;

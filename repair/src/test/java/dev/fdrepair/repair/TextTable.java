@@ -12,6 +12,7 @@ import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;

@@ -20,6 +20,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.server.raft.FrameFile;
+import dev.fdrepair.server.raft.log.FrameFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -13,11 +13,33 @@ import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.compaction.BackgroundJob;
+import dev.fdrepair.storage.compaction.CompactionStep;
+import dev.fdrepair.storage.compaction.LogMaintenance;
+import dev.fdrepair.storage.compaction.OverlayTrimmer;
+import dev.fdrepair.storage.directory.StoreHost;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.log.LogArchive;
+import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.merge.Memtable;
+import dev.fdrepair.storage.merge.SegmentListReader;
 import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
+import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.row.RowCells;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import dev.fdrepair.storage.state.LiveTable;
+import dev.fdrepair.storage.state.ManifestReader;
+import dev.fdrepair.storage.state.ManifestWriter;
+import dev.fdrepair.storage.state.OperationState;
+import dev.fdrepair.storage.state.TableState;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -130,7 +152,7 @@ public final class TableStore implements AutoCloseable {
   }
 
   /** Returns the verified result of {@code reader}, and reports a damaged file to the host. */
-  <T extends @Nullable Object> T readRows(Callable<T> reader) {
+  public <T extends @Nullable Object> T readRows(Callable<T> reader) {
     try (var _ = files.openLease()) {
       return ReadScope.readVerified(reader);
     } catch (RuntimeException failure) {
@@ -254,7 +276,7 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  Load getStagedLoad(long operationId) {
+  public Load getStagedLoad(long operationId) {
     synchronized (state) {
       return findOperation(operationId)
           .map(operation -> operation.stagedLoad)
@@ -264,7 +286,7 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  LayerStack copyLiveLayers() {
+  public LayerStack copyLiveLayers() {
     synchronized (state) {
       checkOpen();
       return state.live.copyLayers();

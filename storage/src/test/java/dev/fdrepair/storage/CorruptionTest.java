@@ -13,6 +13,7 @@ import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import java.nio.ByteBuffer;

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** One directory in memory, which records the files that were never fsynced. */
-final class FakeDisk implements Disk {
-  final Map<String, byte[]> contents = new TreeMap<>();
+public final class FakeDisk implements Disk {
+  public final Map<String, byte[]> contents = new TreeMap<>();
   final Set<String> unsyncedNames = new TreeSet<>();
 
   private final List<Map.Entry<String, Arena>> mappings = new ArrayList<>();

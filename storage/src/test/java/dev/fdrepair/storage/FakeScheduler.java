@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Queues all work until the test runs it on its own thread. */
-final class FakeScheduler implements Scheduler {
+public final class FakeScheduler implements Scheduler {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> timerActions = new ArrayDeque<>();
 
-  void runTasks() {
+  public void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }

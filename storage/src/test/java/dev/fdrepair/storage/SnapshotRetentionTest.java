@@ -2,6 +2,10 @@ package dev.fdrepair.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Memtable;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -11,8 +11,21 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.directory.StoreHost;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.MappingReclaimer;
+import dev.fdrepair.storage.load.LoadWriter;
+import dev.fdrepair.storage.load.StagedLoad;
+import dev.fdrepair.storage.log.LogEntry;
+import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.log.UndoPatch;
+import dev.fdrepair.storage.patch.PatchWriter;
+import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.segment.SegmentLimits;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,35 +44,37 @@ import org.jspecify.annotations.Nullable;
  * A store on a fake disk, driven as a shard would drive it. Its limits are tiny, so that a few
  * dozen rows exercise segment boundaries and compaction. Rows are lists of strings in column order.
  */
-final class StoreFixture implements StoreHost {
-  static final Explanation EXPLANATION = new Explanation("most votes", List.of(0), 3, List.of());
+public final class StoreFixture implements StoreHost {
+  public static final Explanation EXPLANATION =
+      new Explanation("most votes", List.of(0), 3, List.of());
 
-  static final Schema SCHEMA = Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of());
+  public static final Schema SCHEMA =
+      Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of());
 
   final MappingReclaimer reclaimer = new MappingReclaimer();
-  final FakeDisk disk = new FakeDisk();
-  final FakeScheduler scheduler = new FakeScheduler();
-  final List<String> corruptFiles = new ArrayList<>();
+  public final FakeDisk disk = new FakeDisk();
+  public final FakeScheduler scheduler = new FakeScheduler();
+  public final List<String> corruptFiles = new ArrayList<>();
   final List<Consumer<TableStore>> compactionLog = new ArrayList<>();
   final Schema schema;
-  final TableFiles files;
-  final List<Integer> allColumns;
-  TableStore store;
-  long position;
+  public final TableFiles files;
+  public final List<Integer> allColumns;
+  public TableStore store;
+  public long position;
 
   /** Creates the table (id, zip, city). */
-  StoreFixture() {
+  public StoreFixture() {
     this(SCHEMA, 1 << 20);
   }
 
-  StoreFixture(Schema schema, int maxBuilderBytes) {
+  public StoreFixture(Schema schema, int maxBuilderBytes) {
     this(
         schema,
         new StorageLimits(
             new SegmentLimits(16, 1 << 20), new SegmentLimits(24, maxBuilderBytes), 12, 1 << 14));
   }
 
-  StoreFixture(Schema schema, StorageLimits limits) {
+  public StoreFixture(Schema schema, StorageLimits limits) {
     this.schema = schema;
     var environment = new Environment(scheduler, disk, new SplittableRandom(1));
     files = new TableFiles(environment, Path.of("/shard"), schema, limits).withReclaimer(reclaimer);
@@ -67,11 +82,11 @@ final class StoreFixture implements StoreHost {
     store = TableStore.create(files, this, 0);
   }
 
-  static List<Value> createKey(String... cells) {
+  public static List<Value> createKey(String... cells) {
     return Stream.of(cells).map(Value::of).toList();
   }
 
-  static List<String> createRow(String... cells) {
+  public static List<String> createRow(String... cells) {
     return Arrays.asList(cells);
   }
 
@@ -82,7 +97,7 @@ final class StoreFixture implements StoreHost {
   }
 
   /** Writes {@code rows} with their indexes as source tags. */
-  StagedLoad writeLoad(LoadOptions options, List<List<String>> rows) {
+  public StagedLoad writeLoad(LoadOptions options, List<List<String>> rows) {
     try (var writer = new LoadWriter(files, options, _ -> {})) {
       for (int i = 0; i < rows.size(); i++) {
         addRow(writer, rows.get(i), i);
@@ -91,7 +106,7 @@ final class StoreFixture implements StoreHost {
     }
   }
 
-  static void addRow(LoadWriter writer, List<String> row, long sourceTag) {
+  public static void addRow(LoadWriter writer, List<String> row, long sourceTag) {
     var buffer = new ByteArrayOutputStream();
     int[] offsets = new int[row.size()];
     int[] lengths = new int[row.size()];
@@ -103,33 +118,33 @@ final class StoreFixture implements StoreHost {
     writer.addRow(buffer.toByteArray(), offsets, lengths, sourceTag);
   }
 
-  LoadOptions createOptions(DuplicatePolicy policy) {
+  public LoadOptions createOptions(DuplicatePolicy policy) {
     return new LoadOptions(allColumns, policy, OptionalInt.empty());
   }
 
-  void loadRows(List<List<String>> rows) {
+  public void loadRows(List<List<String>> rows) {
     commitLoad(writeLoad(createOptions(DuplicatePolicy.ERROR), rows));
   }
 
-  void commitLoad(StagedLoad load) {
+  public void commitLoad(StagedLoad load) {
     long operationId = ++position;
     store.stageLoad(operationId, load.fileName());
     commitOperation(operationId);
   }
 
-  void commitOperation(long operationId) {
+  public void commitOperation(long operationId) {
     store.commitOperation(operationId, store.getVersion() + 1, ++position, position);
   }
 
   /** Writes one cell, with its position as the edit time. */
-  void putCell(String key, int column, String value) {
+  public void putCell(String key, int column, String value) {
     position++;
     store.putRow(
         createKey(key), List.of(new Cell(column, Value.ofNullable(value))), position, position);
   }
 
   /** Returns the id of a new operation, which is also the position of its marker. */
-  long addMarker() {
+  public long addMarker() {
     position++;
     store.addMarker(position, position);
     return position;
@@ -139,7 +154,7 @@ final class StoreFixture implements StoreHost {
    * Stages a patch that sets {@code column} to {@code value} in every row of the snapshot, as a dry
    * run does.
    */
-  void stagePatch(long operationId, int column, String value) {
+  public void stagePatch(long operationId, int column, String value) {
     try (var writer = new PatchWriter(files)) {
       for (RowBatch batch : store.openBeforePatch(operationId).getBatches()) {
         writer.addRewrites(
@@ -155,14 +170,14 @@ final class StoreFixture implements StoreHost {
     store.resumeMaintenance();
   }
 
-  long runPass(int column, String value) {
+  public long runPass(int column, String value) {
     long operationId = addMarker();
     stagePatch(operationId, column, value);
     commitOperation(operationId);
     return operationId;
   }
 
-  UndoPatch runUndo(long passId) {
+  public UndoPatch runUndo(long passId) {
     long operationId = addMarker();
     UndoPatch patch =
         store
@@ -173,12 +188,12 @@ final class StoreFixture implements StoreHost {
     return patch;
   }
 
-  List<LogEntry> readLog(long operationId) {
+  public List<LogEntry> readLog(long operationId) {
     RewriteLog log = store.findRewriteLog(operationId).orElseThrow();
     return IntStream.range(0, log.getEntryCount()).mapToObj(log::getEntry).toList();
   }
 
-  static IntStream streamLiveRows(RowBatch batch) {
+  public static IntStream streamLiveRows(RowBatch batch) {
     return IntStream.range(0, batch.getRowCount()).filter(row -> !batch.getDeletedRows().get(row));
   }
 
@@ -216,18 +231,18 @@ final class StoreFixture implements StoreHost {
     return scanRows(snapshot.getBatches());
   }
 
-  List<List<String>> scanRows(List<RowBatch> batches) {
+  public List<List<String>> scanRows(List<RowBatch> batches) {
     return batches.stream()
         .flatMap(batch -> streamLiveRows(batch).mapToObj(row -> readRow(batch, row)))
         .toList();
   }
 
-  List<List<String>> scanLiveRows() {
+  public List<List<String>> scanLiveRows() {
     return scanRows(store.openLive());
   }
 
   /** Takes a checkpoint and deletes every file that it does not name. */
-  ByteString takeCheckpoint() {
+  public ByteString takeCheckpoint() {
     TableCheckpoint checkpoint = store.startCheckpoint();
     store.close();
     scheduler.await(checkpoint.durable());
@@ -237,13 +252,13 @@ final class StoreFixture implements StoreHost {
     return checkpoint.manifest();
   }
 
-  void restoreStore(ByteString manifest) {
+  public void restoreStore(ByteString manifest) {
     store.close();
     store = TableStore.restore(files, this, manifest);
   }
 
   /** The first sweep only ends the accesses. */
-  void unmapUnusedFiles() {
+  public void unmapUnusedFiles() {
     reclaimer.unmapUnusedFiles();
     reclaimer.unmapUnusedFiles();
   }

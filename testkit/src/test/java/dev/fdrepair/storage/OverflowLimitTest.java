@@ -6,7 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.load.LoadWriter;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.merge.SegmentListReader;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.Simulation;

@@ -15,7 +15,7 @@ public final class WorkloadParameters {
   private final Map<String, String> values;
   private final Set<String> readNames = new TreeSet<>();
 
-  WorkloadParameters(long rowCount, long seed, Map<String, String> values) {
+  public WorkloadParameters(long rowCount, long seed, Map<String, String> values) {
     this.rowCount = rowCount;
     this.seed = seed;
     this.values = new TreeMap<>(values);
@@ -47,7 +47,7 @@ public final class WorkloadParameters {
     return value;
   }
 
-  void rejectUnreadParameters() {
+  public void rejectUnreadParameters() {
     for (String name : values.keySet()) {
       if (!readNames.contains(name)) {
         throw createError("unknown parameter \"" + name + "\"; this workload has " + readNames);

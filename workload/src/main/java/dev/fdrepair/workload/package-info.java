@@ -1,5 +1,5 @@
 /**
- * Generated tables with rules and ground truth. {@link dev.fdrepair.workload.Workloads} creates
- * them by name.
+ * Generated tables with rules and ground truth. {@link dev.fdrepair.workload.registry.Workloads}
+ * creates them by name.
  */
 package dev.fdrepair.workload;

@@ -8,6 +8,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.workload.registry.Workloads;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.fdrepair.bench.ageing;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.cli.cluster.NodeOptions;
-import dev.fdrepair.cli.file.TemporaryDirectory;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.formats.io.TemporaryDirectory;
 import dev.fdrepair.rpc.Role;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,9 +2,9 @@ package dev.fdrepair.bench.engine;
 
 import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.repair.RepairOptions;
-import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.workload.Workload;
 import java.util.List;
 import picocli.CommandLine.Command;

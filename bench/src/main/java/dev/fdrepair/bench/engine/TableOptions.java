@@ -3,7 +3,7 @@ package dev.fdrepair.bench.engine;
 import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.workload.Workload;
-import dev.fdrepair.workload.Workloads;
+import dev.fdrepair.workload.registry.Workloads;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package dev.fdrepair.bench.job;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.command.ClusterOption;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.workload.Workload;
 import java.util.concurrent.Callable;

@@ -1,7 +1,7 @@
 package dev.fdrepair.bench.job;
 
 import com.google.common.collect.Maps;
-import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;

@@ -1,8 +1,8 @@
 package dev.fdrepair.bench.job;
 
 import com.google.common.collect.Maps;
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.PassJson;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;

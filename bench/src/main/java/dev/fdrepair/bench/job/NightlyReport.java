@@ -1,6 +1,6 @@
 package dev.fdrepair.bench.job;
 
-import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;

@@ -2,7 +2,7 @@ package dev.fdrepair.bench.job;
 
 import com.google.common.collect.Maps;
 import dev.fdrepair.workload.Workload;
-import dev.fdrepair.workload.Workloads;
+import dev.fdrepair.workload.registry.Workloads;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package dev.fdrepair.bench.quality;
 import static dev.fdrepair.bench.quality.Calibration.formatRatio;
 
 import com.google.common.math.Quantiles;
-import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TextTable;
 import dev.fdrepair.core.ErrorCode;
@@ -12,7 +12,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.workload.Workload;
-import dev.fdrepair.workload.Workloads;
+import dev.fdrepair.workload.registry.Workloads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import dev.fdrepair.cli.file.FileErrors;
-import dev.fdrepair.cli.file.TextFiles;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.io.FileErrors;
+import dev.fdrepair.formats.io.TextFiles;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package dev.fdrepair.cli.cluster;
 
-import dev.fdrepair.cli.process.ProcessSessions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.io.ProcessSessions;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;

@@ -5,7 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.math.LongMath;
 import com.sun.management.OperatingSystemMXBean;
-import dev.fdrepair.cli.LogConfigurator;
+import dev.fdrepair.cli.process.LogConfigurator;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.lang.management.ManagementFactory;

@@ -3,8 +3,8 @@ package dev.fdrepair.cli.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
-import dev.fdrepair.cli.file.FileErrors;
 import dev.fdrepair.core.env.FileSystemDisk;
+import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.rpc.ClusterDirectory;
 import java.io.IOException;
 import java.io.Reader;

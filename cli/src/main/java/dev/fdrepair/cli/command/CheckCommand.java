@@ -1,9 +1,9 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.ViolationJson;
 import dev.fdrepair.cli.result.ViolationText;
 import dev.fdrepair.cli.run.KeyedInput;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.ViolationReport;

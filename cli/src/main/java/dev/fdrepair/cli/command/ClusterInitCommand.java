@@ -1,9 +1,9 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.HostsFile;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.result.ClusterView;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.rpc.ClusterDirectory;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.cli.cluster.NodeOptionsFile;
 import dev.fdrepair.cli.result.ClusterView;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.core.ErrorCode;

@@ -1,8 +1,8 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.result.ClusterView;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import java.util.concurrent.Callable;

@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.file.CsvOptions;
-import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.InputFiles;
+import dev.fdrepair.formats.csv.CsvOptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,8 @@
 package dev.fdrepair.cli.command;
 
 import com.google.common.collect.Iterables;
-import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.file.FileFormat;
-import dev.fdrepair.cli.file.FileFormats;
-import dev.fdrepair.cli.file.FormulaFinder;
-import dev.fdrepair.cli.file.RowWriter;
-import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.result.ReviewText;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.DecisionLine;
 import dev.fdrepair.client.FdRepairClient;
@@ -16,6 +11,11 @@ import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.formats.FileFormats;
+import dev.fdrepair.formats.csv.FormulaFinder;
+import dev.fdrepair.formats.io.FileFormat;
+import dev.fdrepair.formats.io.RowWriter;
+import dev.fdrepair.formats.io.StagedOutput;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.command;
 
 import com.google.common.collect.Lists;
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.ExceptionView;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.ReviewText;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.proto.Pass;

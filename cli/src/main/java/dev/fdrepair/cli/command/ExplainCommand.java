@@ -2,8 +2,8 @@ package dev.fdrepair.cli.command;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.RewriteView;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.proto.Pass;

@@ -1,19 +1,20 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.export.Exporter;
 import dev.fdrepair.cli.export.NodeExporter;
 import dev.fdrepair.cli.export.ShardedRows;
 import dev.fdrepair.cli.export.proto.ExportShardsRequest;
-import dev.fdrepair.cli.file.CsvOptions;
-import dev.fdrepair.cli.file.FileFormat;
-import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.FileFormats;
+import dev.fdrepair.formats.csv.CsvOptions;
+import dev.fdrepair.formats.io.FileFormat;
+import dev.fdrepair.formats.io.FileTypes;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -120,7 +121,7 @@ final class ExportCommand extends TableCommand {
             .setTable(rows.getDescriptor())
             .setView(view.getSelector())
             .setDirectory(output.toAbsolutePath().toString())
-            .setParquet(format == Format.PARQUET || FileFormats.hasParquetExtension(output))
+            .setParquet(format == Format.PARQUET || FileTypes.hasParquetExtension(output))
             .putAllCsvOptions(csv.toCsvOptions().arguments());
     return new NodeExporter(client, this::printProgress)
         .exportShards(request.build(), terminal::printNotice);

@@ -1,12 +1,12 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.export.Exporter;
 import dev.fdrepair.cli.export.ShardedRows;
-import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.formats.FileFormats;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,15 +1,15 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.LogConfigurator;
 import dev.fdrepair.cli.cluster.NodeJvm;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.cli.export.NodeExportService;
-import dev.fdrepair.cli.file.NodeListings;
+import dev.fdrepair.cli.process.LogConfigurator;
 import dev.fdrepair.cli.process.ProcessImage;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.nodes.NodeListings;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;

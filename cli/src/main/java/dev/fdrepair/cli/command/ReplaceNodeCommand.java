@@ -1,9 +1,9 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.cli.cluster.NodeOptionsFile;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;

@@ -1,7 +1,7 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.report.HtmlReport;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

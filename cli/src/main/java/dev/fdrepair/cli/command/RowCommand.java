@@ -1,12 +1,12 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.file.CsvRecords;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.formats.csv.CsvRecords;
 import java.util.List;
 import picocli.CommandLine.Parameters;
 

@@ -1,12 +1,12 @@
 package dev.fdrepair.cli.command;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.fdrepair.cli.file.TextFiles;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.formats.io.TextFiles;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 

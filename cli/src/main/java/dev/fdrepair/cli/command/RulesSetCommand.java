@@ -2,8 +2,8 @@ package dev.fdrepair.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;

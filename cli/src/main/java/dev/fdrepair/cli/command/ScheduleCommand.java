@@ -1,8 +1,8 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.PassJson;
 import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;

@@ -1,12 +1,12 @@
 package dev.fdrepair.cli.export;
 
-import dev.fdrepair.cli.file.ExportParts;
-import dev.fdrepair.cli.file.FileFormat;
-import dev.fdrepair.cli.file.FormulaFinder;
-import dev.fdrepair.cli.file.RowWriter;
-import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.formats.ExportParts;
+import dev.fdrepair.formats.csv.FormulaFinder;
+import dev.fdrepair.formats.io.FileFormat;
+import dev.fdrepair.formats.io.RowWriter;
+import dev.fdrepair.formats.io.StagedOutput;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

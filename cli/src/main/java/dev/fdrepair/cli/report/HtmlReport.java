@@ -5,7 +5,6 @@ import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
 import com.github.mustachejava.DefaultMustacheFactory;
 import com.google.common.collect.ListMultimap;
-import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.report.ReviewSelection.Topic;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.RewriteView;
@@ -22,6 +21,7 @@ import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.formats.io.StagedOutput;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;

@@ -1,11 +1,11 @@
 package dev.fdrepair.cli.run;
 
-import dev.fdrepair.cli.file.ForwardingRows;
-import dev.fdrepair.cli.file.TypedColumns;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.formats.ForwardingRows;
+import dev.fdrepair.formats.TypedColumns;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

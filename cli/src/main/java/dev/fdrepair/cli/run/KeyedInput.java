@@ -1,12 +1,12 @@
 package dev.fdrepair.cli.run;
 
-import dev.fdrepair.cli.file.InputFiles;
-import dev.fdrepair.cli.file.TypedColumns;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.formats.InputFiles;
+import dev.fdrepair.formats.TypedColumns;
 import java.util.List;
 
 /**

@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.run;
 
-import dev.fdrepair.cli.file.ForwardingRows;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.formats.ForwardingRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -2,7 +2,7 @@ package dev.fdrepair.distribution.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.fdrepair.cli.file.TemporaryDirectory;
+import dev.fdrepair.formats.io.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

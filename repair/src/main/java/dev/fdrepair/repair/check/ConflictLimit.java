@@ -14,7 +14,7 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.count.Violations;
-import dev.fdrepair.repair.decision.DefaultKeyDetector;
+import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.Arrays;

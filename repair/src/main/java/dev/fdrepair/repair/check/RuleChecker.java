@@ -17,7 +17,7 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
-import dev.fdrepair.repair.decision.DefaultKeyDetector;
+import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 
@@ -129,7 +130,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
       return true;
     }
     ValueModel values = costs.getErrorModel().getValueModel(repair.column());
-    return values.getSimilarityCost(oldValue, newValue) < ValueModel.MIN_VARIANT_SIMILARITY
+    return values.getSimilarityCost(oldValue, newValue) < ValueSimilarity.MIN_VARIANT_SIMILARITY
         && (repair.support().loadedRowCount() > 0 || values.getAnomalyCost(oldValue) == 0);
   }
 

@@ -11,6 +11,7 @@ import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,7 @@ final class DispersedGroupLimit {
     return valueCount > MAX_VALUE_COUNT
         || (valueCount > MAX_OUTLIER_VALUE_COUNT
             && defaultKeys.isOutlier(rule, valueCount)
-            && !Placeholders.isNoisy(rule, sample))
+            && !DefaultKeyDetector.isNoisy(rule, sample))
         || defaultKeys.isAmbiguous(group, rule, sample);
   }
 

@@ -7,14 +7,13 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.repair.collective.RecordCodec;
-import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.statistics.TableSample;
-import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
+import dev.fdrepair.repair.placeholder.KeyLists;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Ranges;
 import dev.fdrepair.repair.table.RewriteCause;
@@ -23,44 +22,23 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * The keys that identify nothing, such as a default phone number. Their groups can have millions of
  * rows and no majority, so their key cells become NULL before any row is priced.
  */
 final class Placeholders {
-  /** Bounds the list that the pass reports, but not the rewrites. */
-  private static final int MAX_LISTED_COUNT = 1000;
-
-  /** A column with more minority cells is too noisy for a dispersed group to stand out. */
-  private static final double MAX_MINORITY_SHARE = 0.3;
 
   /** A key with so many distinct dependent values is as probably shared as it is a placeholder. */
   private static final double SHARED_KEY_VALUE_COUNT = 8;
 
   /** A placeholder may stand for a real key, which NULL does not restore. */
   private static final double MIN_ERROR_PROBABILITY = 0.05;
-
-  private static final Comparator<Condition> ORDER =
-      Comparator.comparingInt(Condition::column).thenComparing(Condition::value);
-  private static final RecordCodec<Condition> CODEC =
-      new RecordCodec<>(
-          (condition, writer) -> {
-            writer.writeVarint(condition.column());
-            writer.writeValue(condition.value());
-          },
-          reader -> new Condition(reader.readInt(), reader.readNonNullValue()));
-
-  /** Keeps the first {@link #MAX_LISTED_COUNT} keys. */
-  static final Reduction<List<Condition>> KEY_UNION =
-      new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists);
 
   private final WorkingTable table;
   private final List<GroupRows> groups;
@@ -126,7 +104,7 @@ final class Placeholders {
     return dispersedIndexes.removeIf(index -> {
       GroupRows group = groups.get(index);
       Rule rule = listDispersedRules(group).getFirst();
-      return isNoisy(rule, sample) && !defaultKeys.isIsolated(group, rule);
+      return DefaultKeyDetector.isNoisy(rule, sample) && !defaultKeys.isIsolated(group, rule);
     });
   }
 
@@ -136,8 +114,9 @@ final class Placeholders {
       GroupRows group = groups.get(index);
       List<Rule> rules = listDispersedRules(group);
       if (rules.stream()
-          .allMatch(
-              rule -> defaultKeys.isAmbiguous(group, rule, sample) || isNoisy(rule, sample))) {
+          .allMatch(rule ->
+              defaultKeys.isAmbiguous(group, rule, sample)
+                  || DefaultKeyDetector.isNoisy(rule, sample))) {
         action.accept(group, rules.getFirst());
       }
     }
@@ -157,13 +136,7 @@ final class Placeholders {
             .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
       }
     }
-    return reduction.addRecord(KEY_UNION, mergeLists(keys, List.of()));
-  }
-
-  static boolean isNoisy(Rule rule, TableSample sample) {
-    ValueModel keys = sample.getModel(rule.determinant().getFirst());
-    return Math.min(keys.getMinorityCellShare(), keys.getMinorityValueShare()) >= MAX_MINORITY_SHARE
-        || sample.getModel(rule.dependent()).getMinorityCellShare() >= MAX_MINORITY_SHARE;
+    return reduction.addRecord(KeyLists.KEY_UNION, KeyLists.mergeLists(keys, List.of()));
   }
 
   private List<Rule> listDispersedRules(GroupRows group) {
@@ -205,13 +178,5 @@ final class Placeholders {
             "the rows with this key have no dominant dependent value", rule, group.summary()),
         decision,
         0);
-  }
-
-  static List<Condition> mergeLists(List<Condition> left, List<Condition> right) {
-    return Stream.concat(left.stream(), right.stream())
-        .distinct()
-        .sorted(ORDER)
-        .limit(MAX_LISTED_COUNT)
-        .toList();
   }
 }

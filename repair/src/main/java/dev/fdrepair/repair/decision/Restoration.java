@@ -14,7 +14,7 @@ import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
-import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
@@ -279,7 +279,7 @@ final class Restoration implements RowCells {
         && oldValue != null
         && newValue != null
         && errors.getValueModel(repair.column()).getSimilarityCost(oldValue, newValue)
-            >= ValueModel.MIN_VARIANT_SIMILARITY;
+            >= ValueSimilarity.MIN_VARIANT_SIMILARITY;
   }
 
   private void addRepair(Conflict conflict) {

@@ -13,6 +13,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.repair.recency.TimestampCheck;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.ArrayList;

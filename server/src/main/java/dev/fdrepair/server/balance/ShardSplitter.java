@@ -8,7 +8,7 @@ import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.server.balance.WorkerShare.Part;
-import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.server.shard.LocalShard;
-import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.List;
 
 /**

@@ -20,7 +20,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.KeyDate;
 import dev.fdrepair.core.table.KeySpellings;
-import dev.fdrepair.storage.CanonicalKeyIndex;
+import dev.fdrepair.storage.load.CanonicalKeyIndex;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;

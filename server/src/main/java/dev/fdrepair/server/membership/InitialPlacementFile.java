@@ -8,7 +8,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.rpc.ClusterConfig;
-import dev.fdrepair.server.raft.FrameFile;
+import dev.fdrepair.server.raft.log.FrameFile;
 import java.nio.file.Path;
 import java.util.Optional;
 

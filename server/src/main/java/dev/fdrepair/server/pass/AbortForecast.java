@@ -9,11 +9,11 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.RepairOptions;
-import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.check.FalseRuleGuard;
 import dev.fdrepair.repair.check.RewriteLimit;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.server.pass.proto.TableInput;
 
 /**

@@ -6,8 +6,8 @@ import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.MessageWriter;
-import dev.fdrepair.server.shard.DecisionBlockFormat;
-import dev.fdrepair.storage.PatchWriter;
+import dev.fdrepair.server.shard.review.DecisionBlockFormat;
+import dev.fdrepair.storage.patch.PatchWriter;
 import it.unimi.dsi.fastutil.Arrays;
 
 /**

@@ -1,11 +1,11 @@
 package dev.fdrepair.server.pass;
 
-import static dev.fdrepair.storage.RowGrowthLimit.getLength;
+import static dev.fdrepair.storage.row.RowGrowthLimit.getLength;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
-import dev.fdrepair.storage.RowGrowthLimit;
+import dev.fdrepair.storage.row.RowGrowthLimit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

@@ -22,11 +22,11 @@ public record GroupStatus(
     String detail) {
 
   /** Returns the status of a replica that exchanges no Raft messages. */
-  static GroupStatus ofStopped(ReplicaState state, Placement placement, String detail) {
+  public static GroupStatus ofStopped(ReplicaState state, Placement placement, String detail) {
     return new GroupStatus(state, 0, OptionalInt.empty(), false, placement.getNodes(), detail);
   }
 
-  GroupStatus withProblem(ReplicaState newState, String newDetail) {
+  public GroupStatus withProblem(ReplicaState newState, String newDetail) {
     return new GroupStatus(newState, term, OptionalInt.empty(), false, voters, newDetail);
   }
 }

@@ -41,11 +41,11 @@ public record Placement(List<ReplicaId> replicas) {
     return new Placement(newReplicas);
   }
 
-  static Placement fromMessages(List<Member> members) {
+  public static Placement fromMessages(List<Member> members) {
     return new Placement(members.stream().map(ReplicaId::fromMessage).toList());
   }
 
-  List<Member> toMessages() {
+  public List<Member> toMessages() {
     return replicas.stream().map(ReplicaId::toMessage).toList();
   }
 }

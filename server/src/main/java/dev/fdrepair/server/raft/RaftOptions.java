@@ -21,7 +21,7 @@ public record RaftOptions(int nodeId, Path directory, boolean trustDisk, int sna
   }
 
   /** Returns how many entries MicroRaft keeps before a snapshot, for followers that lag. */
-  int getRetainedEntryCount() {
+  public int getRetainedEntryCount() {
     return RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(snapshotInterval);
   }
 }

@@ -7,6 +7,16 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.files.FileService;
+import dev.fdrepair.server.raft.fence.FenceOwner;
+import dev.fdrepair.server.raft.group.FailureDetector;
+import dev.fdrepair.server.raft.group.FenceServices;
+import dev.fdrepair.server.raft.group.FenceStore;
+import dev.fdrepair.server.raft.group.GroupContext;
+import dev.fdrepair.server.raft.group.Peers;
+import dev.fdrepair.server.raft.group.RaftMethods;
+import dev.fdrepair.server.raft.instance.RaftInstance;
+import dev.fdrepair.server.raft.lifecycle.GroupHost;
+import dev.fdrepair.server.raft.lifecycle.Replica;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Fence;
 import dev.fdrepair.server.raft.proto.Report;
@@ -31,7 +41,7 @@ public final class RaftService {
   private final Transport transport;
   private final RaftOptions options;
   private final FileService fileService;
-  private final FenceOwner.Services fencing;
+  private final FenceServices fencing;
   private final MembershipView membership;
   private final Map<Integer, GroupHost<?>> hostsByGroup = new ConcurrentHashMap<>();
 
@@ -58,7 +68,7 @@ public final class RaftService {
     this.options = options;
     this.fileService = new FileService(environment, transport, options.nodeId());
     this.fencing =
-        new FenceOwner.Services(
+        new FenceServices(
             new FenceStore(options.nodeId(), environment.random()),
             new FailureDetector(environment.scheduler(), transport),
             witnessSelector);

@@ -9,11 +9,11 @@ import dev.fdrepair.server.raft.proto.Member;
  *     returns is a different member.
  */
 public record ReplicaId(int node, int generation) {
-  static ReplicaId fromMessage(Member member) {
+  public static ReplicaId fromMessage(Member member) {
     return new ReplicaId(member.getNode(), member.getGeneration());
   }
 
-  Member toMessage() {
+  public Member toMessage() {
     return Member.newBuilder().setNode(node).setGeneration(generation).build();
   }
 }

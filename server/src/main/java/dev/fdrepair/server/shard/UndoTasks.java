@@ -4,10 +4,11 @@ import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.StagedFile;
-import dev.fdrepair.storage.ReviewPatches;
-import dev.fdrepair.storage.RewriteLog;
-import dev.fdrepair.storage.TableSnapshot;
-import dev.fdrepair.storage.UndoPatch;
+import dev.fdrepair.server.shard.state.ShardTable;
+import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.log.UndoPatch;
+import dev.fdrepair.storage.review.ReviewPatches;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.concurrent.Callable;
 
 /**

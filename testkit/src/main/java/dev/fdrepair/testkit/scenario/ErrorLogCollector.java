@@ -5,7 +5,7 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
-import dev.fdrepair.cli.LogConfigurator;
+import dev.fdrepair.cli.process.LogConfigurator;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;

@@ -7,7 +7,7 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
-import dev.fdrepair.server.raft.FrameFile;
+import dev.fdrepair.server.raft.log.FrameFile;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.nio.file.Path;

@@ -14,7 +14,7 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.spill.SlabPool;
-import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.nio.file.Path;
 import java.util.Arrays;

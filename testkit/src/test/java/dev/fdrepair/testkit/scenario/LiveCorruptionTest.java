@@ -9,7 +9,7 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Filter;
-import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.SimulatedDisk;

@@ -13,9 +13,10 @@ import java.lang.constant.MethodTypeDesc;
  * the calls that match a pattern go to the method of the same name in {@link FaultyMethods}.
  */
 enum PlantedBug {
-  ACKNOWLEDGE_BEFORE_FSYNC("dev.fdrepair.server.raft.LogFile", "OutputFile#(append|sync|close)"),
+  ACKNOWLEDGE_BEFORE_FSYNC(
+      "dev.fdrepair.server.raft.log.LogFile", "OutputFile#(append|sync|close)"),
   ANSWER_WHILE_PREPARED(
-      "dev.fdrepair.server.shard.ShardTable", "OperationParticipant#findInDoubtOperation"),
+      "dev.fdrepair.server.shard.state.ShardTable", "OperationParticipant#findInDoubtOperation"),
   LOSE_REWRITTEN_TUPLES(
       "dev.fdrepair.repair.count.aggregate.ChangeSender", "TupleCursor#encodeTuple"),
   LOSE_SNAPSHOT_CHANGES(
@@ -29,12 +30,12 @@ enum PlantedBug {
   SKIP_MOVED_ROWS("dev.fdrepair.server.balance.", "TableSnapshot#retainRows"),
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
-  VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.StaleDiskGuard", "RaftOptions#trustDisk"),
-  CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.FenceOwner", "Transport#call"),
+  VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.fence.StaleDiskGuard", "RaftOptions#trustDisk"),
+  CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.fence.FenceOwner", "Transport#call"),
   UNPATCHED_RAFT_LIBRARY(
-      "dev.fdrepair.server.raft.RaftLibraryCheck", "RaftState#logReplicationQuorumSize"),
+      "dev.fdrepair.server.raft.instance.RaftLibraryCheck", "RaftState#logReplicationQuorumSize"),
   COMMIT_WITH_HALF_OF_THE_VOTERS(
-      "io.microraft.impl.RaftNodeImpl|dev.fdrepair.server.raft.LivenessMonitor",
+      "io.microraft.impl.RaftNodeImpl|dev.fdrepair.server.raft.transport.LivenessMonitor",
       "RaftState#logReplicationQuorumSize");
 
   private final String callerPrefix;

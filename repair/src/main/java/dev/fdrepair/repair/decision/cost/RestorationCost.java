@@ -8,7 +8,7 @@ import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
-import dev.fdrepair.repair.decision.statistics.ValueSimilarity;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.List;
 
@@ -103,7 +103,7 @@ record RestorationCost(
       return values.getFrequencyCost(null);
     }
     double similarity = values.getSimilarityCost(loaded, accepted);
-    return similarity < ValueModel.MIN_VARIANT_SIMILARITY
+    return similarity < ValueSimilarity.MIN_VARIANT_SIMILARITY
             || ValueSimilarity.isRevision(loaded, accepted)
         ? 0
         : Math.min(similarity, ValueTerm.MAX_SIMILARITY);

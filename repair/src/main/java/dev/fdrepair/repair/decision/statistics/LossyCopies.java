@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision.statistics;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

@@ -1,6 +1,0 @@
-package dev.fdrepair.cli.file;
-
-/** The bytes of whole CSV records from {@code start} to {@code end}, exclusive. */
-record CsvRange(long start, long end, long precedingLineCount) {
-  static final CsvRange WHOLE_FILE = new CsvRange(0, Long.MAX_VALUE, 0);
-}

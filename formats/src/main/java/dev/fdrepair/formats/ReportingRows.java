@@ -1,0 +1,33 @@
+package dev.fdrepair.formats;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.proto.ReadReport;
+import java.util.function.Consumer;
+
+/** Passes the {@link ReadReport} of files that the client reads to a listener, which may throw. */
+public final class ReportingRows extends ForwardingRows {
+  private final Consumer<ReadReport> reportListener;
+
+  public ReportingRows(RowSource source, Consumer<ReadReport> reportListener) {
+    super(source);
+    this.reportListener = reportListener;
+  }
+
+  public static ReadReport parseReport(ByteString report) {
+    try {
+      return ReadReport.parseFrom(report);
+    } catch (InvalidProtocolBufferException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  @Override
+  public ByteString finishReading() {
+    ByteString report = source.finishReading();
+    reportListener.accept(parseReport(report));
+    return report;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.fdrepair.formats.csv;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.CharMatcher;
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import dev.fdrepair.client.load.RowBuilder;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the parser's current record into a {@link RowBuilder} without creating strings. */
+final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
+    implements AutoCloseable {
+  /**
+   * A node reserves memory for a split before it knows the row sizes. Only one split at a time may
+   * therefore have a row of more than {@link #MAX_ORDINARY_ROW_LENGTH} characters.
+   */
+  private static final Semaphore LARGE_ROW_PERMIT = new Semaphore(1);
+
+  private static final int MAX_ORDINARY_ROW_LENGTH = 2 << 20;
+
+  private final int firstFieldIndex;
+  private final int columnCount;
+  private final char[] nullValue;
+  private final boolean isNullQuoted;
+  private final long precedingLineCount;
+  private final RowBuilder row;
+  private final @Nullable UnquotedLines unquotedLines;
+  private final @Nullable EscapedLines escapedLines;
+  private final HeaderFields header;
+  private boolean matchesHeader;
+  private boolean repeatsByteOrderMark;
+  private long rowLength;
+  private boolean hasLargeRowPermit;
+  private boolean isBlank;
+  private boolean hasExtraValue;
+
+  CsvRowHandler(
+      int firstFieldIndex,
+      int columnCount,
+      CsvDialect dialect,
+      HeaderFields header,
+      long precedingLineCount,
+      UnquotedLines unquotedLines) {
+    this.firstFieldIndex = firstFieldIndex;
+    this.nullValue =
+        dialect.getNullText().replace(dialect.escape(), dialect.bareEscape()).toCharArray();
+    this.isNullQuoted = dialect.isNullQuoted();
+    this.unquotedLines = dialect.hasEscape() ? null : unquotedLines;
+    this.escapedLines = dialect.hasEscape() ? new EscapedLines(unquotedLines) : null;
+    this.precedingLineCount = precedingLineCount;
+    this.columnCount = columnCount;
+    this.header = header;
+    this.row = new RowBuilder(columnCount);
+  }
+
+  /** Returns the line of the file on which the record starts. */
+  long getLine() {
+    long line = getStartingLineNumber();
+    return precedingLineCount + (escapedLines == null ? line : escapedLines.toOriginalLine(line));
+  }
+
+  /** Returns null unless the dialect has an escape character. */
+  @Nullable EscapedLines getEscapedLines() {
+    return escapedLines;
+  }
+
+  @Override
+  public int getFieldCount() {
+    return super.getFieldCount();
+  }
+
+  /** Whether the record consists of delimiters and unquoted white space. */
+  boolean isBlank() {
+    return isBlank;
+  }
+
+  boolean equalsHeader() {
+    return matchesHeader && getFieldCount() == header.fields().size();
+  }
+
+  /** Whether the record is the header of an appended file, with its byte order mark. */
+  boolean isHeader() {
+    return repeatsByteOrderMark && equalsHeader();
+  }
+
+  /** Whether a field after the last column is not empty. */
+  boolean hasExtraValue() {
+    return hasExtraValue;
+  }
+
+  /** Call it once for each record. */
+  UnquotedLines.Ambiguity consumeAmbiguity() {
+    return escapedLines != null
+        ? escapedLines.removeAmbiguity(getStartingLineNumber())
+        : requireNonNull(unquotedLines).getAmbiguity();
+  }
+
+  @Override
+  protected void handleBegin(long startingLineNumber) {
+    if (unquotedLines != null) {
+      unquotedLines.clear();
+    }
+    row.clear();
+    rowLength = 0;
+    isBlank = true;
+    matchesHeader = true;
+    hasExtraValue = false;
+  }
+
+  @Override
+  protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+    if (unquotedLines != null) {
+      unquotedLines.addField(buffer, offset, length, isQuoted);
+    }
+    rowLength += length;
+    if (rowLength > MAX_ORDINARY_ROW_LENGTH && !hasLargeRowPermit) {
+      LARGE_ROW_PERMIT.acquireUninterruptibly();
+      hasLargeRowPermit = true;
+    }
+    if (matchesHeader) {
+      CharBuffer field = CharBuffer.wrap(buffer, offset, length);
+      matchesHeader = header.matchesField(index, field);
+      if (index == 0) {
+        repeatsByteOrderMark = !isQuoted && header.repeatsByteOrderMark(field);
+      }
+    }
+    if (isBlank) {
+      isBlank =
+          !isQuoted
+              && CharMatcher.whitespace().matchesAllOf(CharBuffer.wrap(buffer, offset, length));
+    }
+    boolean hasNullText =
+        Arrays.equals(buffer, offset, offset + length, nullValue, 0, nullValue.length);
+    if (index < firstFieldIndex) {
+      return;
+    }
+    if (index >= firstFieldIndex + columnCount) {
+      hasExtraValue |= length > 0;
+    } else if (hasNullText && isQuoted == isNullQuoted) {
+      row.addCell(null);
+    } else {
+      row.addCell(buffer, offset, length);
+    }
+  }
+
+  @Override
+  protected RowBuilder buildRecord() {
+    return row;
+  }
+
+  @Override
+  public void close() {
+    if (hasLargeRowPermit) {
+      hasLargeRowPermit = false;
+      LARGE_ROW_PERMIT.release();
+    }
+  }
+}

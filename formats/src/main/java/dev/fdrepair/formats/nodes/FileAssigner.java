@@ -1,0 +1,154 @@
+package dev.fdrepair.formats.nodes;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.fdrepair.client.load.ColumnNames;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.ExportParts;
+import dev.fdrepair.formats.io.FileErrors;
+import dev.fdrepair.formats.parquet.ParquetColumnTypes;
+import dev.fdrepair.formats.proto.FileAssignment;
+import dev.fdrepair.formats.proto.FileListing;
+import dev.fdrepair.formats.proto.ListedFile;
+import dev.fdrepair.formats.proto.StoredTypes;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Assigns each split of the nodes' files to exactly one node. The nodes of one host that list the
+ * same versions of the same files divide them.
+ */
+final class FileAssigner {
+
+  private FileAssigner() {}
+
+  private record HostFile(String host, ListedFile file) {}
+
+  /** The lists in the arguments and the result are indexed by node id. */
+  static List<FileAssignment> assignFiles(
+      List<FileListing> listings,
+      List<String> hosts,
+      int shardCount,
+      Consumer<String> noticeListener) {
+    checkComplete(listings, shardCount);
+    FileListing first =
+        listings.stream().filter(listing -> listing.getFilesCount() > 0).findFirst().orElseThrow();
+    List<StoredTypes> columnTypes = unifyTypes(first, listings);
+    List<Integer> groups = groupNodes(listings, hosts);
+    List<FileAssignment> assignments = new ArrayList<>();
+    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
+      FileListing listing = listings.get(nodeId);
+      long rank = Collections.frequency(groups.subList(0, nodeId), groups.get(nodeId));
+      int groupSize = Collections.frequency(groups, groups.get(nodeId));
+      if (rank == 0) {
+        for (String notice : listing.getNoticesList()) {
+          noticeListener.accept(NodeListings.prefixNode(nodeId, notice));
+        }
+      }
+      FileListing.Builder assigned =
+          listing.getFilesCount() == 0
+              ? first.toBuilder().clearFiles()
+              : listing.toBuilder()
+                  .clearColumnTypes()
+                  .addAllColumnTypes(
+                      Lists.transform(mapColumns(first, listing, nodeId), columnTypes::get));
+      assignments.add(
+          FileAssignment.newBuilder()
+              .setListing(assigned.clearNotices())
+              .setFirstSplit((int) (rank * listing.getSplitCount() / groupSize))
+              .setEndSplit((int) ((rank + 1) * listing.getSplitCount() / groupSize))
+              .build());
+    }
+    return assignments;
+  }
+
+  /**
+   * A node that led no shard has no part of an export. In any other input, a node without files
+   * suggests missing rows.
+   */
+  private static void checkComplete(List<FileListing> listings, int shardCount) {
+    var parts =
+        new ExportParts(
+            listings.stream()
+                .flatMap(listing -> listing.getFilesList().stream())
+                .map(file -> Path.of(file.getPath()))
+                .toList());
+    Optional<String> missingParts = parts.describeMissingParts();
+    if (missingParts.isPresent()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          missingParts.get() + "; copy them to a node, or load only some parts without --on-nodes");
+    }
+    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
+      if (listings.get(nodeId).getFilesCount() == 0 && !parts.isComplete(shardCount)) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            NodeListings.prefixNode(nodeId, listings.get(nodeId).getEmptyReason()));
+      }
+    }
+  }
+
+  /** Returns for each node the first node that has the same files. */
+  private static List<Integer> groupNodes(List<FileListing> listings, List<String> hosts) {
+    Map<HostFile, Integer> firstNodeByFile = new HashMap<>();
+    List<Integer> groups = new ArrayList<>();
+    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
+      List<ListedFile> files = listings.get(nodeId).getFilesList();
+      int firstNodeId = nodeId;
+      for (ListedFile file : files) {
+        firstNodeId =
+            requireNonNullElse(
+                firstNodeByFile.putIfAbsent(new HostFile(hosts.get(nodeId), file), nodeId),
+                firstNodeId);
+      }
+      Set<ListedFile> difference =
+          Sets.symmetricDifference(
+              new LinkedHashSet<>(files),
+              new LinkedHashSet<>(listings.get(firstNodeId).getFilesList()));
+      if (!difference.isEmpty()) {
+        throw FileErrors.createError(
+            difference.iterator().next().getPath(),
+            "the file appeared, changed or disappeared while nodes %d and %d listed its directory; repeat the load"
+                .formatted(firstNodeId, nodeId));
+      }
+      groups.add(firstNodeId);
+    }
+    return groups;
+  }
+
+  /** Returns the types in all listings of each column of {@code first}. */
+  private static List<StoredTypes> unifyTypes(FileListing first, List<FileListing> listings) {
+    List<ParquetColumnTypes> types =
+        new ArrayList<>(
+            Collections.nCopies(first.getColumnNamesCount(), ParquetColumnTypes.of(List.of())));
+    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
+      FileListing listing = listings.get(nodeId);
+      if (listing.getFilesCount() > 0) {
+        Iterator<StoredTypes> storedTypes = listing.getColumnTypesList().iterator();
+        for (int column : mapColumns(first, listing, nodeId)) {
+          types.set(column, types.get(column).withStoredTypes(storedTypes.next()));
+        }
+      }
+    }
+    return types.stream().map(ParquetColumnTypes::toMessage).toList();
+  }
+
+  private static List<Integer> mapColumns(FileListing first, FileListing listing, int nodeId) {
+    return ColumnNames.resolvePermutation(
+        first.getColumnNamesList(),
+        listing.getColumnNamesList(),
+        NodeListings.prefixNode(nodeId, listing.getHeaderLocation()));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.fdrepair.formats.nodes;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.load.NodeCalls;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.formats.InputFiles;
+import dev.fdrepair.formats.csv.CsvOptions;
+import dev.fdrepair.formats.io.FileErrors;
+import dev.fdrepair.formats.io.InputPath;
+import dev.fdrepair.formats.proto.FileAssignment;
+import dev.fdrepair.formats.proto.FileListing;
+import dev.fdrepair.formats.proto.ListFilesRequest;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the files of {@code load --on-nodes} on every node. */
+public final class NodeListings {
+  private static final Method<ListFilesRequest, FileListing> LIST_FILES =
+      Method.of("load.list_files", Role.ADMIN, ListFilesRequest.parser(), FileListing.parser());
+
+  private NodeListings() {}
+
+  public static void registerHandlers(Dispatcher dispatcher, Scheduler scheduler) {
+    dispatcher.register(
+        LIST_FILES,
+        request ->
+            scheduler.startBackgroundTask(
+                "load-listing",
+                () -> {
+                  try {
+                    return listLocalFiles(request);
+                  } catch (FdRepairException failure) {
+                    throw new FdRepairException(
+                        failure.getCode(),
+                        prefixNode(request.getNodeId(), failure.getMessage()),
+                        failure);
+                  }
+                }));
+  }
+
+  /** Blocks until every node has listed {@code paths}, and returns the part of each node. */
+  public static List<FileAssignment> fetchAssignments(
+      FdRepairClient client,
+      List<Path> paths,
+      CsvOptions options,
+      Consumer<String> noticeListener) {
+    List<String> pathNames = paths.stream().map(path -> path.toAbsolutePath().toString()).toList();
+    if (pathNames.stream().map(NodeFilesProvider::hasNodeVariable).distinct().count() > 1) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected {node} in every PATH or in none");
+    }
+    var calls = new NodeCalls(client.getEnvironment().scheduler(), client.getTransport());
+    // The client's cluster directory can predate the replacement of a node.
+    var _ = calls.scheduler().await(client.getControllerClient().refreshShardMap());
+    List<NodeStatus> nodes = client.getAdminClient().getClusterStatus().getNodesList();
+    var request =
+        ListFilesRequest.newBuilder()
+            .addAllPaths(pathNames)
+            .putAllCsvOptions(options.arguments())
+            .setNodeCount(nodes.size());
+    List<CompletableFuture<FileListing>> listings = new ArrayList<>();
+    for (NodeStatus node : nodes) {
+      if (node.getState() == NodeStatus.State.DOWN) {
+        noticeListener.accept(
+            "node %d is down; waiting up to %d s for it, because it may have files to load"
+                .formatted(node.getId(), NodeCalls.NODE_RETRY_TIMEOUT.toSeconds()));
+      }
+      listings.add(
+          calls.callNode(
+              node.getId(),
+              LIST_FILES,
+              request.setNodeId(node.getId()).build(),
+              NodeCalls.NODE_RETRY_TIMEOUT));
+    }
+    return FileAssigner.assignFiles(
+        calls.awaitAll(listings),
+        nodes.stream().map(node -> NodeAddress.parse(node.getAddress()).host()).toList(),
+        client.getControllerClient().getShardMap().getShardCount(),
+        noticeListener);
+  }
+
+  static String prefixNode(int nodeId, @Nullable String message) {
+    return "node " + nodeId + ": " + message;
+  }
+
+  static FileListing listLocalFiles(ListFilesRequest request) {
+    FileListing.Builder listing = FileListing.newBuilder();
+    List<InputPath> files = new ArrayList<>();
+    List<Path> emptyPaths = new ArrayList<>();
+    for (String pathName : request.getPathsList()) {
+      checkNoSurplusPart(pathName, request.getNodeCount());
+      Path path = NodeFilesProvider.resolvePath(pathName, request.getNodeId());
+      if (!files.addAll(InputPath.findFiles(path, listing::addNotices))) {
+        emptyPaths.add(path);
+      }
+    }
+    if (emptyPaths.isEmpty()) {
+      var input = new InputFiles(_ -> files, new CsvOptions(request.getCsvOptionsMap()), List.of());
+      return listing.mergeFrom(input.createListing()).build();
+    }
+    FdRepairException failure = InputPath.createNoFilesError(emptyPaths.getFirst());
+    if (!files.isEmpty()) {
+      throw failure;
+    }
+    return listing.setEmptyReason(String.valueOf(failure.getMessage())).build();
+  }
+
+  /** Refuses the parts of a larger cluster, of which the nodes would read only some. */
+  private static void checkNoSurplusPart(String pathName, int nodeCount) {
+    Path surplusPath = NodeFilesProvider.resolvePath(pathName, nodeCount);
+    if (NodeFilesProvider.hasNodeVariable(pathName) && Files.exists(surplusPath)) {
+      throw FileErrors.createError(
+          surplusPath,
+          "no node would read this path, because {node} is 0 to %d; move it, or name the paths without {node}"
+              .formatted(nodeCount - 1));
+    }
+  }
+}

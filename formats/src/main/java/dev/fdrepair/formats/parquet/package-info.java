@@ -1,0 +1,2 @@
+/** Reads and writes Parquet, with its Arrow metadata. */
+package dev.fdrepair.formats.parquet;

@@ -1,0 +1,400 @@
+package dev.fdrepair.formats;
+
+import static dev.fdrepair.formats.FileRows.createRow;
+import static dev.fdrepair.formats.FileRows.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.formats.csv.CsvFile;
+import dev.fdrepair.formats.csv.CsvOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InputFilesTest {
+  private static final CsvOptions ESCAPED = CsvOptions.DEFAULT.withOption(CsvOptions.ESCAPE, '\\');
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,day\n1,friday\n", "id,day\n1,a,b,cd\n"})
+  void refusesAFileThatIsReplacedBetweenTwoReads(String newText) throws IOException {
+    Path file = writeFile("feed.csv", "id,day\n1,monday\n");
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+    assertThat(readRows(input)).hasSize(2);
+    Path replacement =
+        Files.setLastModifiedTime(writeFile("feed.tmp", newText), Files.getLastModifiedTime(file));
+    Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+
+    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("feed.csv: the file changed");
+  }
+
+  @Test
+  void readsAFileWhosePermissionsOrLinksChange() throws IOException {
+    Path file = writeFile("feed.csv", "id,day\n1,monday\n");
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+    awaitLaterChangeTime(file);
+
+    Path link = Files.createLink(directory.resolve("archive"), file);
+    assertThat(readRows(input)).hasSize(2);
+    Files.delete(link);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--------"));
+    assertThat(readRows(input)).hasSize(2);
+  }
+
+  @Test
+  void refusesAFileThatIsOverwrittenWithItsSizeAndModificationTime() throws IOException {
+    Path file = writeFile("feed.csv", "id,day\n1,monday\n");
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+    awaitLaterChangeTime(file);
+    Files.setLastModifiedTime(writeFile("feed.csv", "id,day\n1,friday\n"), modificationTime);
+
+    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("feed.csv: the file changed");
+  }
+
+  /** The file system's clock advances in steps of several milliseconds. */
+  private void awaitLaterChangeTime(Path file) throws IOException {
+    while (Files.getAttribute(writeFile("clock", "x"), "unix:ctime")
+        .equals(Files.getAttribute(file, "unix:ctime"))) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @Test
+  void readsParquetPartsWithoutAnExtension() {
+    for (String name : List.of("000000_0", "a.parquet", "a.parquet.tmp", "_metadata")) {
+      FileRows.writeRows(
+          directory.resolve(name),
+          FileFormats.PARQUET,
+          List.of(createRow("name"), createRow(name)));
+    }
+
+    assertThat(readRows(directory)).hasToString("[[name], [000000_0], [a.parquet]]");
+  }
+
+  @Test
+  void refusesAFileNameThatTheLocaleCannotDecode() throws IOException {
+    Files.copy(
+        writeFile("bern.csv", "id,plan\n1,gold\n"),
+        Path.of(URI.create(directory.toUri() + "z%FCrich.csv")));
+
+    assertThatThrownBy(() -> readRows(directory))
+        .hasMessageContainingAll("rich.csv", "cannot decode");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b.csv", "year=2026"})
+  void refusesADanglingLinkToAPart(String name) throws IOException {
+    writeFile("a.csv", "id,plan\n1,gold\n");
+    Files.createSymbolicLink(directory.resolve(name), directory.resolve("unmounted"));
+
+    assertThatThrownBy(() -> readRows(directory)).hasMessageContaining(name + ": no such file");
+  }
+
+  @Test
+  void skipsAnEmptyGzipPartWithANotice() throws IOException {
+    writeFile("a.csv", "id,plan\n1,gold\n");
+    new GZIPOutputStream(Files.newOutputStream(directory.resolve("b.csv.gz"))).close();
+    var input = new InputFiles(List.of(directory), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).hasSize(2);
+    assertThat(input.getNotices()).singleElement().asString().contains("b.csv.gz: skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "a\\\tb", "two\\\nlines", "\\N\n  "})
+  void literalQuotesInAnEscapedTsvFileNeedTheQuoteOption(String field) throws IOException {
+    Path file =
+        writeFile(
+            "items.tsv", "id\tname\n0\tfirst\n1\t\"Deluxe\n2\t" + field + "\n3\tmonitor 27\"");
+
+    assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), ESCAPED)))
+        .hasMessageContainingAll("items.tsv:3:", "--quote none");
+  }
+
+  @Test
+  void readsEscapedLineBreaksAndDelimitersWithoutTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\ta\\\nb\\\tc\n2\t\"d\ne\"\n");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .endsWith(createRow("1", "a\nb\tc"), createRow("2", "d\ne"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id\tname\t\n1\t\"a\n2\tb\n3\tc\"\n", "id\tname\n1\t\"a\n\t \t\n3\tc\"\n"})
+  void literalQuotesAroundShortOrBlankRowsNeedTheQuoteOption(String text) throws IOException {
+    Path file = writeFile("items.tsv", text);
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @Test
+  void readsCarriageReturnBeforeEscapedLineFeedAsData() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\r\n1\ta\r\\\nb\r\\\\2\tc\r");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .endsWith(createRow("1", "a\r\nb"), createRow("\\2", "c"));
+  }
+
+  @Test
+  void literalQuotesAroundEscapedCrLfNeedTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n2\tb\r\\\nc\n3\td\"\n");
+
+    assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), ESCAPED)))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2\n3", "2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n3\n4"})
+  void readsATsvCellWithOneIncompleteRow(String innerLines) throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + innerLines + "\tc\"\n");
+
+    assertThat(readRows(file)).endsWith(createRow("1", "a\n" + innerLines + "\tc"));
+  }
+
+  @Test
+  void literalQuotesBeforeAnEmptyTsvFieldNeedTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n\"a\t1\nb\t2\nc\"\t\n");
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id\tt\n\"a\t1\nb\t2\nc\"\t\"Heroes\"\n",
+        "id\tname\n\"1\"\t\"a\n2\tb\"\n",
+        "id\tname\t\n1\t\"a\t\n2\tb\"\t\n3\t\"c\t\"\n",
+        "id,name\n1,\"a\n2,b\n3,c\"\n4,\"Heroes\"\n",
+        "id,name\n71,\"a\n5,b\n38,c\"\n",
+        "id;name;price\nA-1;\"Deluxe;1,5\nA-2;monitor 27\";2\n",
+        "name,id\n\"Deluxe,1\nmonitor 27\",2\n",
+        "a,b,c,d,e\nAl,\"b,c,d,e\nBo,b,c,d,e\nCy,b\",c,d,e\n"
+      })
+  void literalQuotesAroundRowsNeedTheQuoteOption(String text) throws IOException {
+    Path file = writeFile("items.csv", text);
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.csv:2:", "--quote none", "--quote '\"'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\"a\n2\n", "first,\"a\n"})
+  void literalQuotesAroundManyRowsAndAnIrregularOneNeedTheQuoteOption(String firstLines)
+      throws IOException {
+    Path file = writeFile("items.csv", "id,name\n" + firstLines + "3,b\n".repeat(50) + "4,c\"\n");
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), options)))
+          .hasMessageContainingAll("items.csv:2:", "--quote none");
+    }
+  }
+
+  @Test
+  void namesLiteralQuotesThatStartInTheHeader() throws IOException {
+    var input =
+        new InputFiles(
+            List.of(writeFile("items.csv", "id,\"name\n1,a\"\n2,b\n")), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).hasSize(2);
+    assertThat(input.getFiles().getFirst().getRowNotices())
+        .singleElement()
+        .asString()
+        .contains("items.csv:1:", "--quote none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\nb\tc", "Steps:\n1.\topen\n2.\tclose", "if x:\n\ty()\n\tz()"})
+  void readsAQuotedMultilineCellOfAnEscapedTsvFile(String cell) throws IOException {
+    for (String key : List.of("1", "Al", "A-1")) {
+      Path file = writeFile("items.tsv", "id\tt\n" + key + "\t\"" + cell + "\"\n2\tp\n");
+
+      assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+          .endsWith(createRow(key, cell), createRow("2", "p"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"id\"\t\"t\"\n1\t\"a\n2\tb\"\n3\t\"c\"\n",
+        "id\tt\n1\t\"a\n2\tb\"\n3\t\"5\"\" disk\"\n"
+      })
+  void readsACellWithRowsIfTheHeaderOrADoubledQuoteShowsQuoting(String text) throws IOException {
+    Path file = writeFile("items.tsv", text);
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThat(readRows(new InputFiles(List.of(file), options)))
+          .hasSize(3)
+          .contains(createRow("1", "a\n2\tb"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,city\n", "\"id\",\"city\"\n"})
+  void readsARowThatEqualsTheHeader(String line) throws IOException {
+    assertThat(readRows(writeFile("items.csv", line + line)))
+        .containsExactly(createRow("id", "city"), createRow("id", "city"));
+  }
+
+  @Test
+  void readsAnEscapedTsvExportOfAMultilineKeyBesideNull() {
+    Path file = directory.resolve("export.tsv");
+    List<List<String>> rows = List.of(createRow("id", "text"), createRow("a\tb\nc", null));
+    FileRows.writeRows(file, FileFormats.chooseFormat(file, ESCAPED), rows);
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED))).isEqualTo(rows);
+  }
+
+  @Test
+  void readsATsvCellWithATabBeforeAnEmptyColumn() throws IOException {
+    Path file = writeFile("items.tsv", "id\ttext\t\n1\t\"a\nb\tc\"\t\n");
+
+    assertThat(readRows(file)).endsWith(createRow("1", "a\nb\tc"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,address,phone\nAl,\"12 Main St, Apt 4\nSpringfield, IL 62701\",555\n",
+        "key,text\nbye,\"Thanks for your order.\nBest regards,\"\n",
+        "id,note\n2,\"Paid\n1,200 USD\"\n",
+        "id;points;kind\n1;\"1;2\n3;4\";line\n"
+      })
+  void readsAMultilineCsvCellWhoseLinesAreCompleteRows(String text) throws IOException {
+    Path file = writeFile("items.csv", text);
+    String expectedCell = text.substring(text.indexOf('"') + 1, text.lastIndexOf('"'));
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThat(readRows(new InputFiles(List.of(file), options)).getLast()).contains(expectedCell);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,\"12 Main St\nSpringfield,IL\"",
+        "Alice,\"12 Main St\nSpringfield, IL\"",
+        "Alice,\"Hello\nThanks,\nBob\"",
+        "\"Smith, John\nSales\",Acme",
+        "1,\"x,y\n2,3\n4,5\""
+      })
+  void readsTextWhoseLinesHaveTheFieldCountOfARow(String row) throws IOException {
+    assertThat(readRows(writeFile("items.csv", "id,text\n" + row + "\n"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', '\t'})
+  void readsACellWithRowsIfAnotherSplitNeedsQuoting(char delimiter) throws IOException {
+    String text = "id,text\n1,\"a\n2,b\"\n3,plain\n4,\"c,d\"\n".replace(',', delimiter);
+    var input = new CsvFile(writeFile("items.csv", text), CsvOptions.DEFAULT, 4);
+    List<Long> lines = new ArrayList<>();
+    for (int split = 0; split < input.getSplitCount(); split++) {
+      input.readSplit(split, (_, _, _, line) -> lines.add(line));
+    }
+
+    assertThat(lines).containsExactly(2L, 4L, 5L);
+  }
+
+  @Test
+  void readsAnExportOfACellWithCsvText() {
+    Path file = directory.resolve("export.csv");
+    List<List<String>> rows = List.of(createRow("id", "text"), createRow("1", "a\n2,b\n3,c"));
+    FileRows.writeRows(file, FileFormats.chooseFormat(file, CsvOptions.DEFAULT), rows);
+
+    assertThat(readRows(file)).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\r"})
+  void readsACarriageReturnInTheFirstRowByTheLaterLineEnds(String lastLineEnd) throws IOException {
+    CsvOptions options = ESCAPED.withOption(CsvOptions.COLUMNS, "name,id");
+    Path carriageReturnFile = writeFile("cr.csv", "a,1\r\\\nb,2" + lastLineEnd);
+    Path lineFeedFile = writeFile("lf.csv", "a,1\r\\\nb" + lastLineEnd + "\n");
+
+    assertThat(readRows(new InputFiles(List.of(carriageReturnFile), options)))
+        .endsWith(createRow("a", "1"), createRow("\nb", "2"));
+    assertThat(readRows(new InputFiles(List.of(lineFeedFile), options)))
+        .endsWith(createRow("a", "1\r\nb"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAnExportOfACellWithTsvText(boolean hasEscape) {
+    CsvOptions options = hasEscape ? ESCAPED : CsvOptions.DEFAULT;
+    Path file = directory.resolve("export.tsv");
+    List<List<String>> rows =
+        List.of(createRow("id", "text"), createRow("1", "a\n2\tb"), createRow("a\tb\nc", null));
+    FileRows.writeRows(file, FileFormats.chooseFormat(file, options), rows);
+
+    assertThat(readRows(new InputFiles(List.of(file), options))).isEqualTo(rows);
+  }
+
+  @Test
+  void readsAnEscapedLineFeedAfterACarriageReturnThatEndsTheHeader() throws IOException {
+    Path file = writeFile("items.csv", "name,id\r\\\na,1\rb,2\r");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .containsExactly(createRow("name", "id"), createRow("\na", "1"), createRow("b", "2"));
+  }
+
+  @Test
+  void readsAnEscapedLineFeedAfterACarriageReturnThatEndsALine() throws IOException {
+    Path file = writeFile("items.csv", "name,id\ra,1\r\\\nb,2\r");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .endsWith(createRow("a", "1"), createRow("\nb", "2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, CsvFile.DEFAULT_SPLIT_BYTES})
+  void countsAnEscapedCrLfAsOneLine(long splitBytes) throws IOException {
+    Path file = writeFile("items.csv", "id,name\n1,a\\\r\n2,b\\\r\\\nc\n3,d\r\\\ne\n4,f\n");
+    var input = new CsvFile(file, ESCAPED, splitBytes);
+    List<Long> lines = new ArrayList<>();
+    for (int split = 0; split < input.getSplitCount(); split++) {
+      input.readSplit(split, (_, _, _, line) -> lines.add(line));
+    }
+
+    assertThat(lines).containsExactly(2L, 3L, 5L, 7L);
+  }
+
+  @Test
+  void readsMultilineCellsBeforeEmptyColumns() throws IOException {
+    String code = "{\n" + "\tcall();\n".repeat(20) + "}\n\tend";
+    Path file = writeFile("items.tsv", "id\ttext\t\t\n1\t\"a\nb\"\t\t\n2\t\"" + code + "\"\t\t\n");
+
+    assertThat(readRows(file)).endsWith(createRow("1", "a\nb"), createRow("2", code));
+  }
+
+  @Test
+  void refusesTheFilesOfADeltaTable() throws IOException {
+    Files.createDirectory(directory.resolve("_delta_log"));
+    List<Path> files = List.of(directory.resolve("a.parquet"), directory.resolve("b.parquet"));
+    files.forEach(file -> FileRows.writeRows(file, FileFormats.PARQUET, List.of(createRow("id"))));
+
+    assertThatThrownBy(() -> new InputFiles(files, CsvOptions.DEFAULT))
+        .hasMessageContaining("Delta table");
+  }
+
+  @CanIgnoreReturnValue
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs the phases of one repair pass on a worker. */
+package dev.fdrepair.repair.pass;

@@ -1,0 +1,2 @@
+/** Recognizes default keys, which identify no entity. */
+package dev.fdrepair.repair.placeholder;

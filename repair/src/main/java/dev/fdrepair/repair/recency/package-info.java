@@ -1,0 +1,2 @@
+/** Checks and ranks the timestamps of {@code prefer latest}. */
+package dev.fdrepair.repair.recency;

@@ -1,0 +1,297 @@
+package dev.fdrepair.repair.similarity;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Bytes;
+import dev.fdrepair.core.EditDistance;
+import dev.fdrepair.core.Value;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes two spellings of one value: a typo, another format or an abbreviation. */
+public final class ValueSimilarity {
+  /** The similarity cost from which one value is a variant of another. */
+  public static final double MIN_VARIANT_SIMILARITY = 3;
+
+  private static final int BYTES_PER_EXTRA_EDIT = 8;
+  private static final int MAX_EDIT_COUNT = 16;
+  private static final int MAX_COMPARED_LENGTH = 1024;
+  private static final int MIN_ABBREVIATION_LENGTH = 3;
+
+  /** A real change of a number seldom keeps this many of its significant digits. */
+  private static final int MIN_IDENTIFIER_DIGIT_COUNT = 6;
+
+  /** Nor does it change only one digit of a code with this many significant ones. */
+  private static final int MIN_CODE_DIGIT_COUNT = 4;
+
+  /** The information of one character that both values have, as a cost. */
+  private static final double CHARACTER_INFORMATION = 1.7;
+
+  private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(" -./,()'_:+");
+
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE]\\+?\\d{1,2})?");
+
+  private ValueSimilarity() {}
+
+  /** Returns an estimate of the information that the values share, or 0 if they are dissimilar. */
+  public static double measureSharedInformation(Value left, Value right) {
+    if (Math.max(left.getLength(), right.getLength()) > MAX_COMPARED_LENGTH) {
+      return 0;
+    }
+    int sharedLength = countUneditedBytes(left.getBytes(), right.getBytes());
+    if (sharedLength == 0) {
+      sharedLength =
+          compareNormalized(normalizeBytes(left.getBytes()), normalizeBytes(right.getBytes()));
+    }
+    return CHARACTER_INFORMATION * Math.max(0, sharedLength - 0.5);
+  }
+
+  /** Whether one value is a typo, another format, an abbreviation or a lossy copy of the other. */
+  public static boolean isSpellingVariant(Value left, Value right) {
+    return measureSharedInformation(left, right) > 0
+        || isLossyCopy(left, right)
+        || isLossyCopy(right, left);
+  }
+
+  public static boolean isPrefix(Value prefix, Value value) {
+    int length = prefix.getLength();
+    return length < value.getLength()
+        && Arrays.equals(prefix.getBytes(), 0, length, value.getBytes(), 0, length);
+  }
+
+  /**
+   * Whether the values have the same letters and digits in another format: another case, other
+   * punctuation, padding, or reordered fields such as those of a date.
+   */
+  public static boolean isReformatted(Value left, Value right) {
+    BigDecimal leftNumber = parseNumber(left);
+    BigDecimal rightNumber = leftNumber == null ? null : parseNumber(right);
+    if (leftNumber != null && rightNumber != null) {
+      return leftNumber.compareTo(rightNumber) == 0;
+    }
+    byte[] leftBytes = normalizeBytes(left.getBytes());
+    byte[] rightBytes = normalizeBytes(right.getBytes());
+    if (leftBytes.length != rightBytes.length) {
+      return false;
+    }
+    if (ValueFeature.hashShape(left.getBytes()) == ValueFeature.hashShape(right.getBytes())) {
+      return left.getLength() != right.getLength() && Arrays.equals(leftBytes, rightBytes);
+    }
+    Arrays.sort(leftBytes);
+    Arrays.sort(rightBytes);
+    return Arrays.equals(leftBytes, rightBytes);
+  }
+
+  /** Whether one value is the other one reformatted, or abbreviated by more than a typo drops. */
+  public static boolean isOtherNotation(Value left, Value right) {
+    byte[] leftBytes = normalizeBytes(left.getBytes());
+    byte[] rightBytes = normalizeBytes(right.getBytes());
+    return isReformatted(left, right)
+        || (Math.abs(leftBytes.length - rightBytes.length) > 1
+            && (isAbbreviation(leftBytes, rightBytes) || isAbbreviation(rightBytes, leftBytes)));
+  }
+
+  /**
+   * Whether {@code value} differs from {@code original} as a real change does: it adds text, or has
+   * only other numbers, such as a new price or house number. A mistyped code or phone number does
+   * not count.
+   */
+  public static boolean isRevision(Value value, Value original) {
+    if (!differsOnlyInDigits(value.getBytes(), original.getBytes())) {
+      return addsText(value, original)
+          && isAbbreviation(normalizeBytes(original.getBytes()), normalizeBytes(value.getBytes()));
+    }
+    byte[] digits = listSignificantDigits(value);
+    byte[] originalDigits = listSignificantDigits(original);
+    boolean isMistypedCode =
+        !Bytes.contains(value.getBytes(), (byte) '.')
+            && Math.max(digits.length, originalDigits.length) >= MIN_CODE_DIGIT_COUNT
+            && isOneKeystrokeApart(value.getBytes(), original.getBytes());
+    return !isMistypedCode
+        && countUneditedBytes(digits, originalDigits) < MIN_IDENTIFIER_DIGIT_COUNT;
+  }
+
+  /** Whether {@code value} is {@code original} with more further characters than a typo adds. */
+  public static boolean addsText(Value value, Value original) {
+    byte[] bytes = normalizeBytes(value.getBytes());
+    byte[] originalBytes = normalizeBytes(original.getBytes());
+    return bytes.length > originalBytes.length + 1 && isSubsequence(originalBytes, bytes);
+  }
+
+  /**
+   * Whether {@code value} has nearly the text of {@code original}, and is no {@linkplain
+   * #isRevision revision}. Unlike the similarity cost, this also holds in a column whose values all
+   * resemble each other.
+   */
+  public static boolean mayBeTypo(Value value, Value original) {
+    return measureSharedInformation(value, original) >= MIN_VARIANT_SIMILARITY
+        && !isRevision(value, original);
+  }
+
+  /**
+   * Whether mistyping explains how the values differ: by one keystroke, or by a few that keep the
+   * shape and neither add nor drop text. Any other difference is one of format or of content.
+   */
+  public static boolean differsByKeystrokes(Value left, Value right) {
+    byte[] leftBytes = left.getBytes();
+    byte[] rightBytes = right.getBytes();
+    return isOneKeystrokeApart(leftBytes, rightBytes)
+        || (ValueFeature.hashShape(leftBytes) == ValueFeature.hashShape(rightBytes)
+            && countUneditedBytes(leftBytes, rightBytes) > 0
+            && !addsText(left, right)
+            && !addsText(right, left));
+  }
+
+  /** Whether one byte is replaced, added or dropped, or two adjacent ones are swapped. */
+  private static boolean isOneKeystrokeApart(byte[] left, byte[] right) {
+    if (EditDistance.computeDistance(left, right, 1) <= 1) {
+      return true;
+    }
+    int index = Arrays.mismatch(left, right);
+    return left.length == right.length
+        && left[index] == right[index + 1]
+        && left[index + 1] == right[index]
+        && Arrays.equals(left, index + 2, left.length, right, index + 2, right.length);
+  }
+
+  private static boolean differsOnlyInDigits(byte[] left, byte[] right) {
+    int leftIndex = skipDigits(left, 0);
+    int rightIndex = skipDigits(right, 0);
+    while (leftIndex < left.length
+        && rightIndex < right.length
+        && left[leftIndex] == right[rightIndex]) {
+      leftIndex = skipDigits(left, leftIndex + 1);
+      rightIndex = skipDigits(right, rightIndex + 1);
+    }
+    return leftIndex == left.length && rightIndex == right.length;
+  }
+
+  private static int skipDigits(byte[] bytes, int start) {
+    int index = start;
+    while (index < bytes.length && isDigit(bytes[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
+  }
+
+  /** Returns the digits without their leading and trailing zeros. */
+  private static byte[] listSignificantDigits(Value value) {
+    byte[] digits = new byte[value.getLength()];
+    int count = 0;
+    int significantCount = 0;
+    for (byte character : value.getBytes()) {
+      if (isDigit(character) && (count > 0 || character != '0')) {
+        digits[count++] = character;
+        significantCount = character == '0' ? significantCount : count;
+      }
+    }
+    return Arrays.copyOf(digits, significantCount);
+  }
+
+  /**
+   * Whether {@code copy} is {@code original} with information removed: its case, its end, its
+   * leading zeros, its precision, its punctuation or its non-ASCII characters.
+   */
+  public static boolean isLossyCopy(Value copy, Value original) {
+    if (copy.equals(original)) {
+      return false;
+    }
+    String text = copy.toString();
+    String source = original.toString();
+    boolean isUpperCase = text.equals(text.toUpperCase(Locale.ROOT));
+    if (isUpperCase != text.equals(text.toLowerCase(Locale.ROOT))) {
+      source = isUpperCase ? source.toUpperCase(Locale.ROOT) : source.toLowerCase(Locale.ROOT);
+    }
+    if (source.startsWith(text)
+        || isRounded(copy, original)
+        || text.equals(CharMatcher.is('0').trimLeadingFrom(source))
+        || text.equals(PUNCTUATION.removeFrom(source))) {
+      return true;
+    }
+    return !CharMatcher.ascii().matchesAllOf(source)
+        && (text.equals(
+                CharMatcher.ascii().retainFrom(Normalizer.normalize(source, Normalizer.Form.NFD)))
+            || text.equals(CharMatcher.ascii().negate().replaceFrom(source, '?')));
+  }
+
+  private static boolean isRounded(Value copy, Value original) {
+    BigDecimal number = parseNumber(copy);
+    BigDecimal precise = number == null ? null : parseNumber(original);
+    return number != null
+        && precise != null
+        && number.scale() < precise.scale()
+        && precise.setScale(number.scale(), RoundingMode.HALF_UP).compareTo(number) == 0;
+  }
+
+  private static @Nullable BigDecimal parseNumber(Value value) {
+    byte[] bytes = value.getBytes();
+    if (bytes.length == 0
+        || bytes.length > MAX_COMPARED_LENGTH
+        || !Character.isDigit(bytes[bytes.length - 1])) {
+      return null;
+    }
+    String text = value.toString();
+    return NUMBER.matcher(text).matches() ? new BigDecimal(text) : null;
+  }
+
+  private static boolean isAbbreviation(byte[] shorter, byte[] longer) {
+    return shorter.length >= MIN_ABBREVIATION_LENGTH
+        && shorter.length <= longer.length
+        && 3 * shorter.length >= longer.length
+        && shorter[0] == longer[0]
+        && isSubsequence(shorter, longer);
+  }
+
+  private static int compareNormalized(byte[] left, byte[] right) {
+    if (left.length > right.length) {
+      return compareNormalized(right, left);
+    }
+    if (Arrays.equals(left, right) || isAbbreviation(left, right)) {
+      return left.length;
+    }
+    int uneditedCount = countUneditedBytes(left, right);
+    if (uneditedCount > 0 || left.length != right.length) {
+      return uneditedCount;
+    }
+    Arrays.sort(left);
+    Arrays.sort(right);
+    return Arrays.equals(left, right) ? (left.length + 1) / 2 : 0;
+  }
+
+  private static int countUneditedBytes(byte[] left, byte[] right) {
+    int length = Math.max(left.length, right.length);
+    int limit = Math.min(MAX_EDIT_COUNT, 1 + length / BYTES_PER_EXTRA_EDIT);
+    int distance = EditDistance.computeDistance(left, right, limit);
+    return distance > limit ? 0 : length - distance;
+  }
+
+  /** Removes ASCII punctuation and white space, and converts ASCII letters to lower case. */
+  private static byte[] normalizeBytes(byte[] bytes) {
+    byte[] normalized = new byte[bytes.length];
+    int length = 0;
+    for (byte character : bytes) {
+      if (character < 0) {
+        normalized[length++] = character;
+      } else if (Character.isLetterOrDigit(character)) {
+        normalized[length++] = (byte) Character.toLowerCase(character);
+      }
+    }
+    return Arrays.copyOf(normalized, length);
+  }
+
+  private static boolean isSubsequence(byte[] shorter, byte[] longer) {
+    int matchedCount = 0;
+    for (int i = 0; i < longer.length && matchedCount < shorter.length; i++) {
+      matchedCount += longer[i] == shorter[matchedCount] ? 1 : 0;
+    }
+    return matchedCount == shorter.length;
+  }
+}

@@ -1,0 +1,2 @@
+/** Compares two values by their text and their shape. */
+package dev.fdrepair.repair.similarity;

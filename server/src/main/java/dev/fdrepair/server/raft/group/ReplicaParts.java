@@ -1,0 +1,22 @@
+package dev.fdrepair.server.raft.group;
+
+import dev.fdrepair.server.files.FileStore;
+import dev.fdrepair.server.raft.ReplicaId;
+import dev.fdrepair.server.raft.StateMachine;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The parts of a replica that outlive its restarts.
+ *
+ * @param directory the directory that holds all of the replica's data
+ * @param isBusy the latest result of {@link StateMachine#isBusy}, for other threads
+ */
+public record ReplicaParts<R>(
+    GroupContext context,
+    ReplicaId id,
+    Path directory,
+    Peers peers,
+    FileStore files,
+    StateMachine<R> stateMachine,
+    AtomicBoolean isBusy) {}

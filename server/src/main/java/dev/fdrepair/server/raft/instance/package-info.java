@@ -1,0 +1,2 @@
+/** One running instance of the Raft library, and its membership changes. */
+package dev.fdrepair.server.raft.instance;

@@ -1,0 +1,2 @@
+/** Sends, receives and paces the Raft library's messages. */
+package dev.fdrepair.server.raft.transport;

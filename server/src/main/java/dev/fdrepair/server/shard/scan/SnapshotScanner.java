@@ -1,0 +1,161 @@
+package dev.fdrepair.server.shard.scan;
+
+import dev.fdrepair.client.filter.RowFilter;
+import dev.fdrepair.client.table.proto.ColumnChunk;
+import dev.fdrepair.client.table.proto.RowChunk;
+import dev.fdrepair.client.table.proto.ScanPage;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Filters and encodes the rows of one snapshot, page by page. It decodes a chunk of rows column by
+ * column, which keeps one dictionary in the cache at a time and allocates nothing per cell. One
+ * task uses it at a time.
+ */
+final class SnapshotScanner {
+  static final int MAX_PAGE_BYTES = 512 << 10;
+
+  private static final int INITIAL_CHUNK_ROWS = 32;
+  private static final int MAX_CHUNK_ROWS = 1_024;
+
+  /** A larger chunk of several rows is encoded again with fewer rows. */
+  private static final int MAX_CHUNK_BYTES = 2 * MAX_PAGE_BYTES;
+
+  private final Iterator<RowBatch> batches;
+  private final RowFilter filter;
+  private final List<Integer> columns;
+  private final ColumnVector[] vectors;
+  private final int[] chunkRows = new int[MAX_CHUNK_ROWS];
+  private final ColumnChunkEncoder encoder = new ColumnChunkEncoder(MAX_CHUNK_ROWS);
+
+  /** The matching rows of the current batch. Those before {@code nextRow} have been returned. */
+  private BitSet matchingRows = new BitSet();
+
+  private int nextRow = -1;
+
+  /** Positive while the columns of one large row are spread over several pages. */
+  private int nextColumn;
+
+  private int chunkRowLimit = INITIAL_CHUNK_ROWS;
+  private long remainingLimit;
+
+  /** The caller has validated the columns of {@code request}, and compiled its {@code filter}. */
+  SnapshotScanner(List<RowBatch> batches, RowFilter filter, ScanRequest request) {
+    this.batches = batches.iterator();
+    this.filter = filter;
+    this.columns = request.getColumnsList();
+    this.vectors = new ColumnVector[columns.size()];
+    this.remainingLimit = request.getLimit();
+  }
+
+  /**
+   * Returns about {@code pageBytes} of rows. A scan without columns is a count, which has a single
+   * page.
+   */
+  ScanPage.Builder readPage(int pageBytes) {
+    ScanPage.Builder page = ScanPage.newBuilder();
+    int byteCount = 0;
+    while (byteCount < pageBytes && advanceToRow()) {
+      RowChunk chunk = columns.isEmpty() ? countBatch() : readChunk(pageBytes);
+      page.addChunks(chunk);
+      remainingLimit -= chunk.getIsIncomplete() ? 0 : chunk.getRowCount();
+      byteCount += chunk.getColumnsList().stream().mapToInt(ColumnChunk::getSerializedSize).sum();
+    }
+    return page;
+  }
+
+  /** Moves to the next matching row, and returns false if there is none. */
+  boolean advanceToRow() {
+    while (remainingLimit > 0 && nextRow < 0 && batches.hasNext()) {
+      RowBatch batch = batches.next();
+      matchingRows = filter.findMatchingRows(batch);
+      nextRow = matchingRows.nextSetBit(0);
+      if (nextRow >= 0) {
+        Arrays.setAll(vectors, i -> batch.getColumn(columns.get(i)));
+      }
+    }
+    return remainingLimit > 0 && nextRow >= 0;
+  }
+
+  private RowChunk countBatch() {
+    nextRow = -1;
+    return RowChunk.newBuilder()
+        .setRowCount((int) Math.min(matchingRows.cardinality(), remainingLimit))
+        .build();
+  }
+
+  private RowChunk readChunk(int pageBytes) {
+    RowChunk chunk = encodeChunk(selectChunkRows());
+    while (chunk == null) {
+      chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2);
+      chunk = encodeChunk(selectChunkRows());
+    }
+    nextColumn = chunk.getIsIncomplete() ? nextColumn + chunk.getColumnsCount() : 0;
+    if (chunk.getIsIncomplete()) {
+      chunkRowLimit = 1;
+      return chunk;
+    }
+    if (chunk.getSerializedSize() < pageBytes / 2) {
+      chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS);
+    }
+    nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
+    return chunk;
+  }
+
+  private int selectChunkRows() {
+    long maxRowCount = Math.min(chunkRowLimit, remainingLimit);
+    int rowCount = 0;
+    for (int row = nextRow;
+        row >= 0 && rowCount < maxRowCount;
+        row = matchingRows.nextSetBit(row + 1)) {
+      chunkRows[rowCount++] = row;
+    }
+    return rowCount;
+  }
+
+  /** Returns null if the chunk has several rows and is too large. */
+  private @Nullable RowChunk encodeChunk(int rowCount) {
+    RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
+    int remainingBytes = MAX_CHUNK_BYTES;
+    for (int index = nextColumn; index < vectors.length; index++) {
+      if (remainingBytes < 0) {
+        return chunk.setIsIncomplete(true).build();
+      }
+      ColumnChunk column =
+          encoder.encodeColumn(
+              vectors[index],
+              chunkRows,
+              rowCount,
+              rowCount == 1 ? Integer.MAX_VALUE : remainingBytes);
+      if (column == null) {
+        return null;
+      }
+      chunk.addColumns(column);
+      remainingBytes -= column.getCells().size();
+    }
+    return chunk.build();
+  }
+
+  /**
+   * Returns batches with at least the matching rows, in {@code columns} and those of the filter, if
+   * a selective equality spares the wait for a merge. They are in memory, and need no pin.
+   */
+  static Optional<List<RowBatch>> findUnmergedRows(
+      RowFilter filter, TableSnapshot snapshot, List<Integer> columns) {
+    var readColumns = new BitSet();
+    Stream.concat(filter.streamColumns(), columns.stream()).forEach(readColumns::set);
+    return filter.findPossibleValues().entrySet().stream()
+        .flatMap(entry ->
+            snapshot.findUnmergedRows(entry.getKey(), entry.getValue(), readColumns).stream())
+        .findFirst();
+  }
+}

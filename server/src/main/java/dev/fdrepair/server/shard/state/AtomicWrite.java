@@ -1,0 +1,96 @@
+package dev.fdrepair.server.shard.state;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.filter.RowFilter;
+import dev.fdrepair.client.table.proto.RowMutation.Kind;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.shard.proto.WriteCommand;
+import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.history.HistoryRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Executes the mutations of one write. It evaluates all conditions before it changes the store, so
+ * a failed condition leaves nothing to roll back. Runs on the shard's Raft executor.
+ */
+final class AtomicWrite {
+  /** The last {@code SHARD_STATE} version whose writes end exceptions without a change. */
+  private static final int LEGACY_COMMAND_VERSION = 2;
+
+  private final List<DecodedMutation> mutations;
+  private final PendingRows pendingRows;
+
+  private AtomicWrite(TableStore store, Schema schema, List<DecodedMutation> mutations) {
+    this.mutations = mutations;
+    this.pendingRows = new PendingRows(store, schema, mutations);
+  }
+
+  static WriteResponse executeWrite(
+      ShardTable table, WriteCommand command, long position, int commandVersion) {
+    Schema schema = table.getSchema();
+    List<DecodedMutation> mutations = DecodedMutation.decodeCommitted(command.getRequest(), schema);
+    WriteResponse.Builder response = WriteResponse.newBuilder().setPosition(position);
+    if (!Iterables.all(mutations, DecodedMutation::isUnconditional)) {
+      mutations = new AtomicWrite(table.store(), schema, mutations).selectMutations(response);
+    }
+    if (command.getMaxRowBytes() > 0
+        && RowSizeLimit.isExceeded(table, mutations, command.getMaxRowBytes())) {
+      return response.setStatus(WriteResponse.Status.ROW_TOO_LARGE).build();
+    }
+    int storageVersion =
+        commandVersion <= LEGACY_COMMAND_VERSION
+            ? HistoryRecord.LEGACY_EXCEPTION_VERSION
+            : FormatVersion.STORAGE_FILE.getCurrent();
+    for (DecodedMutation mutation : mutations) {
+      if (mutation.kind() == Kind.DELETE) {
+        table.store().deleteRow(mutation.key());
+      } else {
+        table
+            .store()
+            .putRow(
+                mutation.key(),
+                mutation.cells(),
+                position,
+                command.getTimeMillis(),
+                storageVersion);
+      }
+    }
+    // Only release 0.2.0 set no limit. Other replicas may have this write without its old values.
+    if (command.getMaxRowBytes() == 0) {
+      table.store().requestCompaction();
+    }
+    return response.build();
+  }
+
+  /** Returns the mutations to apply, and records the failed conditions in {@code response}. */
+  private List<DecodedMutation> selectMutations(WriteResponse.Builder response) {
+
+    List<Integer> acceptedIndexes = new ArrayList<>();
+    for (int index = 0; index < mutations.size(); index++) {
+      DecodedMutation mutation = mutations.get(index);
+      if (isConditionMet(mutation)) {
+        pendingRows.applyMutation(mutation);
+        acceptedIndexes.add(index);
+      } else if (mutation.skippable()) {
+        response.addUnmatchedMutations(index);
+      } else {
+        response.addUnmatchedMutations(index).setStatus(WriteResponse.Status.CONDITION_FAILED);
+        return List.of();
+      }
+    }
+    return Lists.transform(acceptedIndexes, mutations::get);
+  }
+
+  private boolean isConditionMet(DecodedMutation mutation) {
+    if (!pendingRows.hasRow(mutation.key())) {
+      return mutation.kind() == Kind.PUT || mutation.kind() == Kind.INSERT;
+    }
+    RowFilter condition = mutation.condition();
+    return mutation.kind() != Kind.INSERT
+        && (condition == null || condition.matchesRow(pendingRows.getRow(mutation.key())));
+  }
+}

@@ -1,0 +1,27 @@
+package dev.fdrepair.server.shard.state;
+
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+
+/** What applying a command tells its proposer. */
+public sealed interface CommandResult {
+  CommandResult ACCEPTED = new Accepted();
+
+  /** The step of an operation has taken effect, now or earlier. */
+  record Accepted() implements CommandResult {}
+
+  /** The write has been executed, now or earlier. */
+  record Written(WriteResponse response) implements CommandResult {}
+
+  /** The write was not executed, because the controller may have decided {@code operation}. */
+  record DecisionRequired(OperationAttempt operation) implements CommandResult {}
+
+  /** The command has changed nothing. */
+  record Rejected(ErrorCode code, String message) implements CommandResult {
+    FdRepairException toException() {
+      return new FdRepairException(code, message);
+    }
+  }
+}

@@ -1,0 +1,283 @@
+package dev.fdrepair.server.shard.state;
+
+import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.controller.proto.Retention;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.server.shard.proto.FinishStep;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.OperationProgress;
+import dev.fdrepair.server.shard.proto.OperationProgress.Phase;
+import dev.fdrepair.server.shard.proto.StagedFile;
+import dev.fdrepair.server.shard.proto.StoredRetention;
+import dev.fdrepair.server.shard.state.CommandResult.Rejected;
+import dev.fdrepair.storage.TableStore;
+import java.util.Optional;
+
+/**
+ * One shard's side of the two-phase commit of one table's operations. The transitions are:
+ *
+ * <pre>
+ * FINISHED          --begin---> OPEN       for a higher operation id
+ * OPEN              --stage---> OPEN       replaces the staged file
+ * OPEN              --prepare-> PREPARED   a pass or an undo needs the patch of the same attempt
+ * PREPARED          --stage---> PREPARED   only the patch of a later attempt
+ * OPEN or PREPARED  --finish--> FINISHED
+ * </pre>
+ *
+ * <p>Every step is idempotent. Steps of a finished operation or of an earlier attempt are fenced,
+ * except for finish, because a decision never changes. Runs on the shard's Raft executor.
+ */
+public final class OperationParticipant {
+  private static final long NO_OPERATION = 0;
+
+  private final TableStore store;
+  private final RetainedOperations retained;
+
+  /** Volatile, because any thread may call {@link #findInDoubtOperation}. */
+  private volatile OperationProgress latest;
+
+  OperationParticipant(TableStore store, OperationProgress latest, StoredRetention retention) {
+    this.store = store;
+    this.latest = latest;
+    this.retained = new RetainedOperations(store, retention);
+  }
+
+  /** Returns the operation under whose id the store keeps what {@code operation} commits. */
+  public static long getStagingOperationId(OperationAttempt operation) {
+    return operation.getKind() == OperationKind.APPLY
+        ? operation.getSourceOperationId()
+        : operation.getOperationId();
+  }
+
+  public OperationProgress getLatest() {
+    return latest;
+  }
+
+  public RetainedOperations getRetained() {
+    return retained;
+  }
+
+  public boolean hasBegun(long operationId) {
+    return getLatestId() >= operationId;
+  }
+
+  boolean isOperationOpen() {
+    return latest.getPhase() != Phase.FINISHED;
+  }
+
+  /** Returns the file that an open reject has staged for its dry run, and that the store lacks. */
+  Optional<String> findDryRunReplacement() {
+    return Optional.of(latest.getStagedFile())
+        .filter(staged -> isOperationOpen() && staged.hasDryRunReplacement())
+        .map(StagedFile::getDryRunReplacement);
+  }
+
+  /** Returns the prepared operation, unless the caller knows that it was still undecided. */
+  Optional<OperationAttempt> findInDoubtOperation(long undecidedOperationId) {
+    return latest.getPhase() == Phase.PREPARED && getLatestId() != undecidedOperationId
+        ? Optional.of(latest.getOperation())
+        : Optional.empty();
+  }
+
+  /** Whether {@code view} precedes a restore, after which its number was reused. Thread-safe. */
+  boolean isReplaced(ViewSelector view) {
+    if (view.getStartTimeMillis() == 0) {
+      return false;
+    }
+    long startTimeMillis = retained.getStartTimeMillis(view, latest.getOperation());
+    return startTimeMillis != 0 && startTimeMillis != view.getStartTimeMillis();
+  }
+
+  /** Whether the operation's start time is retained, and equals {@code startTimeMillis}. */
+  public boolean hasStartTime(long operationId, long startTimeMillis) {
+    ViewSelector view = ViewSelector.newBuilder().setAfterOperationId(operationId).build();
+    return startTimeMillis != 0
+        && startTimeMillis == retained.getStartTimeMillis(view, latest.getOperation());
+  }
+
+  CommandResult applyStep(OperationCommand command, long position) {
+    OperationAttempt operation = command.getOperation();
+    if (!command.hasFinish() && isFenced(operation)) {
+      return reject(ErrorCode.FENCED, operation, "has finished or has a later attempt");
+    }
+    return switch (command.getStepCase()) {
+      case BEGIN -> beginOperation(operation, position);
+      case STAGE -> stageFile(operation, command.getStage());
+      case PREPARE -> prepareOperation(operation);
+      case FINISH -> finishOperation(operation, command.getFinish(), position);
+      case STEP_NOT_SET ->
+          reject(ErrorCode.INVALID_INPUT, operation, "has a command without a step");
+    };
+  }
+
+  void applyRetention(Retention retention) {
+    retained.applyRetention(
+        retention, isOperationOpen() ? latest.getOperation().getSourceOperationId() : NO_OPERATION);
+  }
+
+  private CommandResult beginOperation(OperationAttempt operation, long position) {
+    if (isCurrent(operation)) {
+      latest = latest.toBuilder().setOperation(operation).build();
+      return CommandResult.ACCEPTED;
+    }
+    if (isOperationOpen()) {
+      return reject(
+          ErrorCode.FAILED_PRECONDITION,
+          operation,
+          "cannot begin while operation " + getLatestId() + " is open");
+    }
+    latest = OperationProgress.newBuilder().setOperation(operation).setPhase(Phase.OPEN).build();
+    if (hasOwnPatch(operation)) {
+      store.addMarker(operation.getOperationId(), position);
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  private CommandResult stageFile(OperationAttempt operation, StagedFile file) {
+    if (!isCurrent(operation)) {
+      return reject(ErrorCode.FAILED_PRECONDITION, operation, "has not begun");
+    }
+    boolean isPrepared = latest.getPhase() == Phase.PREPARED;
+    if (hasOwnPatch(operation)) {
+      if (isPrepared && isPatchStaged(operation.getAttempt())) {
+        return CommandResult.ACCEPTED;
+      }
+      store.stagePatch(operation.getOperationId(), file.getName());
+    } else {
+      if (isPrepared) {
+        return reject(ErrorCode.FENCED, operation, "is already prepared");
+      }
+      store.stageLoad(operation.getOperationId(), file.getName());
+    }
+    latest =
+        latest.toBuilder()
+            .setOperation(operation)
+            .setStagedFile(file)
+            .setStagedAttempt(operation.getAttempt())
+            .build();
+    return CommandResult.ACCEPTED;
+  }
+
+  private CommandResult prepareOperation(OperationAttempt operation) {
+
+    if (!isCurrent(operation)) {
+      return reject(ErrorCode.FAILED_PRECONDITION, operation, "has not begun");
+    }
+    if (hasOwnPatch(operation) && !isPatchStaged(operation.getAttempt())) {
+      return reject(ErrorCode.FAILED_PRECONDITION, operation, "has no staged patch");
+    }
+    if (operation.getKind() == OperationKind.APPLY
+        && !store.canCommitPatch(operation.getSourceOperationId())) {
+      return reject(
+          ErrorCode.VERSION_EXPIRED, operation, "applies a dry run that is no longer retained");
+    }
+    latest = latest.toBuilder().setOperation(operation).setPhase(Phase.PREPARED).build();
+    return CommandResult.ACCEPTED;
+  }
+
+  private CommandResult finishOperation(
+      OperationAttempt operation, FinishStep step, long position) {
+    OperationDecision decision = step.getDecision();
+    if (!isFinished(operation)) {
+      if (!canFinish(operation, decision)) {
+        return reject(
+            ErrorCode.FAILED_PRECONDITION,
+            operation,
+            "is not ready for the outcome " + decision.getOutcome());
+      }
+      applyDecision(operation, decision, position);
+    }
+    if (step.hasRetention()) {
+      if (hasOwnPatch(operation) && decision.getOutcome() != Outcome.ABORTED) {
+        retained.addOperation(operation.getOperationId());
+      }
+      applyRetention(step.getRetention());
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  private boolean canFinish(OperationAttempt operation, OperationDecision decision) {
+    boolean hasDecidedPatch = !hasOwnPatch(operation) || isPatchStaged(decision.getAttempt());
+    return switch (decision.getOutcome()) {
+      case COMMITTED ->
+          isCurrent(operation) && latest.getPhase() == Phase.PREPARED && hasDecidedPatch;
+      case DRY_RUN -> isCurrent(operation) && hasDecidedPatch;
+      case ABORTED -> isCurrent(operation) || !isOperationOpen();
+      case UNDECIDED, UNRECOGNIZED -> false;
+    };
+  }
+
+  private void applyDecision(
+      OperationAttempt operation, OperationDecision decision, long position) {
+    if (decision.getOutcome() == Outcome.COMMITTED) {
+
+      findDryRunReplacement()
+          .ifPresent(fileName -> {
+            store.stagePatch(operation.getSourceOperationId(), fileName);
+            retained.recordReplacement(
+                operation.getSourceOperationId(), decision.getTableVersion());
+          });
+
+      long stagingId = getStagingOperationId(operation);
+      if (operation.getKind() == OperationKind.REPAIR
+          || operation.getKind() == OperationKind.APPLY) {
+        store.recordRepair(stagingId);
+      } else if (operation.getKind() == OperationKind.UNDO && !operation.hasReview()) {
+        store.recordUndo(operation.getSourceOperationId());
+      }
+      store.commitOperation(
+          stagingId, decision.getTableVersion(), position, decision.getLogicalTime());
+    }
+    retained.recordStartTime(operation, decision, hasOwnPatch(operation));
+    OperationProgress.Builder finished =
+        latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED);
+    if (decision.getOutcome() == Outcome.ABORTED) {
+      store.discardOperation(operation.getOperationId());
+      finished.clearStagedFile();
+    }
+    store.resumeMaintenance();
+    latest = finished.build();
+  }
+
+  private long getLatestId() {
+    return latest.getOperation().getOperationId();
+  }
+
+  private boolean isCurrent(OperationAttempt operation) {
+    return isOperationOpen()
+        && operation.getOperationId() == getLatestId()
+        && operation.getKind() == latest.getOperation().getKind();
+  }
+
+  private boolean isFinished(OperationAttempt operation) {
+    return operation.getOperationId() < getLatestId()
+        || (operation.getOperationId() == getLatestId() && !isOperationOpen());
+  }
+
+  /** Only patches differ between attempts, so other operations ignore the attempt number. */
+  private boolean isFenced(OperationAttempt operation) {
+    return isFinished(operation)
+        || (isCurrent(operation)
+            && hasOwnPatch(operation)
+            && operation.getAttempt() < latest.getOperation().getAttempt());
+  }
+
+  private boolean isPatchStaged(int attempt) {
+    return latest.hasStagedFile() && latest.getStagedAttempt() == attempt;
+  }
+
+  private static boolean hasOwnPatch(OperationAttempt operation) {
+    return operation.getKind() == OperationKind.REPAIR || operation.getKind() == OperationKind.UNDO;
+  }
+
+  private static Rejected reject(ErrorCode code, OperationAttempt operation, String problem) {
+    return new Rejected(
+        code,
+        "operation %d (attempt %d) %s"
+            .formatted(operation.getOperationId(), operation.getAttempt(), problem));
+  }
+}

@@ -1,0 +1,311 @@
+package dev.fdrepair.server.shard.state;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.server.raft.Checkpoint;
+import dev.fdrepair.server.shard.proto.CompactionCommand;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.RetainCommand;
+import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.ShardManifest;
+import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.server.shard.proto.WriteCommand;
+import dev.fdrepair.server.shard.state.CommandResult.Rejected;
+import dev.fdrepair.storage.TableCheckpoint;
+import dev.fdrepair.storage.TableStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The replicated state of one shard: a deterministic function of its commands. It knows nothing of
+ * Raft. Only {@link #findTable} may be called outside the shard's Raft executor.
+ */
+final class ShardState implements AutoCloseable {
+  /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
+  static final int FORMAT_VERSION = FormatVersion.SHARD_STATE.getCurrent();
+
+  /** A discarded response would change the result of a later command of an earlier version. */
+  private static final int FIRST_VERSION_WITH_RESPONSE_LIMIT = 3;
+
+  static final ShardManifest EMPTY_MANIFEST =
+      ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+
+  /**
+   * In commands before this version, any write of several mutations counts as one of several rows.
+   */
+  private static final int ROW_COUNT_FORMAT_VERSION = 3;
+
+  private final Function<StoredTable, ShardTable> tableOpener;
+  private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
+  private final NavigableSet<Long> droppedTableIds;
+  private final WriteDeduplicator deduplicator;
+  private long latestTime;
+
+  /** A checkpoint that may be used once {@code durable} has completed. */
+  record StartedCheckpoint(Checkpoint checkpoint, CompletableFuture<Void> durable) {}
+
+  ShardState(Function<StoredTable, ShardTable> tableOpener, ShardManifest manifest) {
+    FormatVersion.SHARD_STATE.checkReadable(manifest.getFormatVersion(), "a shard's checkpoint");
+    this.tableOpener = tableOpener;
+    this.droppedTableIds = new TreeSet<>(manifest.getDroppedTableIdsList());
+    this.deduplicator = new WriteDeduplicator(manifest.getSessions());
+    for (StoredTable table : manifest.getTablesList()) {
+      tables.put(table.getTableId(), tableOpener.apply(table));
+    }
+    latestTime =
+        manifest.hasLatestTime()
+            ? manifest.getLatestTime()
+            : tables.values().stream()
+                .mapToLong(table -> table.store().findLatestWallClockEditTime())
+                .max()
+                .orElse(0);
+  }
+
+  /** Returns the latest logical time of any command. */
+  long getLatestTime() {
+    return latestTime;
+  }
+
+  CommandResult applyCommand(long position, ShardCommand command) {
+    FormatVersion.SHARD_STATE.checkReadable(command.getFormatVersion(), "a shard's log entry");
+    latestTime =
+        Longs.max(
+            latestTime,
+            command.getWrite().getTimeMillis(),
+            command.getOperation().getFinish().getDecision().getLogicalTime());
+    return switch (command.getCommandCase()) {
+      case WRITE -> applyWrite(position, command.getWrite(), command.getFormatVersion());
+      case OPERATION -> applyOperationStep(position, command.getOperation());
+      case COMPACTION -> applyCompaction(position, command.getCompaction());
+      case RETAIN -> applyRetention(command.getRetain());
+      case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
+    };
+  }
+
+  /** Returns the table, or throws TABLE_NOT_FOUND. */
+  ShardTable getTable(long tableId) {
+    ShardTable table = tables.get(tableId);
+    if (table == null) {
+      throw rejectMissingTable(tableId).toException();
+    }
+    return table;
+  }
+
+  Optional<ShardTable> findTable(long tableId) {
+    return Optional.ofNullable(tables.get(tableId));
+  }
+
+  void startDueWork() {
+    tables.values().forEach(table -> table.store().startDueWork());
+  }
+
+  long estimateMaxRowCount() {
+    return tables.values().stream()
+        .mapToLong(table -> table.store().estimateRowCount())
+        .max()
+        .orElse(0);
+  }
+
+  boolean isCompacting() {
+    return tables.values().stream().anyMatch(table -> table.store().isCompacting());
+  }
+
+  boolean isAnyOperationOpen() {
+    return Iterables.any(tables.values(), table -> table.participant().isOperationOpen());
+  }
+
+  void limitMemtables() {
+    TableStore.limitMemtables(tables.values().stream().map(ShardTable::store).toList());
+  }
+
+  long getMemtableBytes() {
+    return tables.values().stream().mapToLong(table -> table.store().getMemtableBytes()).sum();
+  }
+
+  boolean isCompactionBehind() {
+    return Iterables.any(tables.values(), table -> table.store().isWriteBacklogFull());
+  }
+
+  List<String> getLiveFiles() {
+    return tables.values().stream()
+        .flatMap(table ->
+            Stream.concat(
+                table.store().getLiveFiles().stream(),
+                table.participant().findDryRunReplacement().stream()))
+        .toList();
+  }
+
+  /** Captures the state, which includes the command at {@code position}, without I/O. */
+  StartedCheckpoint startCheckpoint(long position) {
+    ShardManifest.Builder manifest =
+        EMPTY_MANIFEST.toBuilder()
+            .addAllDroppedTableIds(droppedTableIds)
+            .setLatestTime(latestTime)
+            .setSessions(deduplicator.toMessage());
+    List<String> files = new ArrayList<>();
+    List<CompletableFuture<Void>> flushes = new ArrayList<>();
+    tables.forEach((tableId, table) -> {
+      TableCheckpoint checkpoint = table.store().startCheckpoint();
+      manifest.addTables(table.toMessage(tableId, checkpoint.manifest()));
+      files.addAll(checkpoint.files());
+      table.participant().findDryRunReplacement().ifPresent(files::add);
+      flushes.add(checkpoint.durable());
+    });
+    return new StartedCheckpoint(
+        new Checkpoint(position, manifest.build().toByteString(), files),
+        CompletableFuture.allOf(flushes.toArray(CompletableFuture<?>[]::new)));
+  }
+
+  @Override
+  public void close() {
+    tables.values().forEach(table -> table.store().close());
+  }
+
+  private CommandResult applyWrite(long position, WriteCommand command, int formatVersion) {
+    WriteRequest request = command.getRequest();
+    WriteResponse earlierResponse = deduplicator.findResponse(request.getId());
+    if (earlierResponse != null) {
+      return new CommandResult.Written(earlierResponse);
+    }
+    ShardTable table = tables.get(request.getTableId());
+    if (table == null) {
+      return rejectMissingTable(request.getTableId());
+    }
+    Optional<OperationAttempt> inDoubt =
+        table.participant().findInDoubtOperation(command.getUndecidedOperationId());
+    if (inDoubt.isPresent()) {
+      return new CommandResult.DecisionRequired(inDoubt.get());
+    }
+    if (request.hasRequiredVersion()
+        && request.getRequiredVersion() != table.store().getVersion()) {
+      return new Rejected(
+          ErrorCode.VERSION_EXPIRED,
+          "the write requires table version %d, but the current version is %d"
+              .formatted(request.getRequiredVersion(), table.store().getVersion()));
+    }
+    if (request.hasRequiredVersion()
+        && table
+            .participant()
+            .isReplaced(
+                ViewSelector.newBuilder()
+                    .setVersion(request.getRequiredVersion())
+                    .setStartTimeMillis(request.getRequiredStartTimeMillis())
+                    .build())) {
+      return ShardTable.REPLACED_VIEW;
+    }
+    WriteResponse response = AtomicWrite.executeWrite(table, command, position, formatVersion);
+    if (formatVersion < ROW_COUNT_FORMAT_VERSION
+        ? request.getMutationsCount() > 1
+        : countChangedRows(request, response) > 1) {
+      table.multiRowWriteCount().incrementAndGet();
+    }
+    deduplicator.recordResponse(request.getId(), response);
+    if (formatVersion >= FIRST_VERSION_WITH_RESPONSE_LIMIT) {
+      deduplicator.limitResponses();
+    }
+    return new CommandResult.Written(response);
+  }
+
+  private static int countChangedRows(WriteRequest request, WriteResponse response) {
+    if (response.getStatus() != WriteResponse.Status.APPLIED) {
+      return 0;
+    }
+    int appliedCount = request.getMutationsCount() - response.getUnmatchedMutationsCount();
+    if (appliedCount <= 1) {
+      return appliedCount;
+    }
+    Set<Integer> skippedIndexes = Set.copyOf(response.getUnmatchedMutationsList());
+    return (int)
+        IntStream.range(0, request.getMutationsCount())
+            .filter(index -> !skippedIndexes.contains(index))
+            .mapToObj(index -> request.getMutations(index).getKey())
+            .distinct()
+            .count();
+  }
+
+  private CommandResult applyOperationStep(long position, OperationCommand command) {
+    long tableId = command.getOperation().getTableId();
+    if (isTableRemoval(command)) {
+      dropTable(tableId);
+      return CommandResult.ACCEPTED;
+    }
+    if (droppedTableIds.contains(tableId)) {
+      return command.hasFinish()
+          ? CommandResult.ACCEPTED
+          : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
+    }
+    if (command.hasBegin() && !tables.containsKey(tableId)) {
+      tables.put(
+          tableId,
+          tableOpener.apply(
+              StoredTable.newBuilder().setTableId(tableId).setSchema(command.getBegin()).build()));
+    }
+    ShardTable table = tables.get(tableId);
+    return table == null
+        ? rejectMissingTable(tableId)
+        : table.participant().applyStep(command, position);
+  }
+
+  /** Whether the command commits a drop, or aborts the operation that was to create the table. */
+  private boolean isTableRemoval(OperationCommand command) {
+    Outcome outcome = command.getFinish().getDecision().getOutcome();
+    if (outcome == Outcome.COMMITTED) {
+      return command.getOperation().getKind() == OperationKind.DROP;
+    }
+    ShardTable table = tables.get(command.getOperation().getTableId());
+    return outcome == Outcome.ABORTED && (table == null || table.store().getVersion() == 0);
+  }
+
+  private void dropTable(long tableId) {
+    droppedTableIds.add(tableId);
+    ShardTable table = tables.remove(tableId);
+    if (table != null) {
+      table.store().close();
+    }
+  }
+
+  private CommandResult applyCompaction(long position, CompactionCommand command) {
+    ShardTable table = tables.get(command.getTableId());
+    if (table == null) {
+      return rejectMissingTable(command.getTableId());
+    }
+    if (command.getBeginPosition() == 0) {
+      table.store().beginCompaction(position);
+    } else {
+      table.store().finishCompaction(command.getBeginPosition(), command.getBaseFileName());
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  private CommandResult applyRetention(RetainCommand command) {
+    ShardTable table = tables.get(command.getTableId());
+    if (table != null) {
+      table.participant().applyRetention(command.getRetention());
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  private static Rejected rejectMissingTable(long tableId) {
+    return new Rejected(
+        ErrorCode.TABLE_NOT_FOUND,
+        "the table with id " + tableId + " does not exist; it may have been dropped");
+  }
+}

@@ -1,0 +1,121 @@
+package dev.fdrepair.server.shard.state;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.directory.StoreHost;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One table on one replica. Only the shard's Raft executor may change it.
+ *
+ * @param schemaSeed the part of the row hash seed that clients can read
+ * @param multiRowWriteCount a scan can resume on another replica only while this is unchanged
+ */
+public record ShardTable(
+    TableFiles files,
+    long schemaSeed,
+    TableStore store,
+    OperationParticipant participant,
+    AtomicLong multiRowWriteCount) {
+  static final CommandResult.Rejected REPLACED_VIEW =
+      new CommandResult.Rejected(
+          ErrorCode.VERSION_EXPIRED,
+          "the cluster has been restored from a backup that precedes the view");
+
+  /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
+  public static ShardTable open(TableFiles files, StoreHost host, StoredTable stored) {
+    TableStore store =
+        stored.getStoreManifest().isEmpty()
+            ? TableStore.create(files, host, 0)
+            : TableStore.restore(files, host, stored.getStoreManifest());
+    return new ShardTable(
+        files,
+        stored.getSchema().getRowHashSeed(),
+        store,
+        new OperationParticipant(store, stored.getLatestOperation(), stored.getRetention()),
+        new AtomicLong(stored.getMultiRowWriteCount()));
+  }
+
+  public Schema getSchema() {
+    return files.getSchema();
+  }
+
+  /** Whether {@code view} selects the rows that {@link TableStore#getRow} reads. */
+  public boolean isLive(ViewSelector view) {
+    return view.getStateCase() == ViewSelector.StateCase.STATE_NOT_SET
+        || (view.hasVersion()
+            && view.getVersion() == store.getVersion()
+            && !participant.isReplaced(view));
+  }
+
+  /** Returns the operation whose decision could change what a read of {@code view} must see. */
+  Optional<OperationAttempt> findInDoubtOperation(ViewSelector view, long undecidedOperationId) {
+    boolean hasVersion = view.hasVersion() && view.getVersion() <= store.getVersion();
+    return hasVersion || view.hasBeforeOperationId()
+        ? Optional.empty()
+        : participant.findInDoubtOperation(undecidedOperationId);
+  }
+
+  public TableSnapshot openSnapshot(ViewSelector view) {
+    if (participant.isReplaced(view)) {
+      throw REPLACED_VIEW.toException();
+    }
+    return switch (view.getStateCase()) {
+      case STATE_NOT_SET -> store.openLive();
+      case VERSION -> store.openVersion(view.getVersion());
+      case BEFORE_OPERATION_ID -> store.openBeforePatch(view.getBeforeOperationId());
+      case AFTER_OPERATION_ID -> {
+        participant
+            .getRetained()
+            .checkPatchUnchanged(view.getAfterOperationId(), view.getOpenedVersion());
+        yield store.openAfterPatch(view.getAfterOperationId());
+      }
+    };
+  }
+
+  /**
+   * Returns the log of an operation's patch, or throws NOT_FOUND. Throws VERSION_EXPIRED if the
+   * operation's retained start time differs from {@code startTimeMillis}.
+   */
+  public RewriteLog getRewriteLog(long operationId, long startTimeMillis) {
+    if (participant.isReplaced(
+        ViewSelector.newBuilder()
+            .setAfterOperationId(operationId)
+            .setStartTimeMillis(startTimeMillis)
+            .build())) {
+      throw REPLACED_VIEW.toException();
+    }
+    return getRewriteLog(operationId);
+  }
+
+  /** Returns the log of an operation's patch, or throws NOT_FOUND. */
+  public RewriteLog getRewriteLog(long operationId) {
+    return store
+        .findRewriteLog(operationId)
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.NOT_FOUND, "operation " + operationId + " has no rewrite log"));
+  }
+
+  StoredTable toMessage(long tableId, ByteString storeManifest) {
+    return StoredTable.newBuilder()
+        .setTableId(tableId)
+        .setSchema(Schemas.toMessage(getSchema()).toBuilder().setRowHashSeed(schemaSeed))
+        .setStoreManifest(storeManifest)
+        .setLatestOperation(participant.getLatest())
+        .setMultiRowWriteCount(multiRowWriteCount.get())
+        .setRetention(participant.getRetained().toMessage())
+        .build();
+  }
+}

@@ -1,2 +1,0 @@
-/** Answers the catalog queries that psql sends for {@code \dt}, {@code \dv} and {@code \d}. */
-package dev.fdrepair.server.sql.catalog;

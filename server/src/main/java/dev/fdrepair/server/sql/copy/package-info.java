@@ -1,2 +1,0 @@
-/** COPY's text and CSV formats, as PostgreSQL defines them. */
-package dev.fdrepair.server.sql.copy;

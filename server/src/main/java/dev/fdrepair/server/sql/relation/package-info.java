@@ -1,2 +1,0 @@
-/** Tables and views as SQL sees them: names, typed columns and filtered reads. */
-package dev.fdrepair.server.sql.relation;

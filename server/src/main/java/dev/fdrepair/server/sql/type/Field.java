@@ -1,8 +1,0 @@
-package dev.fdrepair.server.sql.type;
-
-/** A column of a result. */
-public record Field(String name, SqlType type) {
-  public static Field ofText(String name) {
-    return new Field(name, SqlType.TEXT);
-  }
-}

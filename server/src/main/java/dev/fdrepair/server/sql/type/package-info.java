@@ -1,2 +1,0 @@
-/** The values, types and errors that all parts of the SQL server share. */
-package dev.fdrepair.server.sql.type;

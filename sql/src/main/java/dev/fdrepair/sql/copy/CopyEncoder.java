@@ -1,0 +1,76 @@
+package dev.fdrepair.sql.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.type.TextDecoding;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Formats rows for COPY TO. It works on the cells' bytes, without decoding them. Immutable. */
+public final class CopyEncoder {
+  private static final byte[] END_MARKER = CopyFormat.END_MARKER.getBytes(UTF_8);
+
+  private final CopyFormat format;
+  private final byte[] nullBytes;
+
+  /** Indexed by unsigned byte: whether it needs quotes in CSV, or else an escape. */
+  private final boolean[] isSpecial = new boolean[1 << Byte.SIZE];
+
+  public CopyEncoder(CopyFormat format) {
+    this.format = format;
+    this.nullBytes = format.nullText().getBytes(UTF_8);
+    String specialCharacters = format.isCsv() ? "\"\r\n" : "\\" + TextDecoding.CONTROL_CHARACTERS;
+    (specialCharacters + format.delimiter())
+        .chars()
+        .forEach(character -> isSpecial[character] = true);
+  }
+
+  public void encodeRow(List<@Nullable Value> row, ByteBuf output) {
+    for (int column = 0; column < row.size(); column++) {
+      Value cell = row.get(column);
+      if (cell == null) {
+        output.writeBytes(nullBytes);
+      } else if (isVerbatim(cell.getBytes())) {
+        output.writeBytes(cell.getBytes());
+      } else if (format.isCsv()) {
+        writeQuoted(cell.getBytes(), output);
+      } else {
+        writeEscaped(cell.getBytes(), output);
+      }
+      output.writeByte(column == row.size() - 1 ? '\n' : format.delimiter());
+    }
+  }
+
+  private boolean isVerbatim(byte[] cell) {
+    for (byte value : cell) {
+      if (isSpecial[Byte.toUnsignedInt(value)]) {
+        return false;
+      }
+    }
+    return !format.isCsv() || !(Arrays.equals(cell, nullBytes) || Arrays.equals(cell, END_MARKER));
+  }
+
+  private static void writeQuoted(byte[] cell, ByteBuf output) {
+    output.writeByte('"');
+    for (byte value : cell) {
+      if (value == '"') {
+        output.writeByte('"');
+      }
+      output.writeByte(value);
+    }
+    output.writeByte('"');
+  }
+
+  private void writeEscaped(byte[] cell, ByteBuf output) {
+    for (byte value : cell) {
+      if (isSpecial[Byte.toUnsignedInt(value)]) {
+        output.writeByte('\\');
+      }
+      int index = TextDecoding.CONTROL_CHARACTERS.indexOf(value);
+      output.writeByte(index < 0 ? value : TextDecoding.ESCAPE_LETTERS.charAt(index));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.fdrepair.sql.copy;
+
+import com.google.common.base.CharMatcher;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * The options of a COPY.
+ *
+ * @param nullText the unquoted, unescaped field that stands for NULL
+ */
+public record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHeader) {
+  /** The line with which psql ends the data. */
+  static final String END_MARKER = "\\.";
+
+  private static final Pattern DELIMITER =
+      Pattern.compile("[\\p{ASCII}&&[^\\p{Alnum}\r\n\\\\.\"]]");
+  private static final List<String> OPTION_NAMES =
+      List.of("format", "delimiter", "null", "header", "encoding");
+
+  /** Validates {@code options}, whose keys are in lower case. */
+  public static CopyFormat fromOptions(Map<String, String> options) {
+    for (String name : options.keySet()) {
+      if (!OPTION_NAMES.contains(name)) {
+        throw SqlException.ofUnsupported(
+            "the COPY option " + name, "the options are " + OPTION_NAMES);
+      }
+    }
+    String format = options.getOrDefault("format", "text");
+    if (!format.equals("text") && !format.equals("csv")) {
+      throw SqlException.ofUnsupported("the COPY format " + format, "use text or csv");
+    }
+    if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8")) {
+      throw SqlException.ofUnsupported("a COPY encoding other than UTF8");
+    }
+    boolean isCsv = format.equals("csv");
+    String delimiter = options.getOrDefault("delimiter", isCsv ? "," : "\t");
+    String nullText = options.getOrDefault("null", isCsv ? "" : "\\N");
+    if (!DELIMITER.matcher(delimiter).matches()
+        || CharMatcher.anyOf(delimiter + "\r\n\"").matchesAnyOf(nullText)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "COPY cannot use DELIMITER '%s' with NULL '%s'",
+          delimiter,
+          nullText);
+    }
+    return new CopyFormat(
+        isCsv,
+        delimiter.charAt(0),
+        nullText,
+        SqlType.parseBoolean(options.getOrDefault("header", "false")));
+  }
+}

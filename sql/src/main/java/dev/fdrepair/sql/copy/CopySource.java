@@ -1,0 +1,103 @@
+package dev.fdrepair.sql.copy;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.relation.Columns;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.TextDecoding;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a COPY FROM, as the source of a bulk load.
+ *
+ * @param targetColumns the table's column for each field of a record
+ */
+public record CopySource(
+    Spool spool, CopyFormat format, Columns columns, List<Integer> targetColumns)
+    implements RowSource {
+  /** Returns the number of rows, or throws SqlException for the first malformed one. */
+  public long validateRows() {
+    return readRows((cells, _) -> {
+      var _ = columns.extractKey(targetColumns, cells);
+    });
+  }
+
+  @Override
+  public List<String> getColumnNames() {
+    return columns.getNames(targetColumns);
+  }
+
+  @Override
+  public int getSplitCount() {
+    return 1;
+  }
+
+  @Override
+  public void readSplit(int split, RowSink sink) {
+    var row = new RowBuilder(targetColumns.size());
+    readRows((cells, line) -> {
+      cells.forEach(row::addCell);
+      row.emitRow(sink, line);
+    });
+  }
+
+  @Override
+  public String describePosition(int split, long position) {
+    return "COPY line " + position;
+  }
+
+  @CanIgnoreReturnValue
+  private long readRows(ObjLongConsumer<List<@Nullable Value>> consumer) {
+    long line = 1;
+    long rowCount = 0;
+    try {
+      for (Iterator<List<@Nullable Value>> records = parseRecords(); records.hasNext(); line++) {
+        List<@Nullable Value> cells = records.next();
+        boolean isFinalEndMarker = cells.isEmpty() && !records.hasNext();
+        if (!isFinalEndMarker && (line > 1 || !format.hasHeader())) {
+          checkFieldCount(cells.size());
+          consumer.accept(cells, line);
+          rowCount++;
+        }
+      }
+      return rowCount;
+    } catch (IOException | UncheckedIOException | SqlException failure) {
+      SqlException cause = translateFailure(Throwables.getRootCause(failure));
+      throw new SqlException(
+          cause.getState(), "%s: %s", describePosition(0, line), cause.getMessage());
+    }
+  }
+
+  private Iterator<List<@Nullable Value>> parseRecords() throws IOException {
+    return format.isCsv()
+        ? new CsvRecords(spool.openReader(), format)
+        : new TextRecords(spool.openReader(), format);
+  }
+
+  private void checkFieldCount(int fieldCount) {
+    if (fieldCount != targetColumns.size()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "expected %d fields, but got %d",
+          targetColumns.size(),
+          fieldCount);
+    }
+  }
+
+  private static SqlException translateFailure(Throwable failure) {
+    return failure instanceof CharacterCodingException
+        ? TextDecoding.createEncodingError()
+        : SqlException.from(failure);
+  }
+}

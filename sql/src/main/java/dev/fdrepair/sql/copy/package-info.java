@@ -1,0 +1,2 @@
+/** COPY's text and CSV formats, as PostgreSQL defines them. */
+package dev.fdrepair.sql.copy;

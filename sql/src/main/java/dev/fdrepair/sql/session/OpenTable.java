@@ -1,0 +1,36 @@
+package dev.fdrepair.sql.session;
+
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.sql.relation.Columns;
+import java.util.Map;
+
+/** A table's handle and its columns. */
+public record OpenTable(Table table, Columns columns) {
+  private static final long HANDLE_BYTES = 2 << 10;
+  private static final long COLUMN_BYTES = 200;
+
+  OpenTable(Table table) {
+    this(table, Columns.ofTable(table.getSchema()));
+  }
+
+  public String getName() {
+    return table.getDescriptor().getName();
+  }
+
+  long estimateHeapBytes() {
+    return HANDLE_BYTES
+        + COLUMN_BYTES * columns.getFields().size()
+        + 3L * table.getDescriptor().getSerializedSize();
+  }
+
+  long getId() {
+    return table.getDescriptor().getTableId();
+  }
+
+  /** Like {@link Table#getAll} for one key, but without pinning a version at the controller. */
+  Map<Key, Row> fetchRow(Key key, String... columnNames) {
+    return table.get(key, columnNames).map(row -> Map.of(key, row)).orElse(Map.of());
+  }
+}

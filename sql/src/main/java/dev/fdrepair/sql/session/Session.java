@@ -1,0 +1,326 @@
+package dev.fdrepair.sql.session;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.sql.copy.Spool;
+import dev.fdrepair.sql.relation.Relation;
+import dev.fdrepair.sql.relation.RelationName;
+import dev.fdrepair.sql.relation.View;
+import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.Field;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One authenticated connection. Its client has the node's privileges, so every statement that
+ * writes must call {@link #checkWriteAccess}.
+ */
+public final class Session implements AutoCloseable {
+  public static final String DATABASE_NAME = "fdrepair";
+
+  /** The errors that a dropped table's id or schema can cause. Each precedes any write. */
+  private static final ImmutableSet<SqlState> STALE_TABLE_STATES =
+      Sets.immutableEnumSet(
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_COLUMN,
+          SqlState.AMBIGUOUS_COLUMN,
+          SqlState.DUPLICATE_COLUMN,
+          SqlState.SYNTAX_ERROR,
+          SqlState.NOT_NULL_VIOLATION,
+          SqlState.INVALID_COLUMN_REFERENCE,
+          SqlState.CARDINALITY_VIOLATION,
+          SqlState.FEATURE_NOT_SUPPORTED);
+
+  /** The table caches of 100 sessions then take a tenth of the heap. */
+  private static final int TABLE_CACHE_HEAP_DIVISOR = 1_000;
+
+  private static final Duration TABLE_CHECK_TIMEOUT = Duration.ofSeconds(1);
+
+  private final FdRepairClient client;
+  private final Path spoolDirectory;
+  private final Role role;
+  private final Settings initialSettings;
+  private final Cancellation cancellation = new Cancellation();
+  private final Transaction transaction;
+  private final NamedObjects<PreparedStatement> statements;
+  private final NamedObjects<Portal> portals;
+  private final SessionMemory memory;
+  private final List<String> pendingNotices = new ArrayList<>();
+
+  /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
+  private final SequencedMap<String, OpenTable> tablesByName = new LinkedHashMap<>();
+
+  private long tableCacheHitCount;
+
+  /** The table that the running statement has opened. A statement names at most one. */
+  private @Nullable OpenTable statementTable;
+
+  public Session(
+      FdRepairClient client,
+      Path spoolDirectory,
+      Role role,
+      Settings initialSettings,
+      MemoryAccount account) {
+    this.memory = new SessionMemory(account);
+    this.statements = NamedObjects.forStatements(memory);
+    this.portals = NamedObjects.forPortals(memory);
+    this.client = client;
+    this.spoolDirectory = spoolDirectory;
+    this.role = role;
+    this.initialSettings = initialSettings;
+    this.transaction = new Transaction(client, cancellation, initialSettings);
+  }
+
+  public FdRepairClient getClient() {
+    return client;
+  }
+
+  /** Queues {@code notices} for the end of the batch, unless client_min_messages excludes them. */
+  public void addNotices(List<String> notices) {
+    String level = transaction.getSettings().getValue(Setting.CLIENT_MIN_MESSAGES);
+    if (!level.equalsIgnoreCase("warning") && !level.equalsIgnoreCase("error")) {
+      pendingNotices.addAll(notices);
+    }
+  }
+
+  public List<String> drainNotices() {
+    List<String> notices = List.copyOf(pendingNotices);
+    pendingNotices.clear();
+    return notices;
+  }
+
+  public SessionMemory getMemory() {
+    return memory;
+  }
+
+  /** Releases what only the current message needed. */
+  public void endMessage() {
+    memory.endMessage(transaction.estimateHeapBytes());
+    if (statementTable != null) {
+      statementTable = null;
+      trimTableCache();
+    }
+  }
+
+  private void trimTableCache() {
+    long remainingBytes =
+        client.getEnvironment().memory().getHeapBytes() / TABLE_CACHE_HEAP_DIVISOR;
+    for (Iterator<OpenTable> tables = tablesByName.reversed().values().iterator();
+        tables.hasNext(); ) {
+      remainingBytes -= tables.next().estimateHeapBytes();
+      if (remainingBytes < 0) {
+        tables.remove();
+      }
+    }
+  }
+
+  public Role getRole() {
+    return role;
+  }
+
+  public Settings getInitialSettings() {
+    return initialSettings;
+  }
+
+  public Cancellation getCancellation() {
+    return cancellation;
+  }
+
+  public Transaction getTransaction() {
+    return transaction;
+  }
+
+  public NamedObjects<PreparedStatement> getStatements() {
+    return statements;
+  }
+
+  public NamedObjects<Portal> getPortals() {
+    return portals;
+  }
+
+  public void checkWriteAccess(String command, Role requiredRole) {
+    if (!role.includes(requiredRole)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: %s requires the role %s",
+          command,
+          requiredRole.getUserName());
+    }
+    if (transaction.isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute %s in a read-only transaction",
+          command);
+    }
+    transaction.getWrites().checkNoOperation();
+  }
+
+  public OpenTable openTable(RelationName name) {
+    transaction.getWrites().checkNoOperation();
+    OpenTable usedTable = transaction.findUsedTable(name.getTableName());
+    statementTable = usedTable != null ? usedTable : openCachedTable(name);
+    return statementTable;
+  }
+
+  private OpenTable openCachedTable(RelationName name) {
+    if (tablesByName.containsKey(name.getTableName())) {
+      tableCacheHitCount++;
+    }
+    return tablesByName.computeIfAbsent(
+        name.getTableName(),
+        table ->
+            new OpenTable(client.openTable(table).withResultMemory(memory::getMessageAccount)));
+  }
+
+  public void clearTableCache() {
+    tablesByName.clear();
+  }
+
+  public Relation openRelation(RelationName name) {
+    return View.findView(name)
+        .map(view -> view.openRelation(client, memory.getMessageAccount()))
+        .orElseGet(() -> new TableReader(transaction, openTable(name)));
+  }
+
+  /** Makes {@code changes} in the transaction, and returns the number whose conditions held. */
+  public int changeRows(ChangeSet changes) {
+    var writer = new TableWriter(transaction, changes.getTable());
+    if (!transaction.isSingleStatement()) {
+      return writer.bufferChanges(changes.getChanges());
+    }
+    cancellation.beginWrite();
+    return writer.writeChanges(changes.getChanges());
+  }
+
+  /** Returns an empty spool that lasts until the transaction ends. */
+  public Spool createSpool() {
+    var spool = new Spool(spoolDirectory);
+    transaction.addEndAction(spool::close);
+    return spool;
+  }
+
+  public void commit() {
+    closePortals();
+    transaction.commit();
+  }
+
+  public void rollBack() {
+    closePortals();
+    transaction.rollBack();
+  }
+
+  /** Also closes the cursors that were opened after the savepoint, which show discarded writes. */
+  public void rollBackToSavepoint(String name) {
+    long sequence = transaction.rollBackToSavepoint(name);
+    portals.removeIf(portal -> portal.hasStartedAfterSavepoint(sequence));
+  }
+
+  /** Commits the implicit transaction, if there is one. */
+  public void endBatch() {
+    if (transaction.getState() == Transaction.State.IMPLICIT) {
+      commit();
+    }
+  }
+
+  public void failTransaction() {
+    clearTableCache();
+    if (transaction.getState() == Transaction.State.IMPLICIT) {
+      rollBack();
+    } else {
+      transaction.markAsFailed();
+    }
+  }
+
+  @Override
+  public void close() {
+    rollBack();
+  }
+
+  /** A description reaches no shard, so the controller must confirm a cached table. */
+  List<Field> describeResult(Statement statement, List<Datum> arguments) {
+    long initialHitCount = tableCacheHitCount;
+    List<Field> fields = retryIfTableIsStale(() -> statement.describeResult(this, arguments));
+    if (statementTable == null
+        || tableCacheHitCount == initialHitCount
+        || !isKnownToBeDropped(statementTable)) {
+      return fields;
+    }
+    clearTableCache();
+    return statement.describeResult(this, arguments);
+  }
+
+  /** False if the controller does not answer, because row requests work without it. */
+  private boolean isKnownToBeDropped(OpenTable table) {
+    TableName name = TableName.newBuilder().setName(table.getName()).build();
+    var response =
+        client
+            .getControllerClient()
+            .callLeader(ControllerMethods.GET_TABLE, name, TABLE_CHECK_TIMEOUT);
+    try {
+      return client.getEnvironment().scheduler().await(response).getTableId() != table.getId();
+    } catch (FdRepairException failure) {
+      return failure.getCode() == ErrorCode.TABLE_NOT_FOUND;
+    }
+  }
+
+  Result executeStatement(Statement statement, List<Datum> arguments) {
+    if (transaction.estimateHeapBytes() > 0 && !statement.isAllowedInFailedTransaction()) {
+      memory.admitTransactionGrowth();
+    }
+    Result result = retryIfTableIsStale(() -> statement.execute(this, arguments));
+    if (statementTable != null) {
+      transaction.addUsedTable(statementTable);
+    }
+    return result;
+  }
+
+  private void closePortals() {
+    portals.clear();
+    memory.getMessageAccount().releasePriority();
+  }
+
+  /**
+   * Repeats an action that took a table from the cache and may have failed because another session
+   * has replaced that table. A table that the transaction has already used is never reopened.
+   * COMMIT, which discards the pending writes when it fails, opens no table and is therefore never
+   * repeated.
+   */
+  private <T> T retryIfTableIsStale(Supplier<T> action) {
+    long initialHitCount = tableCacheHitCount;
+    int initialWriteCount = transaction.getWrites().size();
+    statementTable = null;
+    try {
+      return action.get();
+    } catch (SqlException | FdRepairException failure) {
+      boolean mayBeStale = STALE_TABLE_STATES.contains(SqlException.from(failure).getState());
+      if (statementTable != null && transaction.findUsedTable(statementTable.getName()) != null) {
+        if (mayBeStale) {
+          transaction.fetchCurrentTable(statementTable);
+        }
+        throw SqlException.translateMissingTable(failure, statementTable.getName());
+      }
+      if (tableCacheHitCount == initialHitCount || !mayBeStale) {
+        throw failure;
+      }
+      transaction.getWrites().truncate(initialWriteCount);
+      clearTableCache();
+      return action.get();
+    }
+  }
+}

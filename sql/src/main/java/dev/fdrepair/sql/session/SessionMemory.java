@@ -1,0 +1,44 @@
+package dev.fdrepair.sql.session;
+
+import dev.fdrepair.core.memory.MemoryAccount;
+
+/**
+ * A session's reservations. What a message needs is released after that message, unless a prepared
+ * statement or a portal has taken it over. Only the session's thread uses an instance.
+ */
+public final class SessionMemory {
+  private static final long MIN_TRANSACTION_GROWTH_BYTES = 1 << 10;
+
+  private final MemoryAccount connectionAccount;
+  private final MemoryAccount pendingWriteAccount;
+  private MemoryAccount messageAccount;
+
+  SessionMemory(MemoryAccount connectionAccount) {
+    this.connectionAccount = connectionAccount;
+    this.pendingWriteAccount = connectionAccount.openChild();
+    this.messageAccount = connectionAccount.openChild();
+  }
+
+  /** Returns the account for the current message, its syntax tree and the rows that it reads. */
+  public MemoryAccount getMessageAccount() {
+    return messageAccount;
+  }
+
+  /** Returns the current message's account, which the caller must close, and opens a new one. */
+  MemoryAccount detachMessageAccount() {
+    MemoryAccount account = messageAccount;
+    messageAccount = connectionAccount.openChild();
+    return account;
+  }
+
+  /** Throws unless the transaction may grow, even by a message too short to need admission. */
+  void admitTransactionGrowth() {
+    messageAccount.reserveBytes(MIN_TRANSACTION_GROWTH_BYTES);
+  }
+
+  /** The pending writes need no admission, because the messages that made them were admitted. */
+  void endMessage(long pendingWriteBytes) {
+    pendingWriteAccount.forceResizeTo(pendingWriteBytes);
+    detachMessageAccount().close();
+  }
+}

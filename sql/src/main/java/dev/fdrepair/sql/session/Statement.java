@@ -1,0 +1,24 @@
+package dev.fdrepair.sql.session;
+
+import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.Field;
+import java.util.List;
+
+/** A parsed statement without its literals. It is immutable, and all sessions share it. */
+@FunctionalInterface
+public interface Statement {
+  /** Blocks until the statement has had its effect, or its rows can be iterated. */
+  Result execute(Session session, List<Datum> arguments);
+
+  /** Returns the columns of the result, or none if it is not {@link Result.Rows}. */
+  default List<Field> describeResult(Session session, List<Datum> arguments) {
+    return List.of();
+  }
+
+  default boolean isAllowedInFailedTransaction() {
+    return false;
+  }
+
+  /** Called if the rows of this statement were consumed, but not delivered. */
+  default void handleLostRows(Session session) {}
+}

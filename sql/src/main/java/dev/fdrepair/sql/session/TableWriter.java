@@ -1,0 +1,72 @@
+package dev.fdrepair.sql.session;
+
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Executes the row changes of one statement. Each method returns the number that applied. */
+record TableWriter(Transaction transaction, OpenTable table) {
+  /** Lets the shard evaluate the conditions, in one atomic write. */
+  int writeChanges(List<RowChange> changes) {
+
+    List<Mutation> mutations = new ArrayList<>();
+    for (RowChange change : changes) {
+      Mutation mutation = change.toMutation(table.columns().getSchema());
+      mutations.add(change.kind() == RowChange.Kind.INSERT ? mutation : mutation.orSkip());
+    }
+    WriteResult result = table.table().writeAll(mutations);
+    if (!result.isApplied()) {
+      throw changes.get(result.unmatchedMutations().getLast()).createDuplicateKeyError();
+    }
+    return changes.size() - result.unmatchedMutations().size();
+  }
+
+  /**
+   * Evaluates the conditions here, and adds the changes that apply to the pending writes. The shard
+   * evaluates those again at the commit.
+   */
+  int bufferChanges(List<RowChange> changes) {
+    PendingWrites writes = transaction.getWrites();
+    Map<Key, Row> storedRows =
+        fetchRows(
+            changes.stream()
+                .filter(change -> change.kind() != RowChange.Kind.PUT)
+                .map(RowChange::key)
+                .distinct()
+                .toList());
+    int appliedCount = 0;
+    for (RowChange change : changes) {
+      if (change.appliesTo(
+          table.columns(),
+          writes.applyChanges(table, change.key(), storedRows.get(change.key())))) {
+        writes.addChange(table, change);
+        appliedCount++;
+      } else if (change.kind() == RowChange.Kind.INSERT) {
+        if (transaction.getVersions().isPinned(table)) {
+          // An outdated version keeps rows that have since been deleted.
+          transaction.checkCurrent(table);
+        }
+        throw change.createDuplicateKeyError();
+      } else {
+        transaction.recordSkippedChange();
+      }
+    }
+    return appliedCount;
+  }
+
+  /** A write does not pin a version, so a pass cannot fail a transaction that has no SELECT. */
+  private Map<Key, Row> fetchRows(List<Key> keys) {
+    if (keys.isEmpty()) {
+      return Map.of();
+    }
+    PinnedVersions versions = transaction.getVersions();
+    if (versions.isPinned(table)) {
+      return versions.pinVersion(table).getAll(keys);
+    }
+    return keys.size() == 1 ? table.fetchRow(keys.getFirst()) : table.table().getAll(keys);
+  }
+}

@@ -1,0 +1,298 @@
+package dev.fdrepair.sql.session;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.ExpectedTable;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.WriteResult;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's current transaction. Outside BEGIN it is implicit and lasts for one batch: a Query
+ * message, or the messages up to a Sync. Its writes are pending until the commit, unless a
+ * statement is the whole transaction.
+ */
+public final class Transaction {
+  private static final int MAX_SAVEPOINTS = 10_000;
+  private static final long SAVEPOINT_OVERHEAD_BYTES = 128;
+
+  /** The states that ReadyForQuery reports. */
+  public enum State {
+    IMPLICIT,
+    /** After BEGIN. */
+    EXPLICIT,
+    /** After an error in an explicit transaction, until a rollback. */
+    FAILED
+  }
+
+  /** {@code totalBytes} is the heap of this savepoint and all earlier ones. */
+  private record Savepoint(
+      String name,
+      long sequence,
+      int writeCount,
+      boolean hasSkippedChange,
+      Settings settings,
+      boolean isReadOnly,
+      long totalBytes) {}
+
+  private final AdminClient admin;
+  private final Cancellation cancellation;
+  private final PinnedVersions versions;
+  private final PendingWrites writes = new PendingWrites();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<Runnable> endActions = new ArrayList<>();
+
+  /** What each name means until the transaction ends, whatever other sessions drop or create. */
+  private final Map<String, OpenTable> usedTablesByName = new HashMap<>();
+
+  private State state = State.IMPLICIT;
+  private Settings committedSettings;
+  private Settings settings;
+  private boolean isReadOnly;
+  private boolean isAtEndOfBatch;
+  private boolean hasSkippedChange;
+  private long savepointSequence;
+
+  Transaction(FdRepairClient client, Cancellation cancellation, Settings settings) {
+    this.admin = client.getAdminClient();
+    this.cancellation = cancellation;
+    this.versions = new PinnedVersions(client.getEnvironment().scheduler());
+    this.committedSettings = settings;
+    this.settings = settings;
+    this.isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public void setSettings(Settings newSettings) {
+    settings = newSettings;
+  }
+
+  public boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  public void setReadOnly(boolean newIsReadOnly) {
+    isReadOnly = newIsReadOnly;
+  }
+
+  public void beginStatement(boolean isLastOfBatch) {
+    isAtEndOfBatch = isLastOfBatch;
+    if (!settings.isEnabled(Setting.ATOMIC_BATCHES) && state == State.IMPLICIT) {
+      commit();
+    }
+  }
+
+  public void begin() {
+    state = State.EXPLICIT;
+  }
+
+  public void checkExplicit(String command) {
+    if (state == State.IMPLICIT) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "%s can only be used in transaction blocks", command);
+    }
+  }
+
+  public void addSavepoint(String name) {
+    checkExplicit("SAVEPOINT");
+    RowLimits.checkLimit("the number of savepoints", savepoints.size() + 1L, MAX_SAVEPOINTS);
+    savepoints.add(
+        new Savepoint(
+            name,
+            ++savepointSequence,
+            writes.size(),
+            hasSkippedChange,
+            settings,
+            isReadOnly,
+            getSavepointBytes() + SAVEPOINT_OVERHEAD_BYTES + 2L * name.length()));
+  }
+
+  public void releaseSavepoint(String name) {
+    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+  }
+
+  /** Returns the sequence number of the savepoint. */
+  long rollBackToSavepoint(String name) {
+    savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+    Savepoint savepoint = savepoints.getLast();
+    writes.truncate(savepoint.writeCount());
+    hasSkippedChange = savepoint.hasSkippedChange();
+    settings = savepoint.settings();
+    isReadOnly = savepoint.isReadOnly();
+    state = State.EXPLICIT;
+    return savepoint.sequence();
+  }
+
+  /** Returns the sequence number of the latest savepoint, even if that has been released. */
+  long getSavepointSequence() {
+    return savepointSequence;
+  }
+
+  /** Runs a COPY, CREATE TABLE or DROP TABLE when the transaction commits. */
+  public void submitOperation(Runnable operation) {
+    if (isSingleStatement()) {
+      cancellation.beginWrite();
+      operation.run();
+    } else {
+      writes.setOperation(() -> {
+        usedTablesByName.values().forEach(this::checkCurrent);
+        operation.run();
+      });
+    }
+  }
+
+  /**
+   * Like {@link #submitOperation(Runnable)}, for a change of {@code table}. The operation must pass
+   * its argument to the controller, which checks it in the command that takes the table's lock.
+   */
+  public void submitOperation(TableDescriptor table, Consumer<ExpectedTable> operation) {
+    ExpectedTable expectedTable = versions.getExpectedTable(table.getTableId());
+    submitOperation(() -> {
+      try {
+        operation.accept(expectedTable);
+      } catch (FdRepairException failure) {
+        throw SqlException.translateMissingTable(failure, table.getName());
+      }
+    });
+  }
+
+  /** Whether the running statement is the whole transaction. */
+  public boolean isSingleStatement() {
+    return state == State.IMPLICIT
+        && (isAtEndOfBatch || !settings.isEnabled(Setting.ATOMIC_BATCHES))
+        && writes.size() == 0
+        && versions.isEmpty();
+  }
+
+  long estimateHeapBytes() {
+    return writes.estimateHeapBytes()
+        + getSavepointBytes()
+        + usedTablesByName.values().stream().mapToLong(OpenTable::estimateHeapBytes).sum();
+  }
+
+  PendingWrites getWrites() {
+    return writes;
+  }
+
+  PinnedVersions getVersions() {
+    return versions;
+  }
+
+  @Nullable OpenTable findUsedTable(String name) {
+    return usedTablesByName.get(name);
+  }
+
+  void addUsedTable(OpenTable table) {
+    usedTablesByName.put(table.getName(), table);
+  }
+
+  /** A change whose condition failed on a pinned version requires that version, as a write does. */
+  void recordSkippedChange() {
+    hasSkippedChange = true;
+  }
+
+  void checkAccepts(Statement statement) {
+    if (state == State.FAILED && !statement.isAllowedInFailedTransaction()) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  void addEndAction(Runnable action) {
+    endActions.add(action);
+  }
+
+  void markAsFailed() {
+    state = State.FAILED;
+  }
+
+  /** Ends the transaction, also if its writes fail. */
+  void commit() {
+    try {
+      if (writes.size() > 0) {
+        cancellation.beginWrite();
+        writes.commit(this::writeMutations);
+      } else if (hasSkippedChange && !versions.isEmpty()) {
+        usedTablesByName.values().forEach(this::checkCurrent);
+      }
+      committedSettings = settings;
+    } finally {
+      rollBack();
+    }
+  }
+
+  void rollBack() {
+    writes.truncate(0);
+    versions.releaseAll();
+    usedTablesByName.clear();
+    hasSkippedChange = false;
+    savepoints.clear();
+    endActions.forEach(Runnable::run);
+    endActions.clear();
+    state = State.IMPLICIT;
+    settings = committedSettings;
+    isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
+  }
+
+  /** Writes that may depend on the rows of a pinned version require that it is still current. */
+  private WriteResult writeMutations(OpenTable table, List<Mutation> mutations) {
+    usedTablesByName.values().stream()
+        .filter(other -> other.getId() != table.getId())
+        .forEach(this::checkCurrent);
+    try {
+      return versions.isPinned(table)
+          ? versions.pinVersion(table).writeAll(mutations)
+          : table.table().writeAll(mutations);
+    } catch (FdRepairException failure) {
+      throw SqlException.translateMissingTable(failure, table.getName());
+    }
+  }
+
+  /** Throws if {@code table} has been dropped, or has a later version than the pinned one. */
+  void checkCurrent(OpenTable table) {
+    versions.getExpectedTable(table.getId()).checkVersion(fetchCurrentTable(table));
+  }
+
+  /** Returns {@code table} with its current version, or throws if it has been dropped. */
+  @CanIgnoreReturnValue
+  TableDescriptor fetchCurrentTable(OpenTable table) {
+    return admin
+        .findTable(table.getName())
+        .filter(found -> found.getTableId() == table.getId())
+        .orElseThrow(() -> SqlException.ofReplacedTable(table.getName()));
+  }
+
+  private long getSavepointBytes() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().totalBytes();
+  }
+
+  private int findSavepoint(String name) {
+    checkExplicit("a savepoint");
+    int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist", name);
+    }
+    return index;
+  }
+}

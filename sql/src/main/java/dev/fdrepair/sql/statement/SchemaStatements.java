@@ -1,0 +1,133 @@
+package dev.fdrepair.sql.statement;
+
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.sql.relation.Columns;
+import dev.fdrepair.sql.relation.RelationName;
+import dev.fdrepair.sql.session.Result;
+import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.session.Statement;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The statements that create and drop tables and indexes. */
+public final class SchemaStatements {
+  private SchemaStatements() {}
+
+  public static Statement ofCreateTable(RelationName name, Schema schema, boolean ifNotExists) {
+    return (session, _) -> {
+      session.checkWriteAccess("CREATE TABLE", Role.ADMIN);
+      AdminClient admin = session.getClient().getAdminClient();
+      if (admin.findTable(name.getTableName()).isEmpty()) {
+        session.clearTableCache();
+        session
+            .getTransaction()
+            .submitOperation(() ->
+                runChange(
+                    () -> admin.createTable(name.getTableName(), schema),
+                    ifNotExists ? ErrorCode.TABLE_EXISTS : null));
+      } else if (!ifNotExists) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name.name());
+      }
+      return new Result.Completion("CREATE TABLE");
+    };
+  }
+
+  public static Statement ofDropTable(RelationName name, boolean ifExists) {
+    return (session, _) -> {
+      session.checkWriteAccess("DROP TABLE", Role.ADMIN);
+      AdminClient admin = session.getClient().getAdminClient();
+      Optional<TableDescriptor> table = admin.findTable(name.getTableName());
+      if (table.isPresent()) {
+        ErrorCode toleratedCode =
+            ifExists && session.getTransaction().isSingleStatement()
+                ? ErrorCode.TABLE_NOT_FOUND
+                : null;
+        submitChange(
+            session,
+            table.get(),
+            bound -> runChange(() -> bound.dropTable(name.getTableName()), toleratedCode));
+      } else if (!ifExists) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name.name());
+      }
+      return new Result.Completion("DROP TABLE");
+    };
+  }
+
+  /** A null {@code name} selects the default name. */
+  public static Statement ofCreateIndex(
+      RelationName table, String column, @Nullable String name, boolean ifNotExists) {
+    return (session, _) -> {
+      session.checkWriteAccess("CREATE INDEX", Role.ADMIN);
+      AdminClient admin = session.getClient().getAdminClient();
+      String tableName = table.getTableName();
+      TableDescriptor descriptor = admin.getTable(tableName);
+      Schema schema = Schemas.fromTable(descriptor);
+      String columnName = schema.getColumnName(Columns.ofTable(schema).resolveColumn(column));
+      if (name == null) {
+        submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName));
+      } else if (findIndexedTable(admin, name).isEmpty()) {
+        submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName, name));
+      } else if (!ifNotExists) {
+        throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
+      }
+      return new Result.Completion("CREATE INDEX");
+    };
+  }
+
+  public static Statement ofDropIndex(RelationName name, boolean ifExists) {
+    return (session, _) -> {
+      session.checkWriteAccess("DROP INDEX", Role.ADMIN);
+      AdminClient admin = session.getClient().getAdminClient();
+      Optional<TableDescriptor> table = findIndexedTable(admin, name.getTableName());
+      if (table.isPresent()) {
+        submitChange(
+            session,
+            table.get(),
+            bound -> bound.dropIndex(table.get().getName(), name.getTableName()));
+      } else if (!ifExists) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "index \"%s\" does not exist", name.name());
+      }
+      return new Result.Completion("DROP INDEX");
+    };
+  }
+
+  private static Optional<TableDescriptor> findIndexedTable(AdminClient admin, String indexName) {
+    return admin.listTables().stream()
+        .filter(table -> table.containsIndexes(indexName))
+        .findFirst();
+  }
+
+  /** {@code change} receives a client that is bound to {@code table} as the transaction saw it. */
+  private static void submitChange(
+      Session session, TableDescriptor table, Consumer<AdminClient> change) {
+    AdminClient admin = session.getClient().getAdminClient();
+    session.clearTableCache();
+    session
+        .getTransaction()
+        .submitOperation(
+            table, expectedTable -> change.accept(admin.withExpectedTable(expectedTable)));
+  }
+
+  /** {@code toleratedCode} means that another session has made the change in the meantime. */
+  private static void runChange(Runnable change, @Nullable ErrorCode toleratedCode) {
+    try {
+      change.run();
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != toleratedCode) {
+        throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.fdrepair.sql.wire;
+
+import com.google.common.primitives.Bytes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.rpc.RequestObserver;
+import dev.fdrepair.sql.copy.CopyEncoder;
+import dev.fdrepair.sql.relation.RowStream;
+import dev.fdrepair.sql.session.FormatCodes;
+import dev.fdrepair.sql.session.Portal;
+import dev.fdrepair.sql.session.Result;
+import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.type.Field;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes portals and sends their results. Runs on the session's thread. */
+record PortalRunner(
+    Session session, MessageQueue input, MessageWriter output, RequestObserver observer) {
+  private static final String REQUEST_NAME = "sql.execute";
+
+  void describePortal(Portal portal) {
+    List<Field> fields = portal.describeResult(session);
+    if (fields.isEmpty()) {
+      output.writeMessage(Response.NO_DATA);
+    } else {
+      output.writeMessage(
+          Response.ROW_DESCRIPTION,
+          new RowEncoder(fields, portal.getResultFormats())::encodeDescription);
+    }
+  }
+
+  /**
+   * Leaves the description to {@link #runExtended} if the next message executes the portal, because
+   * until then the cached schema may be that of a dropped table.
+   */
+  void describeNamedPortal(String name) {
+    Portal portal = session.getPortals().getOrThrow(name);
+    if (!input.peekMessage().executesPortal(name) || !portal.deferDescription()) {
+      describePortal(portal);
+    }
+  }
+
+  void runSimple(Portal portal, boolean isLastOfBatch) {
+    runStatement(
+        isLastOfBatch,
+        () -> {
+          Result result = portal.execute(session);
+          if (result instanceof Result.Rows) {
+            describePortal(portal);
+          }
+          sendPortalResult(portal, result, Long.MAX_VALUE);
+        });
+  }
+
+  /** Waits for the next message first. A client sends Sync or Flush before it expects a result. */
+  void runExtended(Portal portal, long maxRowCount) {
+    runStatement(
+        input.peekMessage().type() == Message.SYNC,
+        () -> {
+          boolean needsDescription = portal.isDescriptionDeferred();
+          Result result = portal.execute(session);
+          if (needsDescription) {
+            describePortal(portal);
+          }
+          sendPortalResult(portal, result, maxRowCount);
+        });
+  }
+
+  private void runStatement(boolean isLastOfBatch, Runnable statement) {
+    long startNanos = System.nanoTime();
+    boolean isSuccess = false;
+    try {
+      session.getTransaction().beginStatement(isLastOfBatch);
+      session.getCancellation().runCancellably(statement);
+      isSuccess = true;
+    } finally {
+      observer.recordRequest(REQUEST_NAME, System.nanoTime() - startNanos, isSuccess);
+    }
+  }
+
+  private void sendPortalResult(Portal portal, Result result, long maxRowCount) {
+    try {
+      sendResult(result, portal.getResultFormats(), maxRowCount);
+    } catch (RuntimeException failure) {
+      portal.markRowsAsLost(session);
+      throw failure;
+    }
+  }
+
+  private void sendResult(Result result, FormatCodes formats, long maxRowCount) {
+    switch (result) {
+      case Result.Completion(String tag) -> sendCompletion(tag);
+      case Result.Rows rows -> {
+        long rowCount =
+            sendRows(
+                rows.stream().limitRows(maxRowCount),
+                Response.DATA_ROW,
+                new RowEncoder(rows.fields(), formats)::encodeRow);
+        if (rowCount == maxRowCount) {
+          output.writeMessage(Response.PORTAL_SUSPENDED);
+        } else {
+          sendCompletion(rows.command() + " " + rowCount);
+        }
+      }
+      case Result.CopyOut copy -> sendCopyData(copy);
+      case Result.CopyIn copy -> {
+        beginCopy(Response.COPY_IN, copy.columnCount());
+        output.flush();
+        sendCompletion("COPY " + copy.consumer().applyAsLong(new CopyChunks(input)));
+      }
+    }
+  }
+
+  private void sendCopyData(Result.CopyOut copy) {
+    List<Field> fields = copy.rows().fields();
+    var encoder = new CopyEncoder(copy.format());
+    beginCopy(Response.COPY_OUT, fields.size());
+    if (copy.format().hasHeader()) {
+      output.writeMessage(
+          Response.COPY_DATA,
+          body ->
+              encoder.encodeRow(
+                  SqlType.formatRow(fields.stream().map(Field::name).toArray()), body));
+    }
+    long rowCount = sendRows(copy.rows().stream(), Response.COPY_DATA, encoder::encodeRow);
+    output.writeMessage(Response.COPY_DONE);
+    sendCompletion("COPY " + rowCount);
+  }
+
+  /** The overall format and the format of every column are 0, which is text. */
+  private void beginCopy(Response response, int columnCount) {
+    output.writeMessage(
+        response,
+        body -> body.writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount));
+  }
+
+  private long sendRows(
+      RowStream rows, Response response, BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
+    long rowCount = 0;
+    for (; rows.iterator().hasNext(); rowCount++) {
+      List<@Nullable Value> row = rows.iterator().next();
+      row.forEach(PortalRunner::checkNoNul);
+      output.writeMessage(response, body -> encoder.accept(row, body));
+    }
+    return rowCount;
+  }
+
+  /** Files and the Java client can store a NUL byte, at which libpq would truncate the cell. */
+  private static void checkNoNul(@Nullable Value cell) {
+    if (cell != null && Bytes.contains(cell.getBytes(), (byte) 0)) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "a selected cell has a NUL byte, which SQL text cannot contain; read it with `fdrepair get`, `fdrepair export` or the Java client");
+    }
+  }
+
+  private void sendCompletion(String tag) {
+    if (tag.isEmpty()) {
+      output.writeMessage(Response.EMPTY_QUERY);
+    } else {
+      output.writeMessage(Response.COMMAND_COMPLETE, body -> MessageWriter.writeString(body, tag));
+    }
+  }
+}

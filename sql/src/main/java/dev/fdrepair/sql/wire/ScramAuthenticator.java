@@ -1,0 +1,138 @@
+package dev.fdrepair.sql.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.ServerFinalMessage;
+import com.ongres.scram.common.ServerFirstMessage;
+import com.ongres.scram.common.StringPreparation;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.TextDecoding;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The server's side of SCRAM-SHA-256 (RFC 7677), without channel binding. Thread-safe. */
+final class ScramAuthenticator {
+  private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final int ITERATION_COUNT = 4_096;
+  private static final int SALT_BYTES = 16;
+  private static final int NONCE_LENGTH = 24;
+  private static final int AUTHENTICATION_OK = 0;
+  private static final int SASL_BEGIN = 10;
+  private static final int SASL_CONTINUE = 11;
+  private static final int SASL_FINAL = 12;
+  private static final Pattern CLIENT_FIRST =
+      Pattern.compile("(?<header>[ny],,)(?<bare>n=[^,]*,r=(?<nonce>[^,]+))");
+  private static final Pattern CLIENT_FINAL =
+      Pattern.compile("(?<signed>c=[^,]*,r=[^,]*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
+
+  private final Map<Role, String> passwords;
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Role, Verifier> verifiers = new ConcurrentHashMap<>();
+
+  private record Verifier(String salt, byte[] storedKey, byte[] serverKey) {}
+
+  ScramAuthenticator(Map<Role, String> passwords) {
+    this.passwords = passwords;
+  }
+
+  /**
+   * Runs the exchange, and throws unless the client proves that it has the password of {@code
+   * role}.
+   */
+  void authenticateRole(Role role, MessageQueue input, MessageWriter output) {
+    Verifier verifier = verifiers.computeIfAbsent(role, this::createVerifier);
+    writeStep(output, SASL_BEGIN, MECHANISM.getName() + "\0\0");
+    Message initialResponse = awaitResponse(input, output);
+    if (!initialResponse.readString().equals(MECHANISM.getName())) {
+      throw initialResponse.createFormatError();
+    }
+    Matcher clientFirst =
+        parseStep(CLIENT_FIRST, initialResponse.readBytes(initialResponse.readInt()));
+    var serverFirst =
+        new ServerFirstMessage(
+            clientFirst.group("nonce"),
+            ScramFunctions.nonce(NONCE_LENGTH, random),
+            verifier.salt(),
+            ITERATION_COUNT);
+    writeStep(output, SASL_CONTINUE, serverFirst.toString());
+    Matcher clientFinal = parseStep(CLIENT_FINAL, awaitResponse(input, output).body());
+
+    String expectedFinal =
+        "c=%s,r=%s"
+            .formatted(
+                encodeBase64(clientFirst.group("header").getBytes(UTF_8)), serverFirst.getNonce());
+    String transcript =
+        String.join(",", clientFirst.group("bare"), serverFirst.toString(), expectedFinal);
+    byte[] proof = Base64.getDecoder().decode(clientFinal.group("proof"));
+    if (!clientFinal.group("signed").equals(expectedFinal)
+        || !ScramFunctions.verifyClientProof(MECHANISM, proof, verifier.storedKey(), transcript)) {
+      throw createPasswordError(role.getUserName());
+    }
+    writeStep(
+        output,
+        SASL_FINAL,
+        new ServerFinalMessage(
+                ScramFunctions.serverSignature(MECHANISM, verifier.serverKey(), transcript))
+            .toString());
+    writeStep(output, AUTHENTICATION_OK, "");
+  }
+
+  private static SqlException createPasswordError(String userName) {
+    return new SqlException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"", userName);
+  }
+
+  private Verifier createVerifier(Role role) {
+    String password = passwords.get(role);
+    if (password == null) {
+      throw createPasswordError(role.getUserName());
+    }
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, random);
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            ITERATION_COUNT);
+    return new Verifier(
+        encodeBase64(salt),
+        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
+        ScramFunctions.serverKey(MECHANISM, saltedPassword));
+  }
+
+  private static void writeStep(MessageWriter output, int code, String data) {
+    output.writeMessage(
+        Response.AUTHENTICATION, body -> body.writeInt(code).writeCharSequence(data, UTF_8));
+  }
+
+  private static Message awaitResponse(MessageQueue input, MessageWriter output) {
+    output.flush();
+    Message message = input.takeMessage();
+    if (message.type() != Message.SASL_RESPONSE) {
+      throw message.createTypeError();
+    }
+    return message;
+  }
+
+  private static Matcher parseStep(Pattern pattern, ByteBuffer data) {
+    Matcher matcher = pattern.matcher(TextDecoding.decodeUtf8(data));
+    if (!matcher.matches()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed SCRAM message");
+    }
+    return matcher;
+  }
+
+  private static String encodeBase64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.fdrepair.sql.wire;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.RequestObserver;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.netty.Listeners;
+import dev.fdrepair.sql.parse.SqlParser;
+import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import io.netty.channel.Channel;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** A node's SQL endpoint: what its connections share. Thread-safe. */
+public final class SqlServer {
+  private static final long HEAP_BYTES_PER_SESSION = 2 << 20;
+  private static final int MIN_SESSION_LIMIT = 100;
+  private static final int MAX_SESSION_LIMIT = 1_000;
+
+  /**
+   * The parts of the node that the server uses.
+   *
+   * @param client has the node's privileges
+   * @param spoolDirectory holds the data of each COPY FROM until it is loaded
+   */
+  public record Context(
+      Listeners listeners,
+      ClusterDirectory cluster,
+      FdRepairClient client,
+      Path spoolDirectory,
+      RequestObserver observer) {}
+
+  private final Context context;
+  private final SqlParser parser = new SqlParser();
+  private final ScramAuthenticator authenticator;
+  private final SecureRandom random = new SecureRandom();
+  private final int sessionLimit =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SESSION,
+          MIN_SESSION_LIMIT,
+          MAX_SESSION_LIMIT);
+
+  /** Exceeds the session limit, so that a full server can still refuse or cancel with a message. */
+  private final Semaphore socketPermits = new Semaphore(2 * sessionLimit);
+
+  private final Map<Long, Session> sessionsByCancelKey = new HashMap<>();
+
+  private SqlServer(Context context, Map<Role, String> passwords) {
+    this.context = context;
+    this.authenticator = new ScramAuthenticator(passwords);
+  }
+
+  /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
+  public static void start(Context context) {
+    Map<Role, String> passwords = context.cluster().readClientPasswords();
+    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, passwords));
+    context
+        .listeners()
+        .bindPort(
+            context.listeners().getAddress().getSqlPort(),
+            channel -> server.get().acceptConnection(channel));
+  }
+
+  Context getContext() {
+    return context;
+  }
+
+  SqlParser getParser() {
+    return parser;
+  }
+
+  ScramAuthenticator getAuthenticator() {
+    return authenticator;
+  }
+
+  /** Returns the secret with which a cancel request names {@code session}. */
+  synchronized long registerSession(Session session) {
+    if (sessionsByCancelKey.size() >= sessionLimit) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS, "the node already has %d SQL connections", sessionLimit);
+    }
+    long cancelKey = random.nextLong(Long.MAX_VALUE);
+    sessionsByCancelKey.put(cancelKey, session);
+    return cancelKey;
+  }
+
+  synchronized void unregisterSession(long cancelKey) {
+    sessionsByCancelKey.remove(cancelKey);
+  }
+
+  synchronized void cancelStatement(long cancelKey) {
+    Session session = sessionsByCancelKey.get(cancelKey);
+    if (session != null) {
+      session.getCancellation().cancelStatement();
+    }
+  }
+
+  private void acceptConnection(Channel channel) {
+    if (!socketPermits.tryAcquire()) {
+      var _ = channel.close();
+      return;
+    }
+    channel.closeFuture().addListener(_ -> socketPermits.release());
+    Listeners.startThread("sql-session", new SqlConnection(this, channel));
+  }
+}

@@ -1,0 +1,232 @@
+package dev.fdrepair.sql.parse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.sql.relation.Columns;
+import dev.fdrepair.sql.session.ParsedStatement;
+import dev.fdrepair.sql.statement.SelectStatement;
+import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SqlParserTest {
+  private static final Columns COLUMNS =
+      Columns.ofTable(Schema.of(List.of("id", "Value"), List.of("id"), List.of()));
+  private static final List<List<Value>> ROWS =
+      List.of(
+          SqlType.formatRow("1", "9"),
+          SqlType.formatRow("2", "10"),
+          SqlType.formatRow("3", "10.0"),
+          SqlType.formatRow("4", "it's\\"),
+          SqlType.formatRow("5", null),
+          SqlType.formatRow("01", "-2"));
+
+  private final SqlParser parser = new SqlParser();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          value = '10'                                | 2
+          value = 10                                  | 2 3
+          value > 9                                   | 2 3
+          value > '9'                                 | 4
+          9 >= value                                  | 1 01
+          value < -1                                  | 01
+          value = 10::text                            | 2
+          value > ('9'::int4)                         | 2 3
+          value BETWEEN 9 AND 10                      | 1 2 3
+          value NOT BETWEEN 0 AND 9                   | 2 3 01
+          id = 1                                      | 1
+          id = 01                                     | 01
+          value <> '10'                               | 1 3 4 01
+          value IN ('9', 10, NULL)                    | 1 2 3
+          value NOT IN ('9', '10')                    | 3 4 01
+          value NOT IN ('9', NULL)                    | ``
+          NOT value = NULL                            | ``
+          NOT (value IS NULL OR value < '9')          | 1 4
+          NOT id = 1 AND id = 2                       | 2
+          id IN (1, 2) AND value = 9 OR id = 5        | 1 5
+          id = ANY('{1, "4",NULL}')                   | 1 4
+          id = ANY('{}')                              | ``
+          t."Value" = 'it''s\\' /* /* ; */ */ -- ;    | 4
+          value = E'it\\'\\x73\\\\'                   | 4
+          value = $a$it's\\$a$                        | 4
+          """)
+  void whereClauseSelectsExpectedRows(String condition, String expectedIds) {
+    ParsedStatement parsed =
+        parser
+            .parseStatements("SELECT * FROM t WHERE " + condition, MemoryAccount.createUnlimited())
+            .getFirst();
+    List<Datum> arguments =
+        parsed.operands().stream().map(operand -> operand.evaluate(List.of())).toList();
+    Filter filter = ((SelectStatement) parsed.statement()).where().toFilter(COLUMNS, arguments);
+
+    assertThat(
+            ROWS.stream()
+                .filter(COLUMNS.compileFilter(filter))
+                .map(row -> row.getFirst().toString())
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(expectedIds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a FROM t ORDER BY a",
+        "SELECT DISTINCT a FROM t",
+        "SELECT a FROM t GROUP BY a",
+        "SELECT a FROM t OFFSET 1",
+        "SELECT a FROM t LIMIT 1, 2",
+        "SELECT a FROM t FOR UPDATE",
+        "SELECT a FROM t, u",
+        "SELECT a INTO u FROM t",
+        "SELECT a FROM t AS u (a)",
+        "SELECT a FROM (SELECT a FROM t) u",
+        "SELECT count(a) FROM t",
+        "SELECT max(a) FROM t",
+        "SELECT a::int FROM t",
+        "SELECT 1 WHERE false",
+        "SELECT a FROM t WHERE a = b",
+        "SELECT a FROM t WHERE a LIKE 'x'",
+        "SELECT a FROM t WHERE a IN (SELECT 1)",
+        "SELECT a FROM t WHERE a <> ANY($1)",
+        "SELECT a FROM t WHERE a = 'abc'::varchar(2)",
+        "SELECT a FROM t WHERE a = 2 - 1",
+        "WITH u AS (SELECT 1) SELECT * FROM u",
+        "INSERT INTO t VALUES (1) RETURNING id",
+        "INSERT INTO t SELECT * FROM u",
+        "INSERT INTO t VALUES (1), (2) LIMIT 1",
+        "INSERT INTO t VALUES (now())",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) WHERE a = 1 DO NOTHING",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET a = 1 WHERE t.a < excluded.a",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET a = 1 WHERE excluded.a IS NOT NULL",
+        "UPDATE t SET a = b WHERE id = 1",
+        "UPDATE t SET a = 1 FROM u WHERE id = 1",
+        "UPDATE t SET a = 1 WHERE id = 1 LIMIT 0",
+        "DELETE FROM t USING u WHERE id = 1",
+        "DELETE FROM t WHERE id = 1 LIMIT 0",
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        "CREATE TABLE t (id varchar(5) PRIMARY KEY)",
+        "CREATE TABLE t (id text)",
+        "CREATE TABLE t (id text PRIMARY KEY, a text NOT NULL)",
+        "CREATE TABLE t (id text PRIMARY KEY, a text UNIQUE)",
+        "CREATE TABLE t (id text PRIMARY KEY DEFAULT 'x')",
+        "CREATE TEMP TABLE t (id text PRIMARY KEY)",
+        "CREATE UNIQUE INDEX ON t (a)",
+        "CREATE INDEX ON t (a, b)",
+        "DROP TABLE t, u",
+        "TRUNCATE t",
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+        "COMMIT AND CHAIN",
+        "SET LOCAL application_name = 'x'",
+        "SET ROLE admin",
+        "COPY t FROM 'input.csv'",
+        "COPY t TO STDOUT (FORMAT binary)",
+        "COPY t FROM STDIN (FORMAT csv, FORCE_NULL a)",
+        "COPY t FROM STDIN WHERE a = 1",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT 1",
+        "FETCH BACKWARD 1 FROM c"
+      })
+  void refusesWhatItWouldNotExecuteCompletely(String sql) {
+    assertFailure(sql, SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELEC 1",
+        "SELECT 'a",
+        "SELECT 1 /*",
+        "SELECT 0x1F",
+        "SELECT a FROM t WHERE",
+        "SELECT a FROM t u v",
+        "SELECT 1; SELECT (",
+        "SELECT 1 SELECT 2",
+        "DROP TABLE"
+      })
+  void reportsSyntaxErrors(String sql) {
+    assertFailure(sql, SqlState.SYNTAX_ERROR);
+  }
+
+  @Test
+  void refusesStatementsThatWouldExhaustTheStackOrTheHeap() {
+    assertFailure("SELECT " + "(".repeat(5_000), SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertFailure("SELECT a FROM t WHERE " + "NOT ".repeat(5_000), SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertFailure("SELECT " + "1 * ".repeat(5_000), SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertFailure("SELECT " + "1, ".repeat(60_000), SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void statementsThatDifferOnlyInValuesAreParsedOnce() {
+    assertThat(
+            parser
+                .parseStatements("SELECT a FROM t WHERE id = 1", MemoryAccount.createUnlimited())
+                .getFirst()
+                .statement())
+        .isSameAs(
+            parser
+                .parseStatements("select A from t where id = 'x'", MemoryAccount.createUnlimited())
+                .getFirst()
+                .statement())
+        .isNotSameAs(
+            parser
+                .parseStatements("SELECT b FROM t WHERE id = 1", MemoryAccount.createUnlimited())
+                .getFirst()
+                .statement());
+  }
+
+  @Test
+  void mutatedStatementsCauseNoInternalError() {
+    List<List<String>> statements =
+        Stream.of(
+                "SELECT t . * , a AS b , count ( * ) , version ( ) FROM public . t WHERE NOT ( a IN ( 1 , $1 ) OR b IS NULL ) AND c = ANY ( $2 ) LIMIT ALL",
+                "INSERT INTO t AS u ( a , b ) VALUES ( - 1 , 'x' :: text ) ON CONFLICT ( a ) DO UPDATE SET b = excluded . b WHERE a BETWEEN 1 AND 2",
+                "UPDATE t SET ( a , b ) = ( CAST ( 1 AS text ) , true ) WHERE id >= 1 ; DELETE FROM t WHERE id <> 1",
+                "COPY ( SELECT current_user ) TO STDOUT ( FORMAT csv , HEADER )",
+                "CREATE TABLE t ( a text , PRIMARY KEY ( a ) ) ; FETCH 2 FROM c")
+            .map(Splitter.on(' ')::splitToList)
+            .toList();
+    List<String> vocabulary = statements.stream().flatMap(List::stream).toList();
+    var random = new Random(Long.getLong("fuzz.seed", 1));
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      List<String> tokens = new ArrayList<>(statements.get(iteration % statements.size()));
+      tokens.add(random.nextInt(tokens.size()), vocabulary.get(random.nextInt(vocabulary.size())));
+      int start = random.nextInt(tokens.size());
+      tokens.subList(start, Math.min(tokens.size(), start + random.nextInt(4))).clear();
+      String sql = String.join(" ", tokens);
+      try {
+        assertThat(parser.parseStatements(sql, MemoryAccount.createUnlimited())).isNotEmpty();
+      } catch (RuntimeException failure) {
+        assertThat(SqlException.from(failure).getState())
+            .as("%s: %s", sql, failure)
+            .isNotEqualTo(SqlState.INTERNAL_ERROR);
+      }
+    }
+  }
+
+  private void assertFailure(String sql, SqlState expectedState) {
+    assertThatThrownBy(() -> parser.parseStatements(sql, MemoryAccount.createUnlimited()))
+        .extracting(failure -> SqlException.from(failure).getState())
+        .as(sql)
+        .isEqualTo(expectedState);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.fdrepair.storage.base;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.KeyNotation;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.storage.column.ColumnCache;
+import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.ReadScope;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.index.HashIndex;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment of table rows as it was encoded. All layer stacks that have the segment share one
+ * instance, and thereby what has been verified and derived from it. Immutable and thread-safe.
+ */
+public final class BaseSegment implements RowBatch {
+  private static final BitSet NO_ROWS = new BitSet();
+
+  /** The objects of an in-memory index, whose entries are in native memory. */
+  private static final int INDEX_HEAP_BYTES = 400;
+
+  private final String fileName;
+  private final Segment segment;
+  private final int columnCount;
+  private final boolean isSmall;
+  private final Supplier<HistoryColumn> histories;
+  private final Supplier<List<Long>> keyNotationBounds;
+  private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
+      new ColumnCache<>(ConcurrentHashMap::new, _ -> 0);
+
+  /** Wraps {@code segment}, whose {@code fileName} is empty unless it is durable. */
+  public BaseSegment(TableFiles files, String fileName, Segment segment) {
+    this.fileName = fileName;
+    this.segment = segment;
+    columnCount = files.getSchema().getColumnCount();
+    isSmall = segment.getRowCount() < files.getLimits().compactionRowCount();
+    histories =
+        Suppliers.memoize(
+            () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
+    keyNotationBounds = Suppliers.memoize(() -> computeKeyNotationBounds(segment));
+  }
+
+  public static BaseSegment open(TableFiles files, String fileName) {
+    return new BaseSegment(
+        files, fileName, readSegment(files, files.openFile(fileName, FileKind.SEGMENT)));
+  }
+
+  /** Moves the rows of {@code builder} into a new, fsynced file. */
+  public static BaseSegment writeDurably(TableFiles files, SegmentBuilder builder) {
+    try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
+      return open(
+          files, writer.finishDurably(builder.writeSegment(writer, builder.selectCompression())));
+    }
+  }
+
+  /** Moves the rows of {@code builder} into the mapping of a deleted file, named {@code name}. */
+  public static BaseSegment writeTemporarily(
+      TableFiles files, String name, SegmentBuilder builder) {
+    try (FramedFile.Writer writer = files.createFile(name, FileKind.SEGMENT)) {
+      writer.finishTemporarily(builder.writeSegment(writer, builder.selectCompression()));
+      return new BaseSegment(files, "", readSegment(files, files.openFile(name, FileKind.SEGMENT)));
+    }
+  }
+
+  private static Segment readSegment(TableFiles files, FramedFile file) {
+    List<Segment> segments = Segment.readSegments(file, files.getRowLayout());
+    file.checkFormat(segments.size() == 1, "it does not have exactly one segment");
+    return segments.getFirst();
+  }
+
+  @Override
+  public int getRowCount() {
+    return segment.getRowCount();
+  }
+
+  @Override
+  public BitSet getDeletedRows() {
+    return NO_ROWS;
+  }
+
+  /** Also accepts {@link SegmentDelta#HISTORY_COLUMN}. */
+  @Override
+  public EncodedColumn getColumn(int column) {
+    return segment.getColumn(column == SegmentDelta.HISTORY_COLUMN ? columnCount : column);
+  }
+
+  @Override
+  public @Nullable RowHashes getRowHashes() {
+    return segment.getRowHashes();
+  }
+
+  /** A small segment is soon replaced, so it is indexed on demand and has no index file. */
+  @Override
+  public @Nullable ColumnIndex findIndex(int column) {
+    return isSmall ? inMemoryIndexes.getColumns().computeIfAbsent(column, this::buildIndex) : null;
+  }
+
+  private ColumnIndex buildIndex(int column) {
+    inMemoryIndexes.addBytes(INDEX_HEAP_BYTES + (long) Integer.BYTES * getRowCount());
+    return HashIndex.buildInMemory(getColumn(column), getRowCount());
+  }
+
+  public String getFileName() {
+    return fileName;
+  }
+
+  public boolean isDurable() {
+    return !fileName.isEmpty();
+  }
+
+  boolean isSmall() {
+    return isSmall;
+  }
+
+  public List<Long> getKeyNotationBounds() {
+    return keyNotationBounds.get();
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  public int getColumnCount() {
+    return columnCount;
+  }
+
+  public HistoryColumn getHistories() {
+    return histories.get();
+  }
+
+  private static List<Long> computeKeyNotationBounds(Segment segment) {
+    return ReadScope.readVerified(() -> {
+      List<ColumnVector> columns = segment.getKeyColumns();
+      var notation = new KeyNotation(columns.size());
+      for (int index = 0; index < columns.size(); index++) {
+        int keyIndex = index;
+        columns
+            .get(keyIndex)
+            .visitDictionary(
+                (_, bytes, offset, length) -> notation.addCell(keyIndex, bytes, offset, length));
+      }
+      return notation.getBounds();
+    });
+  }
+}

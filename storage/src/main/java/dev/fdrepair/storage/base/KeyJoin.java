@@ -1,0 +1,83 @@
+package dev.fdrepair.storage.base;
+
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.segment.Segment;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Finds the table rows that have the keys of one segment of a load or a patch. It probes one key
+ * index with all keys and then compares the candidates column by column, which keeps each structure
+ * in the cache while it is used. Confined to one thread.
+ */
+public final class KeyJoin {
+  private final Segment source;
+  private final int[] unmatchedRows;
+  private final long[] keyHashes;
+  private int unmatchedCount;
+
+  public KeyJoin(Segment source, BitSet sourceRows) {
+    this.source = source;
+    unmatchedRows = sourceRows.stream().toArray();
+    unmatchedCount = unmatchedRows.length;
+    keyHashes = source.hashKeys(unmatchedRows);
+  }
+
+  /** Returns the source rows that have a live row in {@code target}. Later calls ignore them. */
+  public RowPairs removeMatches(TableSegment target) {
+    RowPairs candidates = findCandidates(target);
+    if (candidates.getCount() == 0) {
+      return candidates;
+    }
+    var falseCandidates = new BitSet();
+    List<ColumnVector> sourceKeys = source.getKeyColumns();
+    List<ColumnVector> targetKeys = target.segment().getKeyColumns();
+    for (int i = 0; i < sourceKeys.size(); i++) {
+      falseCandidates.or(candidates.findDifferingPairs(sourceKeys.get(i), targetKeys.get(i)));
+    }
+    RowPairs matches = candidates.withoutPairs(falseCandidates);
+    var matchedRows = new BitSet(source.getRowCount());
+    for (int pair = 0; pair < matches.getCount(); pair++) {
+      matchedRows.set(matches.getSourceRow(pair));
+    }
+    removeRows(matchedRows);
+    return matches;
+  }
+
+  /** Returns a new set. */
+  public BitSet getUnmatchedRows() {
+    var rows = new BitSet();
+    Arrays.stream(unmatchedRows, 0, unmatchedCount).forEach(rows::set);
+    return rows;
+  }
+
+  private RowPairs findCandidates(TableSegment target) {
+    var pairs = new LongArrayList();
+    target
+        .segment()
+        .visitCandidateRows(
+            keyHashes,
+            unmatchedCount,
+            (index, targetRow) -> {
+              if (!target.deletedRows().get(targetRow)) {
+                pairs.add(RowPairs.packPair(unmatchedRows[index], targetRow));
+              }
+            });
+    long[] sortedPairs = pairs.toLongArray();
+    Arrays.sort(sortedPairs);
+    return new RowPairs(sortedPairs);
+  }
+
+  private void removeRows(BitSet rows) {
+    int keptCount = 0;
+    for (int i = 0; i < unmatchedCount; i++) {
+      if (!rows.get(unmatchedRows[i])) {
+        unmatchedRows[keptCount] = unmatchedRows[i];
+        keyHashes[keptCount++] = keyHashes[i];
+      }
+    }
+    unmatchedCount = keptCount;
+  }
+}

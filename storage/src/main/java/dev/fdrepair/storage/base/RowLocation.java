@@ -1,0 +1,11 @@
+package dev.fdrepair.storage.base;
+
+import dev.fdrepair.core.Value;
+import org.jspecify.annotations.Nullable;
+
+/** One row of a segment. */
+public record RowLocation(TableSegment segment, int row) {
+  public @Nullable Value getValue(int column) {
+    return segment.getValue(row, column);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.fdrepair.storage.base;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.SegmentListEntry;
+import dev.fdrepair.storage.proto.SegmentListMetadata;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.segment.Segment;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Segments in which each key has at most one live row: the base of a layer stack, or the rows of a
+ * bulk load. Immutable.
+ *
+ * @param fileName empty if the list has no file
+ * @param stamp the commit of a load, which its file does not contain; otherwise {@link
+ *     WriteStamp#NONE}
+ * @param temporaryFileNames the deleted files whose mappings hold transient segments and deltas
+ */
+public record SegmentList(
+    String fileName,
+    WriteStamp stamp,
+    List<TableSegment> segments,
+    Set<String> temporaryFileNames) {
+  public static final SegmentList EMPTY = new SegmentList("", WriteStamp.NONE, List.of());
+
+  public SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
+    this(fileName, stamp, segments, Set.of());
+  }
+
+  /** Returns a list without a file, of {@code newSegments} that derive from this list's. */
+  public SegmentList withSegments(List<TableSegment> newSegments) {
+    return new SegmentList("", WriteStamp.NONE, newSegments, temporaryFileNames);
+  }
+
+  /** Writes and fsyncs the list of a base whose segments and deltas are durable. */
+  public static SegmentList writeBase(TableFiles files, List<TableSegment> segments) {
+    String fileName =
+        files.writeMetadataFile(FileKind.SEGMENT_LIST, encodeSegments(segments).build());
+    return new SegmentList(fileName, WriteStamp.NONE, segments);
+  }
+
+  /** Writes and fsyncs the list of a load, and returns its name. */
+  public static String writeLoad(
+      TableFiles files, List<TableSegment> segments, LoadOptions options) {
+    SegmentListMetadata.Builder metadata =
+        encodeSegments(segments).addAllLoadColumns(options.columns()).setExactOrder(true);
+    options.ifNewerColumn().ifPresent(metadata::setIfNewerColumn);
+    return files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
+  }
+
+  private static SegmentListMetadata.Builder encodeSegments(List<TableSegment> segments) {
+    SegmentListMetadata.Builder metadata = SegmentListMetadata.newBuilder();
+    for (TableSegment segment : segments) {
+      metadata.addSegments(
+          SegmentListEntry.newBuilder()
+              .setFileName(segment.base().getFileName())
+              .setWritePosition(segment.stamp().position())
+              .setLoadTime(segment.stamp().time())
+              .setDeletedRows(Messages.encodeBitmap(segment.deletedRows()))
+              .addAllDeltas(Lists.transform(segment.deltas(), SegmentDelta::getReference))
+              .addAllIndexes(Lists.transform(segment.indexFiles(), IndexFile::getReference)));
+    }
+    return metadata;
+  }
+
+  /** Returns this load with all of its rows written at {@code commit}. */
+  public SegmentList withCommit(WriteStamp commit) {
+    return new SegmentList(
+        fileName, commit, segments.stream().map(segment -> segment.withStamp(commit)).toList());
+  }
+
+  public boolean isEmpty() {
+    return segments.isEmpty();
+  }
+
+  public @Nullable RowLocation findRow(PrimaryKey key) {
+    for (int i = 0; i < segments.size(); i++) {
+      TableSegment segment = segments.get(i);
+      int row = segment.segment().findRow(key);
+      if (row != Segment.NO_ROW && !segment.deletedRows().get(row)) {
+        return new RowLocation(segment, row);
+      }
+    }
+    return null;
+  }
+
+  public void collectFileNames(Set<String> names) {
+    if (!fileName.isEmpty()) {
+      names.add(fileName);
+    }
+    names.addAll(temporaryFileNames);
+    segments.forEach(segment -> segment.collectFileNames(names));
+  }
+}

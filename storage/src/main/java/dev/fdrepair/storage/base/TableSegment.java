@@ -1,0 +1,392 @@
+package dev.fdrepair.storage.base;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Interners;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.Determinants;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.delta.ChangedCells;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.history.HistoryDecoder;
+import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment of table rows as one layer stack sees it: through its deltas, and without its deleted
+ * rows. Immutable.
+ *
+ * @param stamp no row of {@code base} was written after it, and those without a history were loaded
+ *     at it
+ * @param deltas the oldest first
+ * @param repairPosition cells that changed after this position are {@linkplain CellHistory#isNew
+ *     new}
+ * @param determinants those of the reader's rules, which decide the exceptions that are in force
+ */
+public record TableSegment(
+    BaseSegment base,
+    WriteStamp stamp,
+    BitSet deletedRows,
+    List<SegmentDelta> deltas,
+    List<IndexFile> indexFiles,
+    long repairPosition,
+    Determinants determinants)
+    implements RowBatch {
+  public TableSegment(BaseSegment base, WriteStamp stamp) {
+    this(base, stamp, new BitSet(), List.of(), List.of(), 0, Determinants.NONE);
+  }
+
+  public Segment segment() {
+    return base.getSegment();
+  }
+
+  @Override
+  public int getRowCount() {
+    return base.getRowCount();
+  }
+
+  @Override
+  public BitSet getDeletedRows() {
+    return deletedRows;
+  }
+
+  @Override
+  public RowBatch getBase() {
+    return base;
+  }
+
+  @Override
+  public ColumnVector getColumn(int column) {
+    ColumnVector vector = base.getColumn(column);
+    for (int i = 0; i < deltas.size(); i++) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      vector = cells == null ? vector : cells.applyTo(vector);
+    }
+    return vector;
+  }
+
+  @Override
+  public @Nullable Value getValue(int row, int column) {
+    for (int i = deltas.size() - 1; i >= 0; i--) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      int cell = cells == null ? -1 : cells.findCell(row);
+      if (cells != null && cell >= 0) {
+        return cells.getValues().getValue(cell);
+      }
+    }
+    return base.getColumn(column).getValue(row);
+  }
+
+  @Override
+  public @Nullable Value[] getValues(int[] rows, int[] columns) {
+    var sources = new EncodedColumn[rows.length];
+    int[] positions = rows.clone();
+    for (int deltaIndex = deltas.size() - 1; deltaIndex >= 0; deltaIndex--) {
+      SegmentDelta delta = deltas.get(deltaIndex);
+      boolean hasRow = false;
+      for (int i = 0; i < rows.length; i++) {
+        if (i == 0 || rows[i] != rows[i - 1]) {
+          hasRow = delta.getHistoryCells().findCell(rows[i]) >= 0;
+        }
+        ChangedCells cells = hasRow && sources[i] == null ? delta.findCells(columns[i]) : null;
+        int cell = cells == null ? -1 : cells.findCell(rows[i]);
+        if (cells != null && cell >= 0) {
+          sources[i] = cells.getValues();
+          positions[i] = cell;
+        }
+      }
+    }
+    for (int i = 0; i < rows.length; i++) {
+      if (sources[i] == null) {
+        sources[i] = base.getColumn(columns[i]);
+      }
+    }
+    return EncodedColumn.readCells(sources, positions);
+  }
+
+  @Override
+  public BitSet getOverlaidRows(int column) {
+    var rows = new BitSet();
+    listChangedCells(column).forEach(cells -> cells.assignRows(rows, _ -> true));
+    return rows;
+  }
+
+  @Override
+  public BitSet findDifferingRows(RowBatch other, int column) {
+    var otherSegment = (TableSegment) other;
+    int sharedCount = countSharedDeltas(otherSegment);
+    var rows = new BitSet();
+    for (TableSegment segment : List.of(this, otherSegment)) {
+      for (SegmentDelta delta : segment.deltas.subList(sharedCount, segment.deltas.size())) {
+        ChangedCells cells = delta.findCells(column);
+        if (cells != null) {
+          cells.assignRows(rows, _ -> true);
+        }
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public long computeHashDifference(RowBatch other, int column, CellHasher hasher) {
+    var otherSegment = (TableSegment) other;
+    int sharedCount = countSharedDeltas(otherSegment);
+    return computeHashChange(sharedCount, column, hasher)
+        - otherSegment.computeHashChange(sharedCount, column, hasher);
+  }
+
+  @Override
+  public @Nullable RowHashes getRowHashes() {
+    return deltas.isEmpty() ? base.getRowHashes() : null;
+  }
+
+  @Override
+  public int[] findRowsByKeyHash(long maxKeyHash) {
+    return segment().findRowsByKeyHash(maxKeyHash);
+  }
+
+  @Override
+  public @Nullable ColumnIndex findIndex(int column) {
+    ColumnIndex index = base.findIndex(column);
+    for (int i = 0; index == null && i < indexFiles.size(); i++) {
+      index = indexFiles.get(i).findIndex(column);
+    }
+    if (index != null) {
+      for (ChangedCells cells : listChangedCells(column)) {
+        index = cells.applyTo(index);
+      }
+    }
+    return index;
+  }
+
+  @Override
+  public RowHistory getHistory(int row) {
+    return getHistories(new int[] {row})[0];
+  }
+
+  @Override
+  public RowHistory[] getHistories(int[] rows) {
+    int[] historyColumns = new int[rows.length];
+    Arrays.fill(historyColumns, SegmentDelta.HISTORY_COLUMN);
+    @Nullable Value[] cells = getValues(rows, historyColumns);
+    var storedHistories = new @Nullable HistoryDecoder[rows.length];
+    // A history omits the current values of its cells.
+    var cellRows = new IntArrayList();
+    var cellColumns = new IntArrayList();
+    for (int i = 0; i < rows.length; i++) {
+      Value cell = cells[i];
+      if (cell != null) {
+        var stored = HistoryDecoder.decodeHistory(cell.getBytes());
+        storedHistories[i] = stored;
+        for (int index = 0; index < stored.getCellCount(); index++) {
+          cellRows.add(rows[i]);
+          cellColumns.add(stored.getColumn(index));
+        }
+      }
+    }
+    Iterator<@Nullable Value> values =
+        Arrays.<@Nullable Value>asList(getValues(cellRows.toIntArray(), cellColumns.toIntArray()))
+            .iterator();
+    var loadedRow =
+        new RowHistory(
+            CellHistory.ofInsert(CellOrigin.LOAD, stamp.time())
+                .withNew(stamp.position() > repairPosition),
+            ImmutableSortedMap.of());
+    var histories = new RowHistory[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      HistoryDecoder stored = storedHistories[i];
+      histories[i] = stored == null ? loadedRow : stored.toRowHistory(values, repairPosition);
+      if (stored != null && stored.hasException()) {
+        histories[i] = determinants.removeEndedExceptions(histories[i]);
+      }
+    }
+    return histories;
+  }
+
+  @Override
+  public BitSet findRowsWithHistory(RowHistory.Feature feature) {
+    BitSet rows = findRowsWithStoredFeature(feature);
+    return feature == RowHistory.Feature.EXCEPTION
+        ? rows.stream()
+            .filter(row -> getHistory(row).hasFeature(feature))
+            .collect(BitSet::new, BitSet::set, BitSet::or)
+        : rows;
+  }
+
+  private BitSet findRowsWithStoredFeature(RowHistory.Feature feature) {
+    BitSet baseRows = base.getHistories().findRows(feature);
+    BitSet rows = deltas.isEmpty() ? baseRows : (BitSet) baseRows.clone();
+    for (SegmentDelta delta : deltas) {
+      BitSet matchingCells = delta.getHistories().findRows(feature);
+      if (!rows.isEmpty() || !matchingCells.isEmpty()) {
+        delta.getHistoryCells().assignRows(rows, matchingCells::get);
+      }
+    }
+    return rows;
+  }
+
+  public @Nullable Value[] readRow(int row, int[] columns) {
+    int[] rows = new int[columns.length];
+    Arrays.fill(rows, row);
+    return getValues(rows, columns);
+  }
+
+  public int getLiveRowCount() {
+    return getRowCount() - deletedRows.cardinality();
+  }
+
+  /** Returns a new set. */
+  public BitSet getLiveRows() {
+    var rows = (BitSet) deletedRows.clone();
+    rows.flip(0, getRowCount());
+    return rows;
+  }
+
+  public long getDeltaByteCount() {
+    return deltas.stream().mapToLong(SegmentDelta::getByteCount).sum();
+  }
+
+  /** Returns a position after which no row was written. */
+  public long getWritePosition() {
+    return deltas.stream()
+        .mapToLong(delta -> delta.getReference().getWritePosition())
+        .reduce(stamp.position(), Math::max);
+  }
+
+  public HistoryRecord readHistory(int row) {
+    Value cell = getValue(row, SegmentDelta.HISTORY_COLUMN);
+    return cell == null
+        ? new HistoryRecord(CellOrigin.LOAD, stamp)
+        : new HistoryRecord(HistoryColumn.parseHistory(cell));
+  }
+
+  /** Returns the live rows in whose summary {@code field} is greater than {@code position}. */
+  public BitSet findRowsAfter(ToLongFunction<HistoryColumn.Summary> field, long position) {
+    Predicate<HistoryColumn.Summary> isLater = summary -> field.applyAsLong(summary) > position;
+    BitSet rows =
+        stamp.position() > position
+            ? base.getHistories().findRows(isLater, stamp.position())
+            : new BitSet();
+    for (SegmentDelta delta : deltas) {
+      if (delta.getReference().getWritePosition() > position) {
+        delta.getHistoryCells().assignRows(rows, delta.getHistories().findRows(isLater, 0)::get);
+      }
+    }
+    rows.andNot(deletedRows);
+    return rows;
+  }
+
+  /** See {@link TableSnapshot#getCellsWrittenAfter}. */
+  public List<BitSet> findCellsChangedAfter(long position) {
+    int columnCount = base.getColumnCount();
+    BitSet rows = findRowsAfter(HistoryColumn.Summary::changePosition, position);
+    if (rows.isEmpty()) {
+      return Collections.nCopies(columnCount, new BitSet());
+    }
+    List<BitSet> rowsByColumn = Stream.generate(BitSet::new).limit(columnCount).toList();
+    // In descending order, so that no set grows twice.
+    for (int row = rows.length() - 1; row >= 0; row = rows.previousSetBit(row - 1)) {
+      BitSet columns = readHistory(row).findColumnsChangedAfter(position, columnCount);
+      for (int column = columns.nextSetBit(0);
+          column >= 0;
+          column = columns.nextSetBit(column + 1)) {
+        rowsByColumn.get(column).set(row);
+      }
+    }
+    // A pass retains the sets of all segments, and most columns of a wide table have equal ones.
+    return rowsByColumn.stream().map(Interners.<BitSet>newStrongInterner()::intern).toList();
+  }
+
+  /** Returns those of {@code columns} that still need a section in an index file. */
+  List<Integer> findUnindexedColumns(List<Integer> columns) {
+    return columns.stream()
+        .filter(column ->
+            !base.isSmall()
+                && indexFiles.stream().noneMatch(file -> file.columns().contains(column)))
+        .toList();
+  }
+
+  void collectFileNames(Set<String> names) {
+    names.add(base.getFileName());
+    deltas.forEach(delta -> names.add(delta.getReference().getFileName()));
+    indexFiles.forEach(index -> names.add(index.file().getName()));
+  }
+
+  TableSegment withStamp(WriteStamp newStamp) {
+    return new TableSegment(
+        base, newStamp, deletedRows, deltas, indexFiles, repairPosition, determinants);
+  }
+
+  public TableSegment withDeletedRows(BitSet rows) {
+    return new TableSegment(base, stamp, rows, deltas, indexFiles, repairPosition, determinants);
+  }
+
+  /** Returns the segment with its {@code keptCount} oldest deltas, followed by {@code delta}. */
+  public TableSegment withDelta(int keptCount, SegmentDelta delta) {
+    List<SegmentDelta> newDeltas =
+        Stream.concat(deltas.stream().limit(keptCount), Stream.of(delta)).toList();
+    return new TableSegment(
+        base, stamp, deletedRows, newDeltas, indexFiles, repairPosition, determinants);
+  }
+
+  TableSegment withIndexFiles(List<IndexFile> files) {
+    return new TableSegment(base, stamp, deletedRows, deltas, files, repairPosition, determinants);
+  }
+
+  public TableSegment withRepairPosition(long position) {
+    return new TableSegment(base, stamp, deletedRows, deltas, indexFiles, position, determinants);
+  }
+
+  public TableSegment withDeterminants(Determinants newDeterminants) {
+    return new TableSegment(
+        base, stamp, deletedRows, deltas, indexFiles, repairPosition, newDeterminants);
+  }
+
+  /** Returns the number of the oldest deltas that {@code other} has too. */
+  private int countSharedDeltas(TableSegment other) {
+    int count = 0;
+    while (count < Math.min(deltas.size(), other.deltas.size())
+        && deltas.get(count).equals(other.deltas.get(count))) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns what the deltas from {@code firstDelta} on add to the sum of the column's hashes. */
+  private long computeHashChange(int firstDelta, int column, CellHasher hasher) {
+    ColumnVector vector = base.getColumn(column);
+    long change = 0;
+    for (int i = 0; i < deltas.size(); i++) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      if (cells != null) {
+        change += i < firstDelta ? 0 : cells.computeHashChange(vector, hasher);
+        vector = cells.applyTo(vector);
+      }
+    }
+    return change;
+  }
+
+  private List<ChangedCells> listChangedCells(int column) {
+    return deltas.stream().flatMap(delta -> Stream.ofNullable(delta.findCells(column))).toList();
+  }
+}

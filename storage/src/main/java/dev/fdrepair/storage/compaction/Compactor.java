@@ -1,0 +1,209 @@
+package dev.fdrepair.storage.compaction;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
+import com.google.protobuf.Empty;
+import dev.fdrepair.storage.base.BaseSegment;
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.delta.DeltaBuilder;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.merge.CommittedPatch;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.MergedRowWriter;
+import dev.fdrepair.storage.proto.DeltaReference;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Writes the files that make a merged layer stack durable. An instance performs one compaction, on
+ * one thread.
+ */
+final class Compactor {
+  private static final int MAX_SMALL_SEGMENT_COUNT = 8;
+
+  /** Any compaction rewrites a segment above this {@link #computeObsolescence}. */
+  private static final double MAX_OBSOLESCENCE = 1.3;
+
+  /**
+   * The compaction of a large patch rewrites every segment above this. Moved rows make a retained
+   * index slow or useless, but after such a patch it is rebuilt anyway.
+   */
+  private static final double MAX_OBSOLESCENCE_AFTER_PATCH = 0.65;
+
+  private static final double MIN_LARGE_PATCH_ENTRIES_PER_ROW = 0.0025;
+
+  private final TableFiles files;
+  private final List<String> newFileNames;
+  private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
+
+  private Compactor(TableFiles files, SegmentList merged, List<String> newFileNames) {
+    this.files = files;
+    this.newFileNames = newFileNames;
+    merged.segments().forEach(this::putSegment);
+  }
+
+  /**
+   * Returns fsynced segments and deltas with the rows of {@code layers}.
+   *
+   * @param newFileNames receives the name of each file written, even if the compaction fails
+   * @param hasWriteBacklog whether later writes wait for the next compaction
+   */
+  static List<TableSegment> compactLayers(
+      TableFiles files,
+      LayerStack layers,
+      List<String> newFileNames,
+      BooleanSupplier hasWriteBacklog) {
+    var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
+    boolean hasLargePatch = compactor.hasLargePatch(layers);
+    compactor.rewriteSegments(() -> hasLargePatch && !hasWriteBacklog.getAsBoolean());
+    compactor.writeDeltas();
+    return List.copyOf(compactor.segments.values());
+  }
+
+  private boolean hasLargePatch(LayerStack layers) {
+    double minEntryCount =
+        Math.max(
+            files.getLimits().compactionRowCount(),
+            MIN_LARGE_PATCH_ENTRIES_PER_ROW
+                * segments.values().stream().mapToDouble(TableSegment::getLiveRowCount).sum());
+    return layers.overlays().stream()
+        .anyMatch(overlay ->
+            overlay instanceof CommittedPatch && overlay.estimateKeyCount() >= minEntryCount);
+  }
+
+  /** Rewrites the transient segments, with those that are small, mostly deleted or much changed. */
+  private void rewriteSegments(BooleanSupplier rewritesEarly) {
+    List<TableSegment> smallestFirst =
+        segments.values().stream()
+            .sorted(Comparator.comparingInt(TableSegment::getLiveRowCount))
+            .toList();
+    var writer = new MergedRowWriter(files, this::writeSegment, this::putSegment);
+    smallestFirst.stream()
+        .filter(segment -> !segment.base().isDurable())
+        .forEach(segment -> rewriteSegment(segment, writer));
+    int maxRowCount = files.getLimits().otherSegments().maxRowCount();
+    // Loads of new keys copy no row, so their segments would otherwise accumulate.
+    boolean joinsAnySize =
+        writer.isEmpty()
+            && smallestFirst.stream()
+                    .filter(segment -> segment.getRowCount() <= maxRowCount / 2)
+                    .count()
+                > MAX_SMALL_SEGMENT_COUNT;
+    // Segments age at the same rate, so rewriting all that are due would stall writes.
+    int remainingRowCount = maxRowCount;
+    for (TableSegment segment :
+        Iterables.filter(smallestFirst, segment -> segment.base().isDurable())) {
+      if (joinsAnySize ? writer.hasCapacityFor(segment) : writer.shouldJoin(segment)) {
+        rewriteSegment(segment, writer);
+      } else if (rewritesEarly.getAsBoolean()
+          ? computeObsolescence(segment) > MAX_OBSOLESCENCE_AFTER_PATCH
+          : remainingRowCount > 0 && computeObsolescence(segment) > MAX_OBSOLESCENCE) {
+        remainingRowCount -= segment.getLiveRowCount();
+        rewriteSegment(segment, writer);
+      }
+    }
+    writer.finish();
+  }
+
+  /** Returns 1 if half of the rows are deleted, or the deltas are half of the file or a builder. */
+  private double computeObsolescence(TableSegment segment) {
+    long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
+    long storedDeltaBytes =
+        segment.deltas().stream().mapToLong(delta -> delta.getReference().getByteCount()).sum();
+    return 2
+        * Doubles.max(
+            1 - (double) segment.getLiveRowCount() / segment.getRowCount(),
+            (double) segment.getDeltaByteCount() / Math.max(1, maxHeapBytes),
+            (double) storedDeltaBytes / files.getFileSize(segment.base().getFileName()));
+  }
+
+  private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {
+    segments.remove(segment.base());
+    writer.addLiveRows(segment);
+  }
+
+  private BaseSegment writeSegment(SegmentBuilder builder) {
+    BaseSegment segment = BaseSegment.writeDurably(files, builder);
+    newFileNames.add(segment.getFileName());
+    return segment;
+  }
+
+  /** Writes one file, with one combined delta for each segment that has a delta to replace. */
+  private void writeDeltas() {
+    Set<String> keptFileNames = findMostlyLiveDeltaFiles();
+    Predicate<SegmentDelta> canStay =
+        delta -> keptFileNames.contains(delta.getReference().getFileName());
+    List<TableSegment> targets =
+        segments.values().stream()
+            .filter(segment -> !segment.deltas().stream().allMatch(canStay))
+            .toList();
+    if (targets.isEmpty()) {
+      return;
+    }
+    record Replacement(TableSegment segment, int keptCount, DeltaReference reference) {}
+    List<Replacement> replacements = new ArrayList<>();
+    String fileName = files.createName(FileKind.DELTA);
+    var builder = new DeltaBuilder();
+    try (FramedFile.Writer writer = files.createFile(fileName, FileKind.DELTA)) {
+      for (TableSegment segment : targets) {
+        List<SegmentDelta> deltas = segment.deltas();
+        int keptCount =
+            DeltaBuilder.countKeptDeltas(deltas, (int) deltas.stream().takeWhile(canStay).count());
+        builder.addDeltas(deltas.subList(keptCount, deltas.size()));
+        DeltaBuilder.EncodedDelta delta = builder.encodeDelta();
+        writer.appendSection(delta.section());
+        DeltaReference reference =
+            delta.reference().toBuilder()
+                .setFileName(fileName)
+                .setSection(replacements.size())
+                .build();
+        replacements.add(new Replacement(segment, keptCount, reference));
+      }
+      newFileNames.add(writer.finishDurably(Empty.getDefaultInstance()));
+      FramedFile file = files.openFile(fileName, FileKind.DELTA);
+      for (Replacement replacement : replacements) {
+        TableSegment segment = replacement.segment();
+        int section = replacement.reference().getSection();
+        var delta =
+            new SegmentDelta(
+                replacement.reference(), segment.getRowCount(), () -> file.openSection(section));
+        putSegment(segment.withDelta(replacement.keptCount(), delta));
+      }
+    }
+  }
+
+  /** The deltas of the other files are copied, so that those files can be deleted. */
+  private Set<String> findMostlyLiveDeltaFiles() {
+    Map<String, Long> liveBytesByFile =
+        segments.values().stream()
+            .flatMap(segment -> segment.deltas().stream())
+            .filter(SegmentDelta::isDurable)
+            .collect(
+                Collectors.toMap(
+                    delta -> delta.getReference().getFileName(),
+                    delta -> delta.getReference().getByteCount(),
+                    Long::sum,
+                    TreeMap::new));
+    liveBytesByFile
+        .entrySet()
+        .removeIf(entry -> 2 * entry.getValue() < files.getFileSize(entry.getKey()));
+    return liveBytesByFile.keySet();
+  }
+
+  private void putSegment(TableSegment segment) {
+    segments.put(segment.base(), segment);
+  }
+}

@@ -1,0 +1,2 @@
+/** The background jobs that rewrite files: compaction, trimming and log archiving. */
+package dev.fdrepair.storage.compaction;

@@ -1,0 +1,154 @@
+package dev.fdrepair.storage.load;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.column.CodedColumn;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.SectionSlice;
+import dev.fdrepair.storage.merge.IfNewerCondition;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.IntHash;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link DuplicatePolicy} to all rows of one load by marking the losing rows as deleted.
+ * Earlier segments are searched through their key indexes, and their source tags are in mapped
+ * files, so the heap does not grow with the load. Confined to the thread of its {@link LoadWriter}.
+ */
+final class DuplicateResolver {
+  /** About 1% of the rows are false positives after ten segments. */
+  private static final int FILTER_WORDS_PER_SEGMENT_ROW = 2;
+
+  /** A segment whose deleted-row set still grows. */
+  private record TaggedSegment(TableSegment rows, SectionSlice sourceTags) {
+    long getSourceTag(int row) {
+      return sourceTags.readLong((long) row * Long.BYTES, sourceTags.getReads());
+    }
+  }
+
+  private final TableFiles files;
+  private final DuplicatePolicy policy;
+  private final OptionalInt ifNewerColumn;
+  private final List<TaggedSegment> segments = new ArrayList<>();
+
+  /** Spares most rows the search. The first segment determines its size. */
+  private @Nullable KeyHashFilter addedKeys;
+
+  DuplicateResolver(TableFiles files, LoadOptions options) {
+    this.files = files;
+    this.policy = options.duplicatePolicy();
+    this.ifNewerColumn = options.ifNewerColumn();
+  }
+
+  List<TableSegment> getSegments() {
+    return segments.stream().map(TaggedSegment::rows).toList();
+  }
+
+  /** Returns the rows of {@code builder} that lose against another of its rows. */
+  BitSet resolveWithinSegment(SegmentBuilder builder, long[] keyHashes, LongList sourceTags) {
+    if (builder.hasUniqueKeyColumn()) {
+      return new BitSet();
+    }
+    var winners =
+        new Int2IntOpenCustomHashMap(keyHashes.length, new KeyEquality(builder, keyHashes));
+    winners.defaultReturnValue(Segment.NO_ROW);
+    var losingRows = new BitSet();
+    Supplier<CodedColumn> timestamps =
+        Suppliers.memoize(() -> builder.codeColumn(ifNewerColumn.orElseThrow()));
+    for (int row = 0; row < keyHashes.length; row++) {
+      int otherRow = winners.putIfAbsent(row, row);
+      if (otherRow == Segment.NO_ROW) {
+        continue;
+      }
+      List<Value> key = builder.getKeyValues(row);
+      int timeOrder =
+          ifNewerColumn.isEmpty()
+              ? 0
+              : compareTimestamps(
+                  key, timestamps.get().getValue(row), timestamps.get().getValue(otherRow));
+      if (isWinner(key, timeOrder, sourceTags.getLong(row), sourceTags.getLong(otherRow))) {
+        losingRows.set(winners.put(row, row));
+      } else {
+        losingRows.set(row);
+      }
+    }
+    return losingRows;
+  }
+
+  /** Resolves the live rows of {@code rows} against those of all earlier segments. */
+  void addSegment(TableSegment rows, long[] keyHashes, LongList sourceTags) {
+    var added = new TaggedSegment(rows, files.spillLongs(FileKind.SOURCE_TAGS, sourceTags));
+    if (addedKeys == null) {
+      addedKeys = new KeyHashFilter(FILTER_WORDS_PER_SEGMENT_ROW * keyHashes.length);
+    }
+    BitSet candidateRows = addedKeys.addHashes(keyHashes);
+    for (TaggedSegment earlier : segments) {
+      candidateRows.andNot(rows.deletedRows());
+      candidateRows.stream().forEach(row -> resolveRow(added, row, keyHashes[row], earlier));
+    }
+    segments.add(added);
+  }
+
+  private void resolveRow(TaggedSegment added, int row, long keyHash, TaggedSegment earlier) {
+    Segment addedSegment = added.rows().segment();
+    Segment earlierSegment = earlier.rows().segment();
+    int earlierRow =
+        earlierSegment.findCandidateRow(
+            keyHash, candidate -> earlierSegment.hasKey(candidate, addedSegment.getKey(row)));
+    if (earlierRow == Segment.NO_ROW || earlier.rows().deletedRows().get(earlierRow)) {
+      return;
+    }
+    List<Value> key = addedSegment.getKey(row).values();
+    int timeOrder =
+        ifNewerColumn.isEmpty()
+            ? 0
+            : compareTimestamps(
+                key,
+                addedSegment.getColumn(ifNewerColumn.getAsInt()).getValue(row),
+                earlierSegment.getColumn(ifNewerColumn.getAsInt()).getValue(earlierRow));
+    if (isWinner(key, timeOrder, added.getSourceTag(row), earlier.getSourceTag(earlierRow))) {
+      earlier.rows().deletedRows().set(earlierRow);
+    } else {
+      added.rows().deletedRows().set(row);
+    }
+  }
+
+  private static int compareTimestamps(
+      List<Value> key, @Nullable Value first, @Nullable Value second) {
+    return IfNewerCondition.compareCells(() -> key, first, second, "another input row");
+  }
+
+  private boolean isWinner(List<Value> key, int timeOrder, long sourceTag, long otherSourceTag) {
+    return switch (policy) {
+      case ERROR -> throw new DuplicateKeyException(key, sourceTag, otherSourceTag);
+      case FIRST -> timeOrder != 0 ? timeOrder > 0 : sourceTag < otherSourceTag;
+      case LAST, NEWEST -> timeOrder != 0 ? timeOrder > 0 : sourceTag >= otherSourceTag;
+    };
+  }
+
+  /** Compares row indexes by the rows' keys. */
+  private record KeyEquality(SegmentBuilder builder, long[] keyHashes) implements IntHash.Strategy {
+    @Override
+    public int hashCode(int row) {
+      return (int) keyHashes[row];
+    }
+
+    @Override
+    public boolean equals(int firstRow, int secondRow) {
+      return keyHashes[firstRow] == keyHashes[secondRow]
+          && builder.haveSameKey(firstRow, secondRow);
+    }
+  }
+}

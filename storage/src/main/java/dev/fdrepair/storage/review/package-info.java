@@ -1,0 +1,2 @@
+/** Builds the patches that reject decisions or delete exceptions. */
+package dev.fdrepair.storage.review;

@@ -1,0 +1,20 @@
+package dev.fdrepair.storage.row;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ExceptionMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one entry of a patch does to its cell and to the cell's history.
+ *
+ * @param newValue may equal the cell's value, and then no change is recorded
+ * @param spreadEditTime see {@link dev.fdrepair.core.table.Rewrite#spreadEditTime}
+ * @param exception the mark that the cell gets, if any
+ */
+public record CellEffect(
+    int column,
+    @Nullable Value newValue,
+    boolean isUndo,
+    long spreadEditTime,
+    @Nullable ExceptionMark exception,
+    boolean clearsException) {}

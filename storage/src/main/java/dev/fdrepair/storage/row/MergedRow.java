@@ -1,0 +1,270 @@
+package dev.fdrepair.storage.row;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.storage.base.RowLocation;
+import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row on its way up through a layer stack: a stored row, if any, with the changes of the overlays
+ * so far. Stored cells are decoded only when they are read. Confined to one thread.
+ */
+public final class MergedRow {
+  /** A {@link Cell}, its {@link Value} and the header of the value's array. */
+  private static final long CELL_OVERHEAD_BYTES = 72;
+
+  /** Before this version, a reject compares a written determinant with the pass's value. */
+  private static final int RESTORED_VALUE_VERSION = 7;
+
+  private final @Nullable RowLocation source;
+  private final int columnCount;
+
+  /** False in a point read, which needs only the write positions and so reads no replaced value. */
+  private final boolean recordsChanges;
+
+  private @Nullable Cell @Nullable [] changedCells;
+  private @Nullable HistoryRecord history;
+  private long changedByteCount;
+  private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
+
+  /** What a point read has not yet applied to the history, because it rarely needs it. */
+  private @Nullable List<Consumer<HistoryRecord>> deferredUpdates;
+
+  private MergedRow(RowLocation source, boolean recordsChanges) {
+    this.source = source;
+    this.columnCount = source.segment().base().getColumnCount();
+    this.recordsChanges = recordsChanges;
+  }
+
+  /** Creates a row that a client inserts. Its cells are all NULL, apart from the key. */
+  public MergedRow(Schema schema, PrimaryKey key, WriteStamp stamp) {
+    source = null;
+    columnCount = schema.getColumnCount();
+    recordsChanges = true;
+    history = new HistoryRecord(CellOrigin.INSERT, stamp);
+    for (int i = 0; i < key.values().size(); i++) {
+      setCell(new Cell(schema.keyColumns().get(i), key.values().get(i)));
+    }
+  }
+
+  public static MergedRow forRead(RowLocation source) {
+    return new MergedRow(source, false);
+  }
+
+  public static MergedRow forMerge(RowLocation source) {
+    return new MergedRow(source, true);
+  }
+
+  /** Returns the stored row that holds the unchanged cells, or null for an inserted row. */
+  public @Nullable RowLocation getSource() {
+    return source;
+  }
+
+  public @Nullable Cell getChangedCell(int column) {
+    return changedCells == null ? null : changedCells[column];
+  }
+
+  /** Includes the decoded history, which also has the earlier changes of unchanged cells. */
+  public long estimateHeapBytes() {
+    return (long) columnCount * Long.BYTES
+        + changedByteCount
+        + (history == null ? 0 : history.estimateHeapBytes());
+  }
+
+  public @Nullable Value getValue(int column) {
+    Cell changedCell = getChangedCell(column);
+    if (changedCell != null) {
+      return changedCell.value();
+    }
+    return source == null ? null : source.getValue(column);
+  }
+
+  public List<@Nullable Value> getValues(List<Integer> columns) {
+    int[] columnArray = Ints.toArray(columns);
+    for (int column : columnArray) {
+      Objects.checkIndex(column, columnCount);
+    }
+    @Nullable Value[] values =
+        source == null
+            ? new Value[columnArray.length]
+            : source.segment().readRow(source.row(), columnArray);
+    for (int i = 0; changedCells != null && i < values.length; i++) {
+      Cell changedCell = changedCells[columnArray[i]];
+      if (changedCell != null) {
+        values[i] = changedCell.value();
+      }
+    }
+    return Arrays.<@Nullable Value>asList(values);
+  }
+
+  public HistoryRecord getHistory() {
+    if (history == null) {
+      RowLocation location = requireNonNull(source);
+      history = location.segment().readHistory(location.row());
+      if (deferredUpdates != null) {
+        for (Consumer<HistoryRecord> update : deferredUpdates) {
+          update.accept(history);
+        }
+      }
+    }
+    return history;
+  }
+
+  public void updateHistory(Consumer<HistoryRecord> update) {
+    if (recordsChanges || history != null) {
+      update.accept(getHistory());
+      return;
+    }
+    if (deferredUpdates == null) {
+      deferredUpdates = new ArrayList<>();
+    }
+    deferredUpdates.add(update);
+  }
+
+  /** Sets the {@link Overlay#formatVersion} of the following changes. */
+  public void setFormatVersion(int version) {
+    if (version != formatVersion) {
+      formatVersion = version;
+      updateHistory(record -> record.setFormatVersion(version));
+    }
+  }
+
+  /** Whether a change of one cell can update the mark of another. */
+  public boolean updatesExceptions() {
+    return recordsChanges && getHistory().hasException();
+  }
+
+  /** Whether the history may differ from that of the source. */
+  public boolean hasOwnHistory() {
+    return history != null;
+  }
+
+  public Value encodeHistory() {
+    checkState(recordsChanges, "the row of a point read has an incomplete history");
+    return Messages.encodeCell(getHistory().encodeHistory());
+  }
+
+  /** Whether a client or a load wrote the cell, or inserted the row, after {@code position}. */
+  public boolean isWrittenAfter(int column, long position) {
+    return getHistory().isWrittenAfter(column, position);
+  }
+
+  /** The row of a point read lacks recent changes. */
+  public CellHistory getCellHistory(int column) {
+    return getHistory().getCell(column, getValue(column));
+  }
+
+  /** Sets a cell, and records a change if its value differs. */
+  public void writeCell(Cell cell, CellOrigin origin, WriteStamp stamp) {
+    if (!recordsChanges) {
+      setCell(cell);
+      return;
+    }
+    Value oldValue = getValue(cell.column());
+    if (!Objects.equals(oldValue, cell.value())) {
+      applyChange(
+          cell.column(),
+          oldValue,
+          new CellChange(origin, stamp.time(), oldValue, cell.value()),
+          stamp.position());
+    }
+  }
+
+  /** Applies {@code change} to a cell that has {@code value}. */
+  public void applyChange(int column, @Nullable Value value, CellChange change, long position) {
+    if (recordsChanges) {
+      getHistory().recordChange(column, value, change, position);
+    }
+    setCell(new Cell(column, change.newValue()));
+  }
+
+  /**
+   * Applies a patch's entry, unless the cell has a later write.
+   *
+   * @param stamp the position of the patch's marker and the time of its commit
+   * @param restorations the row's entries that restore a cell; only a mark in a written row needs
+   *     them
+   */
+  public void rewriteCell(CellEffect effect, WriteStamp stamp, List<CellEffect> restorations) {
+    int column = effect.column();
+    if (isWrittenAfter(column, stamp.position())
+        && !marksUnchangedCell(effect, stamp.position(), restorations)) {
+      getHistory().recordSupersededRewrite(column, stamp.position());
+      return;
+    }
+    var cell = new Cell(column, effect.newValue());
+    if (effect.isUndo()) {
+      restoreCell(cell, stamp);
+    } else if (effect.spreadEditTime() != 0) {
+      writeCell(
+          cell, CellOrigin.SPREAD_EDIT, new WriteStamp(stamp.position(), effect.spreadEditTime()));
+    } else {
+      writeCell(cell, CellOrigin.REWRITE, stamp);
+    }
+    if (effect.exception() != null || effect.clearsException()) {
+      getHistory()
+          .setException(
+              column,
+              effect.exception(),
+              stamp.position(),
+              other -> isChangedAfterReject(other, stamp.position(), restorations));
+    }
+  }
+
+  /** Sets a cell without recording a change. */
+  public void setCell(Cell cell) {
+    if (changedCells == null) {
+      changedCells = new Cell[columnCount];
+    }
+    changedCells[cell.column()] = cell;
+    changedByteCount += CELL_OVERHEAD_BYTES + cell.getByteCount();
+  }
+
+  private boolean marksUnchangedCell(
+      CellEffect effect, long markerPosition, List<CellEffect> restorations) {
+    return effect.exception() != null
+        && Objects.equals(getValue(effect.column()), effect.newValue())
+        && getHistory().canMarkWrittenCell(effect.column(), markerPosition, effect.isUndo())
+        && (formatVersion < RESTORED_VALUE_VERSION
+            || !isChangedAfterReject(effect.column(), markerPosition, restorations));
+  }
+
+  /** A reject is ordered at its marker, so a later write replaces the value that it restores. */
+  private boolean isChangedAfterReject(
+      int column, long markerPosition, List<CellEffect> restorations) {
+    if (formatVersion >= RESTORED_VALUE_VERSION && isWrittenAfter(column, markerPosition)) {
+      for (CellEffect restoration : restorations) {
+        if (restoration.column() == column) {
+          return !Objects.equals(getValue(column), restoration.newValue())
+              || getHistory().hasIntermediateValue(column, markerPosition);
+        }
+      }
+    }
+    return getHistory().isChangedAfter(column, markerPosition);
+  }
+
+  private void restoreCell(Cell cell, WriteStamp stamp) {
+    Value oldValue = getValue(cell.column());
+    if (!Objects.equals(oldValue, cell.value())) {
+      getHistory().recordUndo(cell.column(), oldValue, cell.value(), stamp);
+      setCell(cell);
+    }
+  }
+}

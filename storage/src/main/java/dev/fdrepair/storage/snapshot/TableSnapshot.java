@@ -1,0 +1,342 @@
+package dev.fdrepair.storage.snapshot;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Determinants;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileCache;
+import dev.fdrepair.storage.file.ReadScope;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.log.RestoredRowCheck;
+import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.log.UndoPatch;
+import dev.fdrepair.storage.merge.LayerMerger;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Overlay;
+import dev.fdrepair.storage.merge.UnmergedLookup;
+import dev.fdrepair.storage.patch.CellRewrite;
+import dev.fdrepair.storage.patch.PatchWriter;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.row.RowCells;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's rows of a table at one log position. Immutable and thread-safe.
+ *
+ * <p>It stays readable after its files are deleted, as long as its reader holds a lease or a {@link
+ * #pinFiles pin}. What is derived from its batches is valid only at the end of an enclosing {@link
+ * ReadScope}, or else after {@link #verifyReads}.
+ */
+public final class TableSnapshot {
+  private static final String UNDO_DECISION = "restored by undo";
+
+  private final TableFiles files;
+  private final LayerStack layers;
+  private final Supplier<SegmentList> rows;
+
+  public TableSnapshot(TableFiles files, LayerStack layers) {
+    this(files, layers, mergeOnFirstUse(layers, () -> layers.mergeLayers(files)));
+  }
+
+  private TableSnapshot(TableFiles files, LayerStack layers, Supplier<SegmentList> rows) {
+    this.files = files;
+    this.layers = layers;
+    this.rows = rows;
+  }
+
+  private static Supplier<SegmentList> mergeOnFirstUse(
+      LayerStack layers, Supplier<SegmentList> merge) {
+    return Suppliers.memoize(() -> {
+      SegmentList merged = merge.get();
+      return merged.withSegments(
+          merged.segments().stream()
+              .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
+              .toList());
+    });
+  }
+
+  /** Whether both come from one opening of one replica's store, and so can share segments. */
+  public boolean hasSameStore(TableSnapshot other) {
+    return files.getCache().equals(other.files.getCache());
+  }
+
+  /**
+   * Returns a snapshot of the same batches that does not keep the memtables reachable. It merges
+   * like {@link #getBatches}.
+   */
+  public TableSnapshot withoutOverlays() {
+    SegmentList merged = rows.get();
+    return new TableSnapshot(
+        files, LayerStack.of(merged, List.of(), layers.repairs()), () -> merged);
+  }
+
+  /** Keeps the snapshot readable beyond the caller's lease. It merges like {@link #getBatches}. */
+  public FileCache.Pin pinFiles() {
+    Set<String> names = new HashSet<>();
+    layers.collectFileNames(names);
+    rows.get().collectFileNames(names);
+    return files.getCache().pinFiles(names);
+  }
+
+  /**
+   * Verifies the blocks of this store that any thread has read outside a {@link ReadScope}, since
+   * the previous call. Throws a {@code CorruptFileException} if one is damaged.
+   */
+  public void verifyReads() {
+    files.getCache().verifySharedReads();
+  }
+
+  /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
+  public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
+    return readRow(key, row -> row.getValues(columns));
+  }
+
+  /** Applies {@code reader} to the row, or returns null if no row has {@code key}. */
+  public <T> @Nullable T readRow(List<Value> key, Function<RowCells, T> reader) {
+    return ReadScope.<@Nullable T>readVerified(() -> {
+      MergedRow row = layers.findRow(PrimaryKey.of(key));
+      return row == null ? null : reader.apply(row::getValues);
+    });
+  }
+
+  /**
+   * Returns all rows. The first call merges the overlays that no other snapshot has merged, so it
+   * belongs in a task. The order of the rows differs between replicas and between snapshots.
+   */
+  public List<RowBatch> getBatches() {
+    return List.copyOf(getSegments());
+  }
+
+  /** Like {@link #getBatches()}, with only the exceptions in force under {@code determinants}. */
+  public List<RowBatch> getBatches(Determinants determinants) {
+    return getSegments().stream()
+        .<RowBatch>map(segment -> segment.withDeterminants(determinants))
+        .toList();
+  }
+
+  /**
+   * Returns at least the rows that have one of {@code values} in {@code column}, if {@link
+   * #getBatches} would have to merge a large overlay and the rows are few. They have only their
+   * keys and {@code readColumns}.
+   */
+  public Optional<List<RowBatch>> findUnmergedRows(
+      int column, Set<Value> values, BitSet readColumns) {
+    return UnmergedLookup.findRows(files, layers, column, values, readColumns);
+  }
+
+  /**
+   * Returns the rows of each segment of the base, by file name, without merging an overlay. On all
+   * replicas, a row number of one file has the same key.
+   */
+  public SequencedMap<String, BitSet> listBaseRows() {
+    return listDurableRows(layers.base().segments());
+  }
+
+  /** Like {@link #listBaseRows}, for the live rows of {@link #getBatches}. */
+  public SequencedMap<String, BitSet> listDurableRows() {
+    return listDurableRows(getSegments());
+  }
+
+  private static SequencedMap<String, BitSet> listDurableRows(List<TableSegment> segments) {
+    SequencedMap<String, BitSet> rowsBySegment = new LinkedHashMap<>();
+    for (TableSegment segment : segments) {
+      if (segment.base().isDurable()) {
+        rowsBySegment.put(segment.base().getFileName(), segment.getLiveRows());
+      }
+    }
+    return rowsBySegment;
+  }
+
+  /**
+   * Returns a snapshot whose batches are only those of {@code fileNames} that the base has. Its
+   * merge reads no other segment of the base.
+   */
+  public TableSnapshot selectSegments(Set<String> fileNames) {
+    return new TableSnapshot(
+        files,
+        layers,
+        mergeOnFirstUse(layers, () -> ReadScope.readVerified(() -> mergeSegments(fileNames))));
+  }
+
+  private SegmentList mergeSegments(Set<String> fileNames) {
+    Set<String> selectedNames = Set.copyOf(Sets.intersection(fileNames, listBaseRows().keySet()));
+    // The keys of the other segments look like inserts, which go to new segments and are dropped.
+    UnaryOperator<SegmentList> filter =
+        all ->
+            all.withSegments(
+                all.segments().stream()
+                    .filter(segment -> selectedNames.contains(segment.base().getFileName()))
+                    .toList());
+    LayerStack remainder = layers.skipMergedLayers();
+    SegmentList merged = remainder.base();
+    for (Overlay overlay : remainder.overlays()) {
+      merged = LayerMerger.mergeOverlay(files, filter.apply(merged), overlay);
+    }
+    return filter.apply(merged);
+  }
+
+  /** Returns a snapshot whose batches have only the live rows among {@code rowsBySegment}. */
+  public TableSnapshot retainRows(Map<String, BitSet> rowsBySegment) {
+    return filterRows(rowsBySegment, /* retainsRows= */ true);
+  }
+
+  /** Returns a snapshot whose batches lack {@code rowsBySegment}. */
+  public TableSnapshot removeRows(Map<String, BitSet> rowsBySegment) {
+    return filterRows(rowsBySegment, /* retainsRows= */ false);
+  }
+
+  private TableSnapshot filterRows(Map<String, BitSet> rowsBySegment, boolean retainsRows) {
+    List<TableSegment> filtered = new ArrayList<>();
+    for (TableSegment segment : getSegments()) {
+      var deletedRows = new BitSet();
+      deletedRows.or(rowsBySegment.getOrDefault(segment.base().getFileName(), new BitSet()));
+      if (retainsRows) {
+        deletedRows.flip(0, segment.getRowCount());
+      }
+      deletedRows.or(segment.deletedRows());
+      if (deletedRows.nextClearBit(0) < segment.getRowCount()) {
+        filtered.add(segment.withDeletedRows(deletedRows));
+      }
+    }
+    SegmentList filteredRows = rows.get().withSegments(filtered);
+    return new TableSnapshot(files, layers, () -> filteredRows);
+  }
+
+  public List<TableSegment> getSegments() {
+    return rows.get().segments();
+  }
+
+  /** Returns an upper bound on {@link #getRowCount}, without merging an overlay. */
+  public long estimateRowCount() {
+    return estimateRows(Long.MAX_VALUE, TableSegment::getLiveRowCount);
+  }
+
+  /**
+   * Like {@link #estimateRowCount}, for the rows of {@link #getRowsChangedAfter}. It may stop
+   * counting above {@code maxCount}.
+   */
+  public long estimateRowsChangedAfter(long position, long maxCount) {
+    return ReadScope.readVerified(() ->
+        estimateRows(
+            maxCount,
+            segment ->
+                segment
+                    .findRowsAfter(HistoryColumn.Summary::changePosition, position)
+                    .cardinality()));
+  }
+
+  private long estimateRows(long maxCount, ToLongFunction<TableSegment> rowCounter) {
+    LayerStack remainder = layers.skipRetainedMerges();
+    long rowCount = remainder.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
+    List<TableSegment> segments = remainder.base().segments();
+    for (int index = 0; index < segments.size() && rowCount <= maxCount; index++) {
+      rowCount += rowCounter.applyAsLong(segments.get(index));
+    }
+    return rowCount;
+  }
+
+  /** Returns the number of live rows in {@link #getBatches}. */
+  public long getRowCount() {
+    return getSegments().stream().mapToLong(TableSegment::getLiveRowCount).sum();
+  }
+
+  /**
+   * Returns, for each of {@link #getBatches}, the live rows that a write, a load or a patch changed
+   * after {@code position}. A patch changes rows at the position of its marker. It includes the
+   * rows of {@link #getCellsWrittenAfter}.
+   */
+  public List<BitSet> getRowsChangedAfter(long position) {
+    return getSegments().stream()
+        .map(segment -> segment.findRowsAfter(HistoryColumn.Summary::changePosition, position))
+        .toList();
+  }
+
+  /**
+   * Returns, for each of {@link #getBatches} and each column, the live rows whose cell a client or
+   * a load changed after {@code position}. An insert changes every cell, and a patch none. Writing
+   * the same value counts only if it supersedes a rewrite, and a cell also counts when its
+   * exception lapses. Columns can share a set, so the caller must not modify any.
+   */
+  public List<List<BitSet>> getCellsWrittenAfter(long position) {
+    return getSegments().stream().map(segment -> segment.findCellsChangedAfter(position)).toList();
+  }
+
+  /**
+   * Writes the patch that reverts {@code log} in this snapshot. A cell stays if a client or a load
+   * wrote it after the log's marker, even with the same value, if another patch has changed it, or
+   * if it has an exception.
+   */
+  public UndoPatch writeUndoPatch(RewriteLog log) {
+    try (var writer = new PatchWriter(files)) {
+      var sizeCheck = new RestoredRowCheck(files);
+      int entryCount = log.getEntryCount();
+      long restoredCount = 0;
+      long skippedCount = 0;
+      for (int index = 0; index < entryCount; index++) {
+        CellRewrite rewrite = log.getEntry(index).rewrite();
+        MergedRow row = findRowWithHistory(rewrite.key());
+        if (row != null
+            && isInEffect(row, rewrite)
+            && !row.isWrittenAfter(rewrite.column(), log.getMarkerPosition())) {
+          sizeCheck.recordRestoration(row, rewrite);
+          writer.addRewrite(invertRewrite(rewrite));
+          restoredCount++;
+        } else if (rewrite.exception() == null) {
+          skippedCount++;
+        }
+      }
+      sizeCheck.finishRow();
+      return new UndoPatch(writer.finish(), restoredCount, skippedCount);
+    }
+  }
+
+  public @Nullable MergedRow findRowWithHistory(List<Value> key) {
+    return layers.findRowWithHistory(PrimaryKey.of(key));
+  }
+
+  /** Whether the cell has the new value of {@code rewrite}, and no reviewer has confirmed that. */
+  public static boolean isInEffect(MergedRow row, CellRewrite rewrite) {
+    return rewrite.exception() == null
+        && row.getCellHistory(rewrite.column()).exception() == null
+        && Objects.equals(row.getValue(rewrite.column()), rewrite.newValue());
+  }
+
+  private static CellRewrite invertRewrite(CellRewrite rewrite) {
+    Value currentValue = rewrite.newValue();
+    Value restoredValue = rewrite.oldValue();
+    return new CellRewrite(
+        rewrite.key(),
+        rewrite.column(),
+        currentValue,
+        restoredValue,
+        rewrite.classId(),
+        rewrite.ruleIndex(),
+        RewriteReason.UNDO,
+        new Explanation(UNDO_DECISION, rewrite.explanation().ruleIndexes(), 1, List.of()),
+        rewrite.decisionId(),
+        Float.NaN,
+        0,
+        null);
+  }
+}

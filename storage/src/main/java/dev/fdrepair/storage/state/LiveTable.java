@@ -1,0 +1,240 @@
+package dev.fdrepair.storage.state;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.storage.base.IndexUpdater;
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.LazyMerge;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.merge.Memtable;
+import dev.fdrepair.storage.merge.Overlay;
+import dev.fdrepair.storage.proto.OpenCompaction;
+import dev.fdrepair.storage.proto.RepairMarker;
+import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest state of a table: a layer stack below the memtable that takes the writes. Guarded by
+ * the store's lock.
+ */
+public final class LiveTable {
+  /** Each overlay adds one hash lookup to every point read. */
+  private static final int COMPACTION_OVERLAY_COUNT = 16;
+
+  /** More writes than this between two scans are merged together with the earlier ones. */
+  private static final int MAX_UNSCANNED_KEY_COUNT = 2_048;
+
+  /** Packing a write of fewer cells saves too little. */
+  private static final int MIN_PACKED_CELL_COUNT = 4;
+
+  /** The rows of the last scan, which are probably merged, and the writes since then. */
+  private record ScannedLayers(LayerStack layers, Memtable laterWrites) {}
+
+  private final TableFiles files;
+  private LayerStack layers;
+  private OpenCompaction compaction;
+  private Memtable memtable;
+  private long overlayKeyCount;
+  private long sealedHeapBytes;
+
+  /** Shared by all scans until the next change, so that they merge the overlays only once. */
+  private @Nullable TableSnapshot cachedSnapshot;
+
+  private @Nullable ScannedLayers scanned;
+  private List<Integer> indexedColumns = List.of();
+  private boolean needsIndexUpdate;
+  private boolean isPassComputing;
+  private boolean isCompactionRequested;
+
+  public LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) {
+    this.files = files;
+    this.compaction = compaction;
+    this.memtable = createMemtable();
+    setLayers(layers);
+  }
+
+  public @Nullable MergedRow findRow(PrimaryKey key) {
+    return memtable.applyChanges(key, layers.findRow(key));
+  }
+
+  public void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp, int formatVersion) {
+    if (memtable.formatVersion() != formatVersion) {
+      sealMemtable();
+      memtable.setFormatVersion(formatVersion);
+    }
+    if (scanned != null && scanned.laterWrites().formatVersion() != formatVersion) {
+      scanned = null;
+    }
+    boolean isPacked =
+        (isWriteBacklogFull() || files.getMemory().getAvailableBytes(MemoryPool.REPLICATION) < 0)
+            && cells.size() >= MIN_PACKED_CELL_COUNT;
+    applyWrite(target -> target.putRow(key, cells, stamp, isPacked));
+  }
+
+  public void deleteRow(PrimaryKey key) {
+    applyWrite(target -> target.deleteRow(key));
+  }
+
+  /** Leaves the memtable open, because sealing it for every scan would pile up overlays. */
+  public TableSnapshot openSnapshot() {
+    if (cachedSnapshot == null) {
+      LayerStack current =
+          scanned == null || scanned.layers().merges().size() > 2 * COMPACTION_OVERLAY_COUNT
+              ? copyLayers()
+              : scanned.layers().skipMergedLayers().withOverlay(scanned.laterWrites());
+      scanned = new ScannedLayers(current, new Memtable(files.getSchema(), memtable.fileName()));
+      cachedSnapshot = new TableSnapshot(files, current);
+    }
+    return cachedSnapshot;
+  }
+
+  /** Adds the files that later scans will read, including the temporary ones of merges. */
+  void collectMergedFileNames(Set<String> names) {
+    layers.skipMergedLayers().collectFileNames(names);
+    if (scanned != null) {
+      scanned.layers().collectFileNames(names);
+      scanned.layers().skipMergedLayers().collectFileNames(names);
+    }
+  }
+
+  /** Returns the stack with a copy of the memtable. */
+  public LayerStack copyLayers() {
+    return layers.withOverlay(memtable.createCopy());
+  }
+
+  /** Returns the stack below the memtable. */
+  public LayerStack getSealedLayers() {
+    return layers;
+  }
+
+  /** Moves the memtable onto the stack, and returns the stack, which then has every write. */
+  @CanIgnoreReturnValue
+  public LayerStack sealMemtable() {
+    if (!memtable.isEmpty()) {
+      setLayers(layers.withOverlay(memtable));
+      memtable = createMemtable();
+    }
+    return layers;
+  }
+
+  public void addOverlay(Overlay overlay) {
+    setLayers(sealMemtable().withOverlay(overlay));
+    if (overlay instanceof Load
+        && layers.merges().isEmpty()) { // A load may have become the base, which must then stay.
+      compaction = OpenCompaction.getDefaultInstance();
+    }
+  }
+
+  public void beginCompaction(long position) {
+    compaction =
+        OpenCompaction.newBuilder()
+            .setPosition(position)
+            .setOverlayCount(sealMemtable().merges().size())
+            .build();
+  }
+
+  public OpenCompaction getCompaction() {
+    return compaction;
+  }
+
+  public LayerStack getCompactionInput() {
+    return new LayerStack(
+        layers.base(), layers.merges().subList(0, compaction.getOverlayCount()), layers.repairs());
+  }
+
+  /** Replaces the compaction's input with the equivalent {@code base}. */
+  public void finishCompaction(SegmentList base) {
+    isCompactionRequested = false;
+    layers.merges().forEach(LazyMerge::releaseResult);
+    setLayers(layers.withMergedBase(base, compaction.getOverlayCount()));
+    compaction = OpenCompaction.getDefaultInstance();
+  }
+
+  public void addRepair(RepairMarker repair) {
+    setLayers(layers.withRepair(repair));
+  }
+
+  public void removeRepair(long operationId) {
+    setLayers(layers.withoutRepair(operationId));
+  }
+
+  public List<Integer> getIndexedColumns() {
+    return indexedColumns;
+  }
+
+  public void setIndexedColumns(List<Integer> columns) {
+    indexedColumns = List.copyOf(columns);
+    needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
+  }
+
+  /**
+   * While a pass computes its patch, only work that bounds memory or point reads takes cores from
+   * it.
+   */
+  public void setPassComputing(boolean isComputing) {
+    isPassComputing = isComputing;
+  }
+
+  public boolean needsIndexUpdate() {
+    return needsIndexUpdate && !isPassComputing;
+  }
+
+  public void requestCompaction() {
+    isCompactionRequested = true;
+  }
+
+  public boolean needsCompaction() {
+    StorageLimits limits = files.getLimits();
+    return (!isPassComputing
+            && overlayKeyCount + memtable.estimateKeyCount() >= limits.compactionRowCount())
+        || isCompactionRequested
+        || estimateHeapBytes() >= limits.compactionHeapBytes()
+        || layers.overlays().size() >= COMPACTION_OVERLAY_COUNT;
+  }
+
+  public boolean isWriteBacklogFull() {
+    return estimateHeapBytes() >= files.getLimits().getBacklogBytes();
+  }
+
+  public long estimateOpenMemtableBytes() {
+    return memtable.estimateHeapBytes();
+  }
+
+  public long estimateHeapBytes() {
+    return sealedHeapBytes + memtable.estimateHeapBytes();
+  }
+
+  private void applyWrite(Consumer<Memtable> write) {
+    write.accept(memtable);
+    if (scanned != null && scanned.laterWrites().estimateKeyCount() < MAX_UNSCANNED_KEY_COUNT) {
+      write.accept(scanned.laterWrites());
+    } else {
+      scanned = null;
+    }
+    cachedSnapshot = null;
+  }
+
+  void setLayers(LayerStack newLayers) {
+    layers = newLayers;
+    needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
+    scanned = null;
+    overlayKeyCount = layers.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
+    sealedHeapBytes = layers.streamMemtables().mapToLong(Memtable::estimateHeapBytes).sum();
+    cachedSnapshot = null;
+  }
+
+  private Memtable createMemtable() {
+    return new Memtable(files.getSchema(), files.createName(FileKind.MEMTABLE));
+  }
+}

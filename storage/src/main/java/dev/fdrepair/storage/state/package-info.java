@@ -1,0 +1,2 @@
+/** A table's replicated state, and the manifest that checkpoints it. */
+package dev.fdrepair.storage.state;

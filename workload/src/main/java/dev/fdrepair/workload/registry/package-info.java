@@ -1,0 +1,2 @@
+/** Finds a workload by its name. */
+package dev.fdrepair.workload.registry;
