@@ -15,7 +15,7 @@ run_checker() {
   fi
 }
 
-shell_scripts=(fdrepair testkit/run test.sh .ci/run bench/*.sh distribution/src/main/sh/*)
+shell_scripts=(fdrepair testkit/run test.sh .ci/run bench/*.sh journal/*.sh distribution/src/main/sh/*)
 run_checker shfmt --indent 2 --diff "${shell_scripts[@]}"
 run_checker shellcheck "${shell_scripts[@]}"
 

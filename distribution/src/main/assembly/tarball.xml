@@ -23,7 +23,6 @@
         <include>README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
-        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In compiled code such a read returns an arbitrary value, and the JVM throws an InternalError
  * only at a later safepoint. Code that has read a mapping therefore calls {@link #checkPastReads}
- * before its result leaves the thread; see journal/device-errors.md.
+ * before its result leaves the thread; see journal/design/device-errors.md.
  */
 public final class UnreadablePageException extends FdRepairException {
   /** Stands for the file in a report of corruption. */

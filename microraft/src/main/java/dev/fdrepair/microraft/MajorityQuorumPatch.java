@@ -15,7 +15,7 @@ import java.util.Arrays;
 /**
  * The build step that makes MicroRaft's commit quorum equal to its election quorum, the majority.
  * MicroRaft 0.9 commits with exactly half of four or six voters. That half need not intersect an
- * election quorum of the next member list; see journal/commit-quorum.md.
+ * election quorum of the next member list; see journal/design/commit-quorum.md.
  */
 public final class MajorityQuorumPatch {
   private static final String CLASS_NAME = "io/microraft/impl/state/RaftState";

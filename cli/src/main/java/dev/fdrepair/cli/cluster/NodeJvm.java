@@ -50,7 +50,7 @@ public final class NodeJvm {
   /** G1's own estimate of this threshold makes it mark continuously during a pass. */
   private static final int MARKING_THRESHOLD_PERCENT = 65;
 
-  /** glibc keeps the freed memory of each arena; see {@code journal/file-mappings.md}. */
+  /** glibc keeps the freed memory of each arena; see {@code journal/design/file-mappings.md}. */
   private static final String MALLOC_ARENA_COUNT = "2";
 
   private static final int MIN_PROCESSOR_COUNT = 2;
@@ -153,7 +153,7 @@ public final class NodeJvm {
     return options;
   }
 
-  /** The measurements behind these options are in {@code journal/jvm-settings.md}. */
+  /** The measurements behind these options are in {@code journal/design/jvm-settings.md}. */
   private static List<String> getG1Options(long heapBytes, int processorCount) {
     List<String> options = new ArrayList<>();
     Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
@@ -193,7 +193,7 @@ public final class NodeJvm {
 
   /**
    * A node uses the classes of the start-up cache that the launcher script has given to this
-   * process, but no method profiles; see {@code journal/startup-cache-profiles.md}.
+   * process, but no method profiles; see {@code journal/measurements/startup-cache-profiles.md}.
    */
   private static List<String> getStartupCacheOptions() {
     return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compresses a round's larger payloads on all cores. Tuples shrink to about half, which between
- * machines saves more time than it costs; see journal/exchange.md.
+ * machines saves more time than it costs; see journal/design/exchange.md.
  *
  * <p>An encoded payload is empty, or its bytes followed by {@link #RAW}, or a zstd frame followed
  * by {@link #COMPRESSED}.

@@ -18,7 +18,7 @@ import java.util.Optional;
 final class BaselineChanges {
   /**
    * Above this share of changed rows, less than half of the bytes are saved; see
-   * journal/incremental-baseline.md.
+   * journal/design/incremental-baseline.md.
    */
   private static final double MAX_INCREMENTAL_SHARE = 0.02;
 

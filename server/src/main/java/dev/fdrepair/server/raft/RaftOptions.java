@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * @param directory the parent of the groups' directories
  * @param trustDisk lets a restarted replica rejoin without the reports of unreachable members,
  *     which restores a group that has lost a member for good. It is off by default because an old
- *     copy of a disk can then lose acknowledged writes; see journal/stale-disks.md.
+ *     copy of a disk can then lose acknowledged writes; see journal/design/stale-disks.md.
  * @param snapshotInterval the number of log entries between two snapshots
  */
 public record RaftOptions(int nodeId, Path directory, boolean trustDisk, int snapshotInterval) {

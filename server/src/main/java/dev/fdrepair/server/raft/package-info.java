@@ -30,7 +30,7 @@
  *       because a member stores one only after the process at that address has confirmed it.
  * </ol>
  *
- * <p>journal/restart-beside-dead-node.md has the full argument.
+ * <p>journal/design/restart-beside-dead-node.md has the full argument.
  *
  * <h2>Disk format</h2>
  *

@@ -14,8 +14,9 @@ import java.util.function.Function;
  * Collects the requests that arrive while one batch is being handled into the next. Thread-safe.
  *
  * <p>The system calls of a batch cost far more than its requests, and back-to-back batches take
- * half of a small node's CPU; see journal/write-batching.md. So a token bucket limits the batches
- * per second while the state machine is busy. A group with few requests never empties the bucket.
+ * half of a small node's CPU; see journal/design/write-batching.md. So a token bucket limits the
+ * batches per second while the state machine is busy. A group with few requests never empties the
+ * bucket.
  */
 final class RequestBatcher<T> {
   private static final Duration BUSY_BATCH_INTERVAL = Duration.ofMillis(8);

@@ -24,7 +24,7 @@ public final class LogFile implements AutoCloseable {
   /** Bounds the heap that {@link #rewriteFile} needs for encoding. */
   private static final int REWRITE_FRAME_BYTES = 1 << 20;
 
-  /** An fsync of overwritten blocks is 40% faster; see journal/request-cost.md. */
+  /** An fsync of overwritten blocks is 40% faster; see journal/measurements/request-cost.md. */
   private static final int PREALLOCATION_BYTES = 64 << 10;
 
   private final Disk disk;

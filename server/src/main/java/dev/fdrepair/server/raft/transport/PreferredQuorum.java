@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The followers that a leader asks first: those that most recently completed a majority. The others
  * are asked only if the majority is overdue, which halves the messages of a request; see
- * journal/request-cost.md. The choice affects latency, never safety. Thread-safe.
+ * journal/measurements/request-cost.md. The choice affects latency, never safety. Thread-safe.
  *
  * @param <F> the type that identifies a follower
  */

@@ -1,0 +1,414 @@
+# Journal
+
+Each entry has a problem, the options that were tried with their numbers, and the choice. An entry
+describes its own commit, and [docs/](../docs) the present. [Acknowledgements](acknowledgements.md)
+credits the sources of ideas. `journal/write-index.sh` writes this index.
+
+## Design
+
+- [Broken links between live nodes](design/broken-links.md)
+- [Bulk load and export](design/bulk-load.md)
+- [Giant classes under policy `merge`](design/cascades.md)
+- [Cell deltas, indexes and one compaction per shard](design/cell-deltas.md)
+- [The class stage of policy `guarded`](design/class-stage.md)
+- [Client failover and retried writes](design/client-failover.md)
+- [The commit quorum](design/commit-quorum.md)
+- [Least odds for each kind of repair](design/confidence-floors.md)
+- [The controller's state](design/controller-catalog.md)
+- [One cost function per row](design/cost-function.md)
+- [Merging the screen and the count](design/count-merge.md)
+- [The counter after the screen: arrays and rounds](design/counter-arrays.md)
+- [CSV as people save it](design/csv-dialects.md)
+- [One decision engine](design/decision-engine.md)
+- [Failed fsyncs, unreadable pages, DNS and clocks](design/device-errors.md)
+- [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
+- [The exchange between workers](design/exchange.md)
+- [Releasing file mappings](design/file-mappings.md)
+- [The false-rule guard judges shares of groups](design/guard.md)
+- [Checking histories](design/history-checker.md)
+- [The baseline of an incremental pass](design/incremental-baseline.md)
+- [Lookups by an indexed column](design/index-lookups.md)
+- [The execution of the decision engine](design/inference-execution.md)
+- [Fast paths and fewer rounds in inference](design/inference-fast-paths.md)
+- [Garbage collector, compiler and thread priorities](design/jvm-settings.md)
+- [Wrong rewrites in large entities and under copied keys](design/large-entities.md)
+- [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
+- [One memory budget per node](design/memory-budget.md)
+- [Parquet in and out](design/parquet.md)
+- [Coordinating a pass](design/pass-coordination.md)
+- [Reads and writes on a prepared shard](design/prepared-shards.md)
+- [How much of MicroRaft to use](design/raft-adapter.md)
+- [The model of random passes](design/random-pass-model.md)
+- [Verifying what was read](design/read-verification.md)
+- [Resolver assignment and split groups](design/resolver-assignment.md)
+- [A restart beside a dead node](design/restart-beside-dead-node.md)
+- [The retained index](design/retained-index.md)
+- [Decisions, rejects and exceptions](design/review.md)
+- [The format of scan pages](design/scan-pages.md)
+- [Rewriting the screen](design/screen-rewrite.md)
+- [Segment encoding and build speed](design/segment-encoding.md)
+- [Exact sequence numbers and timestamps](design/sequence-values.md)
+- [The cluster simulator](design/simulator.md)
+- [Parsing SQL without ignoring any of it](design/sql-parsing.md)
+- [SQL connection pools under faults](design/sql-pools.md)
+- [The SQL server's threads, speed and start-up cost](design/sql-server.md)
+- [SQL transactions on single-shard writes](design/sql-transactions.md)
+- [Replicas that return with an old or empty disk](design/stale-disks.md)
+- [Storage: a stack of immutable layers](design/storage-layers.md)
+- [Finding the superseded rewrites](design/superseded-flags.md)
+- [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
+- [Versions of messages and files](design/versions.md)
+- [Slow and lost machines](design/work-balancing.md)
+- [The CPU cost of replicated writes](design/write-batching.md)
+- [Write history and logical time](design/write-history.md)
+
+## Measurements
+
+- [Costs that grew with the number of passes](measurements/ageing.md)
+- [The baseline, v0.1.0](measurements/baseline.md)
+- [The cost of the fixes after 06095eaa](measurements/cost-of-fixes.md)
+- [CPU and memory of the count](measurements/count-speed.md)
+- [The speed figures of 0.2.0](measurements/figures-0.2.0.md)
+- [Fuzzing the exchange messages](measurements/fuzzing.md)
+- [Finding allocations outside the budget](measurements/heap-limits.md)
+- [The cost of inference](measurements/inference-cost.md)
+- [The rounds of the inference](measurements/inference-rounds.md)
+- [Runs on one machine](measurements/one-machine-runs.md)
+- [Checking the promises on separate machines](measurements/promise-check.md)
+- [Evidence for repair quality](measurements/quality-evidence.md)
+- [A held-out timeline, written without the engine](measurements/rental-timeline.md)
+- [The CPU cost and the latency of a few requests](measurements/request-cost.md)
+- [The runs on separate machines](measurements/scale-runs.md)
+- [Bytes shipped by the screen](measurements/screen-bytes.md)
+- [Method profiles in the start-up cache](measurements/startup-cache-profiles.md)
+- [Start-up time](measurements/startup.md)
+- [The controller at 1,000 nodes](measurements/thousand-nodes.md)
+- [The cost of `verify`](measurements/verify.md)
+
+## Bugs
+
+- [Reads ran for minutes after their timeout, and blocked other requests](bugs/abandoned-reads-block-shards.md)
+- [An aborted `--apply` was reported as not aborted](bugs/aborted-apply-misreported.md)
+- [An aborted undo leaves the schedule off (no bug)](bugs/aborted-undo-leaves-schedule-off.md)
+- [`prefer latest` cleared an id that the last pass had accepted](bugs/accepted-id-is-cleared.md)
+- [One row with 99998 let 99999 win ties again](bugs/adjacent-default-wins-ties.md)
+- [`--if-newer` ordered months as LSNs, and hexadecimal digits as exponents](bugs/ambiguous-sequence-values.md)
+- [`--apply` erased an exception's changed columns](bugs/apply-forgets-changed-columns.md)
+- [Conflicts under `~>` were not listed as withheld](bugs/approximate-conflicts-not-listed.md)
+- [getAllAsync read its keys after it had returned](bugs/arguments-read-late.md)
+- [= ANY(array) matched another key](bugs/array-element-loses-control-characters.md)
+- [`awaitPass` on a closed client invited an endless retry](bugs/await-pass-on-closed-client.md)
+- [After an upgrade, incremental passes left violations](bugs/baseline-of-earlier-release.md)
+- [pgjdbc reports committed statements of a batch as failed (open)](bugs/batch-update-counts.md)
+- [After a lost node's brief return, a second loss was never rebuilt](bugs/brief-return-prevents-rebuild.md)
+- [Replicas behind a broken link stored nothing, and the cluster was `Ready`](bugs/broken-link-reported-healthy.md)
+- [The catalog grew until it ended the controller's members](bugs/catalog-growth.md)
+- [`check` of wide rows ended nodes](bugs/check-of-wide-rows.md)
+- [check over its memory budget named no false rule](bugs/check-over-budget-omits-guards.md)
+- [`check --json` over its memory budget reported zeros](bugs/check-over-budget-reports-zeros.md)
+- [`chmod` or `ln` of an input failed its load](bugs/chmod-fails-load.md)
+- [A start that the library check refused had already claimed the data directory](bugs/claim-before-library-check.md)
+- [One class id covered two columns](bugs/class-id-covers-two-columns.md)
+- [A client that outlived a restore wrote to another table](bugs/client-outlives-restore.md)
+- [Clock skew moved a pass's deadline](bugs/clock-skew-moves-deadline.md)
+- [A read error in the cluster directory kept a node down](bugs/cluster-directory-read-error.md)
+- [New codes were refused as months in another language](bugs/code-prefixes-refused-as-months.md)
+- [A feed of new codes was refused, because they can be read as dates](bugs/codes-refused-as-dates.md)
+- [COMMIT changed the table that replaced its target](bugs/commit-ignores-replaced-table.md)
+- [A common marker won a tie against a real value](bugs/common-marker-wins-tie.md)
+- [`cluster stop` failed after two concurrent starts](bugs/concurrent-cluster-start.md)
+- [Two concurrent first starts created the cluster twice](bugs/concurrent-first-start.md)
+- [Concurrent passes aborted each other on memory](bugs/concurrent-jobs-abort.md)
+- [Concurrent scans after upserts, and concurrent undos, ended nodes](bugs/concurrent-merges-exhaust-heap.md)
+- [A conditional write ended its replicas at every replay](bugs/conditional-write-crash-loop.md)
+- [A writer could hide a violation from every pass](bugs/constructed-collision-hides-violation.md)
+- [COPY FROM in a transaction reverted a committed pass](bugs/copy-commits-over-newer-version.md)
+- [A restored copy wrote into its original through an empty replacement](bugs/copy-joins-empty-replacement.md)
+- [An idle SQL connection retained its largest CopyData message](bugs/copy-retains-native-memory.md)
+- [HTTP and SQL took new credentials before the restart](bugs/credentials-read-after-start.md)
+- [CSV output changed cells](bugs/csv-output-changes-cells.md)
+- [A cursor skipped the rows of a cancelled FETCH](bugs/cursor-skips-rows-after-failure.md)
+- [A cursor returned rolled-back rows](bugs/cursor-survives-rollback.md)
+- [Zeroed pages in the retained index ended a node](bugs/damaged-index-ring.md)
+- [One row in a new date format let the next feed duplicate the table](bugs/date-feed-duplicates-table.md)
+- [Respelled dates are inserted again if their column resembles codes (partly fixed)](bugs/dates-accepted-as-codes.md)
+- [One decision covered different repairs](bugs/decision-covers-different-repairs.md)
+- [No pass could commit under a legal rules file](bugs/decision-exceeds-command-limit.md)
+- [Decision ids repeat across passes (no bug)](bugs/decision-id-repeats.md)
+- [The default SKU 99999 replaced real SKUs and their prices](bugs/default-key-replaces-real-keys.md)
+- [A default key won ties without any directive](bugs/default-key-wins-a-tie.md)
+- [A delayed abort ended a later apply of the same pass](bugs/delayed-abort-ends-apply.md)
+- [A delayed administrative request ran twice after 256 later ones](bugs/delayed-command-runs-twice.md)
+- [A delayed `replace-node` request reverted a later move](bugs/delayed-replacement-reverts-move.md)
+- [A delayed `rules set` with unchanged text reverted later rules](bugs/delayed-unchanged-rules.md)
+- [A delayed first attempt of a write applied twice](bugs/delayed-write-applies-twice.md)
+- [A deleted pass's log stayed on an idle cluster](bugs/deleted-log-stays-on-disk.md)
+- [Deleting passes started a scheduled pass at once](bugs/deletion-starts-scheduled-pass.md)
+- [A shell pattern loaded the superseded files of a Delta table](bugs/delta-files-by-pattern.md)
+- [A statement that was described before Bind got 26000 after its table was re-created](bugs/describe-uses-dropped-table.md)
+- [A determinant that was written during `reject` was compared with the wrong value](bugs/determinant-written-during-reject.md)
+- [`prefer` overwrote the rows of keys such as `99999`](bugs/directive-overwrites-marker-key.md)
+- [One edit overwrote 999 customers with a default phone](bugs/directive-overwrites-placeholder-group.md)
+- [Three fixes for lost writes had no full test](bugs/directory-fsync-after-kill.md)
+- [A feed was refused when an order reached line 10](bugs/dotted-key-refused.md)
+- [An open view of a dry run changed after a reject](bugs/dry-run-view-changes.md)
+- [Dry runs and rejects postponed the schedule without limit](bugs/dry-runs-postpone-schedule.md)
+- [An edited host replaced a shard by an empty one](bugs/edited-host-changes-placement.md)
+- [An empty gzip part failed the load of a directory](bugs/empty-gzip-part.md)
+- [`--encoding` wrote other characters](bugs/encoding-substitutes-characters.md)
+- [A Polars enum could not be merged with its pandas copy](bugs/enum-beside-categorical-refused.md)
+- [Parts with equal nested duration units were refused](bugs/equal-duration-units-refused.md)
+- [A follower acknowledged an entry after an `Error` in its flush](bugs/error-in-flush-acknowledged.md)
+- [With `--escape`, two literal quotes merged the rows between them](bugs/escape-disables-quote-check.md)
+- [Under `--escape`, a CR was misread or miscounted](bugs/escaped-carriage-return.md)
+- [Under `--escape`, a TSV file with a multi-line cell was refused](bugs/escaped-tsv-cell-refused.md)
+- [Deleting one exception ended the controller's leader](bugs/exception-deletion-reads-all.md)
+- [Lead: an exception could end a node's heartbeats](bugs/exception-ends-heartbeats.md)
+- [An exception ignored the determinant of a later rule](bugs/exception-ignores-later-determinant.md)
+- [`EXCLUDED` in a condition was reported as a missing table](bugs/excluded-in-condition.md)
+- [A row was rewritten under a rule from which it is exempt](bugs/exempt-row-rewritten.md)
+- [Exempt rows made a valid key a placeholder](bugs/exempt-rows-in-counts.md)
+- [explain showed trust weights as counts](bugs/explain-counts-weights.md)
+- [A CSV export lost U+FEFF at the start of its first column's name](bugs/export-column-with-byte-order-mark.md)
+- [The header of a CSV export was misread](bugs/export-header-misread.md)
+- [An export with a row over 3 MiB could not be loaded](bugs/export-of-large-row.md)
+- [The parts of an export were refused when loaded one by one](bugs/export-parts-refused.md)
+- [`export --on-nodes` wrote to a directory that systemd deletes](bugs/export-to-private-tmp.md)
+- [One failed `access` call emptied a replica](bugs/failed-access-empties-shard.md)
+- [A running node with a failed disk was never rebuilt](bugs/failed-disk-never-rebuilt.md)
+- [One failed thread creation stopped an executor for good](bugs/failed-thread-creation.md)
+- [The fallback never ended](bugs/fallback-never-ends.md)
+- [The fallback overwrote cells with an exception](bugs/fallback-rewrites-exceptions.md)
+- [A pass claimed that no repair exists](bugs/false-no-repair.md)
+- [The name of a file's directory overwrote stored cells](bugs/file-directory-overwrites-cells.md)
+- [Loads left out files silently or for a false reason](bugs/files-left-out.md)
+- [Rows with filled dependents made a default key an accepted one](bugs/filled-rows-count-as-accepted.md)
+- [Some float parameters had another text than in PostgreSQL](bugs/float-parameter-text.md)
+- [A former process whose address another machine has taken does not exit (open)](bugs/former-process-at-same-address.md)
+- [A former process at its replacement's address created a fence that lost writes](bugs/former-process-creates-fence.md)
+- [The report of a replaced node's former process let one lost disk lose writes](bugs/former-process-loses-writes.md)
+- [The former process of a replaced node hid the death of its replacement](bugs/former-process-reported-up.md)
+- [CSV output had formulas without a notice](bugs/formula-in-csv.md)
+- [Four placeholder keys disabled the guard against overwriting their rows](bugs/four-placeholders-disable-guard.md)
+- [Under `from`, a reformatted row with one outdated cell lost its key](bugs/from-erases-key-of-outdated-row.md)
+- [Under `from`, upper-cased or padded rows lost their key](bugs/from-erases-key-of-reformatted-row.md)
+- [`from` turned off the detection of placeholders](bugs/from-overwrites-placeholder-group.md)
+- [Under `from`, a row with the key of a similar entity was overwritten](bugs/from-overwrites-similar-entity.md)
+- [A replica that a full disk has stopped waits for a dead node (open)](bugs/full-disk-beside-dead-node.md)
+- [A node with a completely full disk was never rebuilt](bugs/full-disk-never-rebuilt.md)
+- [A load that did not fit stopped a node's replicas for good](bugs/full-disk-stops-replicas.md)
+- [Scans failed after a load that just fitted (fixed up to a size)](bugs/full-disks-stop-scans.md)
+- [A disk that hung during a pass blocked it until its timeout](bugs/hung-disk-blocks-pass.md)
+- [A node with a hung disk stayed `up`, and as the controller's leader stopped all passes](bugs/hung-disk-reported-healthy.md)
+- [`prefer latest` cleared the id 11111 if nearly no other key had a history](bugs/id-with-only-history-is-cleared.md)
+- [An identical feed or upsert ended an exception](bugs/identical-feed-ends-exception.md)
+- [`--if-newer` skipped a row and counted it as loaded](bugs/if-newer-unreported-skip.md)
+- [Reference rows with an ignored key aborted every pass](bugs/ignored-reference-key-aborts-pass.md)
+- [An ignored value won after a detach in its group](bugs/ignored-value-wins-after-detach.md)
+- [An ignored value or a marker beat six real values](bugs/ignored-value-wins.md)
+- [An index build had no timeout](bugs/index-build-without-timeout.md)
+- [An interrupted write threw ABORTED and was applied](bugs/interrupted-change-reports-aborted.md)
+- [An interrupted scan kept its table version](bugs/interrupted-scan-leaks-pin.md)
+- [Bytes that are not UTF-8 made every export unrestorable](bugs/invalid-utf8-cell.md)
+- [A pass under `is null` aborted although a repair exists](bugs/is-null-aborts-repairable-pass.md)
+- [A pass marked a live row as deleted](bugs/is-null-fill-deletes-live-row.md)
+- [A deletion date that had lost its vote marked 50 live rows as deleted](bugs/is-null-spreads-deletion-date.md)
+- [The key check exhausted the heap of small nodes](bugs/key-check-exhausts-heap.md)
+- [A feed with keys in another notation duplicated every row](bugs/key-spelling-duplicates-rows.md)
+- [A key without its trailing zero became another row](bugs/key-without-trailing-zero.md)
+- [One group with long values in many columns ended nodes](bugs/large-group-summary-ends-nodes.md)
+- [A leader's missing file blocked a follower](bugs/leader-misses-file.md)
+- [A leader with a nearly full disk kept leading](bugs/leader-with-full-disk.md)
+- [Two literal quotes can merge the rows between them (partly open)](bugs/literal-quotes-in-csv.md)
+- [A repeated load attempt read a changed input for some shards](bugs/load-attempt-rereads-changed-input.md)
+- [A load committed a mix of two versions of a file](bugs/load-mixes-file-versions.md)
+- [A load of over an hour lost its first segments](bugs/load-outlives-file-lease.md)
+- [A log or decision reader that outlived a restore read another pass](bugs/log-reader-outlives-restore.md)
+- [`cluster start` sometimes reported a log record instead of a node's error](bugs/log-record-hides-exit-reason.md)
+- [`log` wrote cells that are not UTF-8 without a message](bugs/log-writes-invalid-utf8.md)
+- [A pass on many long cells aborted on memory, or ended nodes](bugs/long-cells-abort-pass.md)
+- [A row with typos along a chain of rules was erased](bugs/long-chain-erases-row.md)
+- [One history of over 24 prices among short ones aborted a pass](bugs/long-history-among-short-ones-aborts.md)
+- [Long merges or undos could stop the writes to other tables](bugs/long-merges-starve-compactions.md)
+- [A pass on long primary keys ended its node](bugs/long-primary-keys-end-pass.md)
+- [A pass after an upsert of long values ends a node that has a retained index (open)](bugs/long-upsert-beside-retained-index.md)
+- [A value of over 512 bytes hid a repeated load](bugs/long-value-hides-repeated-load.md)
+- [One group whose distinct values exceed the heap ended a node](bugs/long-variants-end-node.md)
+- [A pass aborted if a long value won a large group](bugs/long-winner-aborts-pass.md)
+- [A lossy copy replaced a long original](bugs/lossy-copy-of-long-value.md)
+- [One malformed line disables the check for literal quotes](bugs/malformed-line-disables-quote-check.md)
+- [Many wide tables ended nodes](bugs/many-tables.md)
+- [An exception outlived a change of a later rule's determinant](bugs/mark-misses-change-during-reject.md)
+- [A memtable updated a mark that an earlier write had ended](bugs/memtable-updates-ended-mark.md)
+- [`merge` aborted on a class of ten long values](bugs/merge-of-long-values-aborts.md)
+- [`merge` aborted on many groups of long values](bugs/merge-of-many-long-groups-aborts.md)
+- [Policy merge overwrote cells with an exception](bugs/merge-rewrites-exceptions.md)
+- [00:00:00 was taken for a missing value](bugs/midnight-is-a-missing-value.md)
+- [A release that was extracted over 0.2.0 claimed the data directory, and then failed](bugs/mixed-releases-claim-directory.md)
+- [A month that was respelled as its first day or as a number was inserted again](bugs/month-keys-duplicate-rows.md)
+- [A copy at a retired address acknowledged the original's writes](bugs/moved-copy-accepts-outdated-clients.md)
+- [A moved disk of an earlier release marked its cluster as restored](bugs/moved-disk-counts-as-restore.md)
+- [A node whose configured peers had all moved never joined](bugs/moved-peers-isolate-node.md)
+- [Valid files with two-line addresses were refused](bugs/multiline-addresses-refused.md)
+- [A TSV cell of two lines is refused before empty columns](bugs/multiline-cell-before-empty-columns.md)
+- [A new controller leader restarted `--timeout`](bugs/new-leader-restarts-timeout.md)
+- [Literal quotes before an empty field merged the rows of a TSV file](bugs/null-disables-quote-check.md)
+- [Dates before 1900 or subtotal rows let a feed insert stored dates again](bugs/old-dates-disable-date-check.md)
+- [Old disks on a group's former nodes elected a second leader](bugs/old-disks-form-second-group.md)
+- [Deleting an undone pass of 0.2.0 made the undo's log unreadable](bugs/old-undo-log-unreadable.md)
+- [`load --on-nodes` omitted half of two machines' rows after `replace-node`](bugs/on-nodes-after-replacement.md)
+- [`load --on-nodes` refused an export of which one node had no part](bugs/on-nodes-export-without-part.md)
+- [`load --on-nodes` omitted an old file when a new one arrived](bugs/on-nodes-listings-differ.md)
+- [`load --on-nodes` refuses a line number](bugs/on-nodes-refuses-line-numbers.md)
+- [`load --on-nodes` omitted the parts of a larger cluster](bugs/on-nodes-surplus-parts.md)
+- [One pair of codes let feeds duplicate a table](bugs/one-code-pair-disables-key-check.md)
+- [A single node without a replica's directory answered as if it were empty](bugs/only-replica-missing.md)
+- [`--output /dev/stdout >> FILE` replaced the file](bugs/output-behind-descriptor.md)
+- [Commands exited with 0 when their output was lost](bugs/output-error-ignored.md)
+- [An output directory failed after all the work](bugs/output-fails-after-work.md)
+- [Under overload, writes that were never executed got OUTCOME_UNKNOWN](bugs/overload-gives-unknown-outcome.md)
+- [A rewrite of an inserted cell was not counted as a client edit](bugs/overwritten-insert-not-counted.md)
+- [New codes are refused if the stored codes are valid dates](bugs/padded-codes-refused-as-dates.md)
+- [A space in the name of a key column disabled the key checks](bugs/padded-name-skips-key-checks.md)
+- [A named pandas index was left out without a notice](bugs/pandas-range-index.md)
+- [With one node down, staging long values ended a second node](bugs/parallel-staging-ends-node.md)
+- [An output behind `absent/..` overwrites an input](bugs/parent-segment-overwrites-input.md)
+- [`run` reordered categories, and merged parts with conflicting Arrow types](bugs/parquet-categories.md)
+- [A Parquet file with an Arrow `decimal32` or `decimal64` column is refused (open)](bugs/parquet-decimal64-refused.md)
+- [Merging Parquet parts changed floats, and dropped types](bugs/parquet-merge-changes-values.md)
+- [Equal values in two Parquet parts had different texts](bugs/parquet-parts-equal-values.md)
+- [`run` writes a fraction into a `timestamp[s]` column (open)](bugs/parquet-seconds-truncated.md)
+- [`export --on-nodes` of long cells to Parquet ended nodes](bugs/parquet-statistics-exhaust-heap.md)
+- [Equal structs are violations if Parquet parts order their fields differently (open)](bugs/parquet-struct-field-order.md)
+- [`run` replaces a Parquet part's time zone with UTC (open)](bugs/parquet-time-zone-lost.md)
+- [`run` wrote values that overflow their Parquet column, or rounded them](bugs/parquet-value-overflow.md)
+- [Loading one Hive partition omitted its column](bugs/partition-directory-loses-column.md)
+- [Deleting passes removed the metric of the last repair](bugs/pass-age-metric-disappears.md)
+- [Passes grew a row until its compaction ended nodes](bugs/pass-grows-row.md)
+- [A pass on a wide table after an upsert aborted or ended its node](bugs/pass-on-wide-upserts-ends-node.md)
+- [repairTable threw UNAVAILABLE and its pass committed](bugs/pass-reports-unavailable-and-commits.md)
+- [A deposed controller leader released versions that clients still pinned](bugs/paused-leader-releases-pinned-version.md)
+- [After a restore at other addresses, `pgpass` named the former ones](bugs/pgpass-after-restore.md)
+- [A proxy lost its `pgpass` lines when a node moved (partly fixed)](bugs/pgpass-loses-proxy-lines.md)
+- [In a reader's directory, `pgpass` gave another server's password to the nodes](bugs/pgpass-takes-foreign-password.md)
+- [`pgpass` took another program's `*:*:*:admin:` line for one of 0.2.0](bugs/pgpass-takes-foreign-wildcard.md)
+- [`pgpass` lost another server's wildcard line, and kept outdated passwords](bugs/pgpass-wildcard-and-changed-password.md)
+- [A placeholder makes dates LSNs](bugs/placeholder-makes-dates-lsns.md)
+- [Beside four unrecognised placeholders, a default key followed the directive](bugs/placeholders-make-default-key-a-history.md)
+- [After the remedy that the placement error named, a node stayed recovering](bugs/placement-remedy-leaves-replicas.md)
+- [A price history lost its key under prefer latest](bugs/prefer-latest-erases-key.md)
+- [The older row won in a column of mixed time units](bugs/prefer-latest-mixed-units.md)
+- [`prefer latest` overwrote the rows of a default key](bugs/prefer-latest-overwrites-default-key.md)
+- [Rules did not match a quoted header with a trailing space](bugs/quoted-header-breaks-rules.md)
+- [Raft errors in a run with disk faults (no bug)](bugs/raft-errors-after-disk-faults.md)
+- [`bench --nightly` could not load the workload `random`](bugs/random-workload-load-timeout.md)
+- [Date keys in less common formats were inserted again](bugs/rare-date-formats.md)
+- [A majority of 12:3 in a rare format lost](bugs/rare-format-majority-loses.md)
+- [getAll, count and scan ignored withTimeout](bugs/reads-ignore-timeout.md)
+- [`cluster status` said `Ready` for a node that had just been wiped](bugs/ready-after-disk-replacement.md)
+- [Lead: an indexed pass could miss swapped cells](bugs/recheck-misses-swapped-cells.md)
+- [A reference value was refused although the column held its float](bugs/reference-float-refused.md)
+- [A marker in a reference table overwrote correct cells](bugs/reference-marker-overwrites-value.md)
+- [check was silent about a reference table that matches no row](bugs/reference-matches-no-row.md)
+- [A reference with ordinary timestamps matched no Parquet row](bugs/reference-timestamp-ignored.md)
+- [A refused statement after `BEGIN` in one query left autocommit on](bugs/refusal-after-begin-autocommits.md)
+- [A refused --apply reported an unknown outcome](bugs/refused-apply-reports-unknown-outcome.md)
+- [The statements after a refused BEGIN committed one by one](bugs/refused-begin-autocommits.md)
+- [A refused start marked the whole cluster as restored](bugs/refused-start-counts-as-restore.md)
+- [`reject` restored a value in a row that had moved to another group](bugs/reject-after-determinant-change.md)
+- [`reject` claimed an exception that it had not recorded](bugs/reject-claims-missing-exception.md)
+- [`reject` on a dry run ended the controller's leader](bugs/reject-holds-all-keys.md)
+- [`reject` restored a cell whose determinant a load had changed](bugs/reject-ignores-loaded-determinant.md)
+- [`reject` exempted a cell in a group that its pass never saw](bugs/reject-ignores-third-determinant-value.md)
+- [`reject` ignored an undo of the determinant](bugs/reject-ignores-undone-determinant.md)
+- [`reject` misjudged whether a determinant had changed](bugs/reject-misjudges-determinant.md)
+- [`reject` missed two changes of a determinant after a repeated load](bugs/reject-misses-change-after-repeated-load.md)
+- [After an upgrade, `reject` missed a later rewrite of a determinant](bugs/reject-misses-legacy-rewrite.md)
+- [`reject` restored half a decision](bugs/reject-restores-half-a-decision.md)
+- [`reject` reverted a write of the repaired value](bugs/reject-reverts-confirming-write.md)
+- [`reject` skipped the fill of a NULL that was undone and repeated](bugs/reject-skips-repeated-null-fill.md)
+- [`reject` skipped a rewrite that was undone and repeated](bugs/reject-skips-repeated-rewrite.md)
+- [After an upgrade, `reject` skipped cells in rows that the earlier release had compacted](bugs/reject-skips-upgraded-rows.md)
+- [Five rejects released the snapshots of the latest repair](bugs/rejects-release-snapshots.md)
+- [The determinant of a removed rule ends an exception (no bug)](bugs/removed-rule-ends-exception.md)
+- [A majority with reordered words lost](bugs/reordered-majority-loses.md)
+- [Reordering the lines of a rules file turned the schedule off](bugs/reordered-rules-disable-schedule.md)
+- [A repeated CSV header became a row without a notice](bugs/repeated-header.md)
+- [`replace-node` without `--address` moved a node back to a retired address](bugs/replace-node-reverts-address.md)
+- [After an upgrade, the controller claimed a snapshot that the shards had released](bugs/replay-revives-snapshot.md)
+- [A request was parsed before its objects were charged](bugs/request-parsed-before-charged.md)
+- [A restart directly after `replace-node --address` left the cluster down](bugs/restart-after-replace-node.md)
+- [Shards wait after a restart within 4 s of another node's death (fixed for a killed process; open for a lost machine)](bugs/restart-before-fence.md)
+- [A restart beside a node with a hung disk stopped their common groups](bugs/restart-beside-hung-disk.md)
+- [After a restart of all nodes, none found the controller's leader](bugs/restart-loses-moved-controller.md)
+- [A copy with one node at a retired address never started](bugs/restore-at-former-address.md)
+- [A backup that was unpacked over the data directories restored only some shards](bugs/restore-over-directory.md)
+- [A copy that was restored at retired addresses was redirected to the original](bugs/restored-copy-changes-original.md)
+- [A restored deletion date cleared 51 valid accounts](bugs/restored-deletion-date-clears-accounts.md)
+- [The responses of ended clients accumulated on every replica](bugs/retained-write-responses.md)
+- [`replace-node` as root made the local node's configuration unreadable](bugs/rewrite-changes-file-owner.md)
+- [`--max-rewrite-share 1` cleared a real id that no abort had named](bugs/rewrite-limit-hides-ambiguous-key.md)
+- [A skipped write gave 40001 after `ROLLBACK TO`](bugs/rolled-back-skip-conflicts.md)
+- [Every rule repeated its whole `where` clause](bugs/rule-text-repeats-clause.md)
+- [The backup of the rules changed their values](bugs/rules-backup-escaped.md)
+- [`run` held the whole rewrite log in its heap](bugs/run-holds-log.md)
+- [`run` did not mention a reference that matches no row](bugs/run-ignores-unmatched-reference.md)
+- [`run` overwrote its reference file](bugs/run-overwrites-reference.md)
+- [`prefer latest` cleared a real id that resembles a default](bugs/sample-misses-similar-histories.md)
+- [A full pass aborts on a small heap with many cores (open)](bugs/screen-on-many-cores-aborts.md)
+- [Empty replacements elected a second controller](bugs/second-controller.md)
+- [A group stays unavailable after a second fault (open)](bugs/second-fault-blocks-group.md)
+- [A SELECT with a pending write saw half of an atomic write](bugs/select-sees-half-a-write.md)
+- [Idle SQL connections ended their node](bugs/session-table-cache.md)
+- [Valid short LSNs were refused](bugs/short-lsn-refused.md)
+- [SIGTERM to one node aborted running passes](bugs/sigterm-aborts-pass.md)
+- [An upsert of one row kept a scan from resuming](bugs/single-row-upsert-fails-scan.md)
+- [A follower with a full disk could not fetch the snapshot that would free it](bugs/snapshot-does-not-fit.md)
+- [A feed that a spreadsheet had saved duplicated every row](bugs/spreadsheet-keys-duplicate-rows.md)
+- [A fence that outlived a run with `--trust-disk` lost writes](bugs/stale-fence-after-trust-disk.md)
+- [The first statement after a table was created again failed](bugs/stale-schema-after-replacement.md)
+- [A witness that was unreachable in an earlier outage delayed the next fence](bugs/stale-unreachable-witness.md)
+- [A write was skipped on an outdated version, and COMMIT succeeded](bugs/stale-version-skips-write.md)
+- [`cluster status` called healthy nodes down if its certificate was outdated](bugs/status-hides-certificate-error.md)
+- [`cluster status` did not name the node for which a shard waited](bugs/status-omits-needed-node.md)
+- [Rules that release 0.2.0 stored locked their table](bugs/stored-rules-lock-table.md)
+- [rewrites_superseded counted rejected cells](bugs/superseded-counts-rejected-cells.md)
+- [Three tests passed without their fixes](bugs/tests-without-effect.md)
+- [A feed ended an exception after three corrections of its determinant](bugs/third-correction-ends-exception.md)
+- [Two seconds at the thread limit disabled SQL and HTTP](bugs/thread-limit-disables-sql-and-http.md)
+- [Threads remain after connections that sent nothing (lead, not a leak)](bugs/threads-of-silent-connections.md)
+- [Keys with another UTC offset duplicated every row](bugs/timestamp-offset-duplicates-rows.md)
+- [A trailing tab in a TSV header disabled the quote check](bugs/trailing-tab-merges-rows.md)
+- [A transaction with many writes could not scan its table](bugs/transaction-cannot-scan-own-writes.md)
+- [A transaction continued on the table that replaced the one it read](bugs/transaction-switches-table.md)
+- [A sealed log that was cut between two frames was never replaced](bugs/truncated-sealed-log.md)
+- [A query of fdrepair.decisions failed on a long value with an emoji](bugs/truncation-splits-surrogate-pair.md)
+- [A TSV file with a list in a quoted cell was refused](bugs/tsv-list-cell-refused.md)
+- [With two dependents, `prefer latest` detached the rows of id 11111](bugs/two-dependents-erase-real-id.md)
+- [Dates in a swapped field order or an unlisted format are inserted again (partly fixed)](bugs/undetected-date-formats.md)
+- [An undo aborted if one disk of three had just filled (fixed)](bugs/undo-aborts-on-one-full-disk.md)
+- [An undo or a reject grew a row beyond every limit](bugs/undo-grows-row.md)
+- [`undo` replaced a value that `reject` had restored](bugs/undo-rewrites-excepted-cell.md)
+- [A key with an unpaired surrogate overwrote another row](bugs/unpaired-surrogate.md)
+- [Allocations outside the memory budget (partly open)](bugs/unreserved-allocations.md)
+- [A stored key in a rare notation was inserted again](bugs/unsampled-key-notation.md)
+- [No test required a probe to cancel a fence in flight](bugs/untested-fence-cancellation.md)
+- [A cluster that was once restored on other hosts did not start after an upgrade](bugs/upgrade-of-restored-cluster-refused.md)
+- [After an upgrade from 0.2.0, the replay of the log ended nodes at every start](bugs/upgrade-replay-out-of-memory.md)
+- [An upgrade revived exceptions that had ended](bugs/upgrade-revives-exception.md)
+- [`verify --pass` of an undo ignored the reference table](bugs/verify-of-undo-ignores-reference.md)
+- [`verify` of wide rows ended nodes](bugs/verify-of-wide-rows.md)
+- [A query of a view failed while another table was dropped](bugs/view-fails-during-drop.md)
+- [A view that outlived a restore read another version](bugs/view-outlives-restore.md)
+- [The SQL views omitted a dry run while it was applied](bugs/views-omit-pass-during-apply.md)
+- [A waiting pass was abandoned after changes of the controller's leader](bugs/waiting-pass-abandoned.md)
+- [A scan after overwrites of very wide rows exceeded its timeout](bugs/wide-history-merge-is-quadratic.md)
+- [Overwrites of rows with thousands of columns ended nodes](bugs/wide-overwrites-exhaust-heap.md)
+- [Read columns of wide segments stayed on the heap](bugs/wide-segments-retain-sections.md)
+- [A scan of a very wide table ended its node](bugs/wide-table-buffers.md)
+- [`run` widened floats before the rules saw them](bugs/widened-floats-defeat-rules.md)
+- [A worker that was started twice hung its pass](bugs/worker-started-twice.md)
+- [A write of the old value during `reject` lost the exception](bugs/write-during-reject-loses-exception.md)
+- [Writes of many small cells ended nodes, and then were refused](bugs/write-of-many-cells.md)
+- [Any writer could commit or abort another client's load](bugs/writer-ends-foreign-load.md)
+- [A change between yy/MM/dd and MM/dd/yy inserted stored dates again](bugs/year-first-feed-duplicates-rows.md)

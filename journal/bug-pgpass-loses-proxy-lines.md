@@ -1,14 +1,0 @@
-# A proxy lost its `pgpass` lines when a node moved (partly fixed)
-
-**Found by** a developer, as a limit of [an earlier fix](bug-pgpass-takes-foreign-wildcard.md).
-
-**Symptom.** An operator had added lines for a proxy, with the cluster's password of every role. They were gone after a node's address changed.
-
-**Cause.** Any address with those lines counted as a former node's.
-
-**Fix.** `replace-node` has the previous configuration, and removes only the lines of its addresses.
-
-**Open.** After a manual edit of `cluster.properties`, nothing records the previous addresses. Keeping all lines would offer the passwords to
-whichever server takes over a former address, and the order of the lines is the operator's. So the proxy's lines are still removed.
-
-**Tests.** In `PgpassProxyTest`, `replacedNodeKeepsTheProxyLines` failed without the fix, and `editedAddressKeepsTheProxyLines` is an expected failure.
