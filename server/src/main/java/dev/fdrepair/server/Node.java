@@ -5,6 +5,7 @@ import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
@@ -26,10 +27,13 @@ import dev.fdrepair.server.membership.MembershipService;
 import dev.fdrepair.server.membership.ShardMapView;
 import dev.fdrepair.server.membership.WitnessPlanner;
 import dev.fdrepair.server.operation.DelegateService;
+import dev.fdrepair.server.operation.LoadStager;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
 import dev.fdrepair.server.operation.RetentionPublisher;
+import dev.fdrepair.server.operation.Stager;
+import dev.fdrepair.server.operation.UndoStager;
 import dev.fdrepair.server.pass.IndexScheduler;
 import dev.fdrepair.server.pass.IndexWorker;
 import dev.fdrepair.server.pass.InspectionService;
@@ -53,6 +57,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -241,10 +246,7 @@ public final class Node implements AutoCloseable {
         new Participants(scheduler, transport, options.config(), options.getNodeId());
     var operations =
         new OperationCoordinator(
-            scheduler,
-            controller,
-            participants,
-            new RepairJobRunner(environment.random(), controller, jobs));
+            scheduler, controller, participants, createStagers(jobs, participants));
     new ControllerService(scheduler, transport, controller).registerHandlers(dispatcher);
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
@@ -268,6 +270,20 @@ public final class Node implements AutoCloseable {
         "retention", new RetentionPublisher(controller, participants)::publishChanges);
     controller.addLeaderTask(
         "schedules", new PassScheduler(environment, controller, indexes)::startDuePasses);
+  }
+
+  private Function<OperationKind, Stager> createStagers(
+      JobCoordinator jobs, Participants participants) {
+    var repairStager = new RepairJobRunner(environment.random(), controller, jobs);
+    return kind ->
+        switch (kind) {
+          case CREATE, DROP, APPLY -> Stager.NOTHING;
+          case LOAD -> new LoadStager(controller);
+          case REPAIR -> repairStager;
+          case UNDO -> new UndoStager(participants);
+          case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
+              throw new IllegalArgumentException("no stager has the operation kind " + kind);
+        };
   }
 
   private void registerShardServices(Dispatcher dispatcher) {

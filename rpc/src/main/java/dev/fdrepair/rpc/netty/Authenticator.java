@@ -3,6 +3,7 @@ package dev.fdrepair.rpc.netty;
 import com.google.common.base.Enums;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
 final class Authenticator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
 
-  /** Raised once per release in which any message, or the meaning of any message, changes. */
-  private static final int PROTOCOL_VERSION = 8;
+  private static final int PROTOCOL_VERSION = ClusterVersion.LATEST.getProtocolVersion();
+  private static final int MIN_PROTOCOL_VERSION = ClusterVersion.MINIMUM.getProtocolVersion();
 
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -63,6 +64,7 @@ final class Authenticator {
   Challenge createChallenge(int nodeId) {
     return Challenge.newBuilder()
         .setProtocolVersion(PROTOCOL_VERSION)
+        .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
         .setClusterId(config.clusterId())
         .setNodeId(nodeId)
         .setNonce(generateNonce())
@@ -72,7 +74,7 @@ final class Authenticator {
 
   /** Checks that {@code challenge} comes from the intended node, and answers it as {@code role}. */
   Hello createHello(Challenge challenge, Route route, Role role) {
-    checkNodeVersion(challenge.getProtocolVersion(), route.nodeId(), role);
+    checkNodeVersion(challenge, route.nodeId(), role);
     String clusterId = config.clusterId();
     if (!challenge.getClusterId().equals(clusterId) || challenge.getNodeId() != route.nodeId()) {
       throw new FdRepairException(
@@ -91,6 +93,7 @@ final class Authenticator {
     localNodeId.ifPresent(nodeId -> hello.setCaller(describeNode(nodeId)));
     return hello
         .setProtocolVersion(PROTOCOL_VERSION)
+        .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
         .setRole(role.name())
         .setTrafficClass(route.trafficClass().name())
         .setNonce(nonce)
@@ -100,7 +103,7 @@ final class Authenticator {
 
   /** Checks the caller's proof and addresses, and returns the node's proof. */
   Acceptance acceptHello(Challenge challenge, Hello hello) {
-    if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
+    if (!hasCommonVersion(hello.getMinProtocolVersion(), hello.getProtocolVersion())) {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED, describeMismatch("the caller", hello.getProtocolVersion()));
     }
@@ -157,12 +160,12 @@ final class Authenticator {
   /**
    * A client fails at once. A node treats the other as down, so that its own clients are served.
    */
-  private void checkNodeVersion(int version, int nodeId, Role callerRole) {
-    if (version == PROTOCOL_VERSION) {
+  private void checkNodeVersion(Challenge challenge, int nodeId, Role callerRole) {
+    if (hasCommonVersion(challenge.getMinProtocolVersion(), challenge.getProtocolVersion())) {
       incompatibleNodeIds.remove(nodeId);
       return;
     }
-    String message = describeMismatch("node " + nodeId, version);
+    String message = describeMismatch("node " + nodeId, challenge.getProtocolVersion());
     if (callerRole != Role.NODE) {
       throw new FdRepairException(ErrorCode.UNSUPPORTED, message);
     }
@@ -170,6 +173,12 @@ final class Authenticator {
       LOGGER.warn("Refused to connect: {}", message);
     }
     throw new FdRepairException(ErrorCode.UNAVAILABLE, message);
+  }
+
+  /** A peer whose {@code minVersion} is 0 speaks only {@code maxVersion}. */
+  static boolean hasCommonVersion(int minVersion, int maxVersion) {
+    return maxVersion >= MIN_PROTOCOL_VERSION
+        && (minVersion == 0 ? maxVersion : minVersion) <= PROTOCOL_VERSION;
   }
 
   private static String describeMismatch(String peer, int peerVersion) {

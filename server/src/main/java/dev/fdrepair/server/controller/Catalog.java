@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.FormatVersion;
@@ -24,8 +25,6 @@ import java.util.stream.Stream;
 public record Catalog(CatalogState state) {
   static final int FORMAT_VERSION = FormatVersion.CATALOG.getCurrent();
 
-  private static final int LAST_LEGACY_FORMAT_VERSION = 2;
-
   public static final Catalog EMPTY =
       new Catalog(CatalogState.newBuilder().setFormatVersion(FORMAT_VERSION).build());
 
@@ -35,7 +34,20 @@ public record Catalog(CatalogState state) {
     if (command.hasGrowthLimits()) {
       CatalogLimits.checkGrowth(this, changed, command);
     }
-    return new Catalog(changed.state.toBuilder().setFormatVersion(FORMAT_VERSION).build());
+    CatalogState.Builder next = changed.state.toBuilder().setFormatVersion(FORMAT_VERSION);
+    if (command.getFormatVersion() >= ClusterVersion.V8.getNumber()) {
+      next.setClusterVersion(Math.max(state.getClusterVersion(), command.getFormatVersion()));
+    }
+    return new Catalog(next.build());
+  }
+
+  /**
+   * Returns the version whose formats and features all nodes may use. Commands carry it, and the
+   * first command of a higher version raises it.
+   */
+  public ClusterVersion getClusterVersion() {
+    return FormatVersion.CATALOG.findClusterVersion(
+        Math.max(state.getClusterVersion(), ClusterVersion.MINIMUM.getNumber()));
   }
 
   /**
@@ -43,7 +55,9 @@ public record Catalog(CatalogState state) {
    * the table record of its release, which another member may have in a checkpoint.
    */
   boolean isLegacyReplay() {
-    return state.getFormatVersion() <= LAST_LEGACY_FORMAT_VERSION;
+    return !FormatVersion.CATALOG
+        .findClusterVersion(state.getFormatVersion())
+        .hasOperationStartTimes();
   }
 
   private Catalog applyAction(long position, CatalogCommand command) {

@@ -169,7 +169,7 @@ public final class Controller {
 
   CompletableFuture<Catalog> executeCommand(CatalogCommand.Builder command, List<String> files) {
     command
-        .setFormatVersion(Catalog.FORMAT_VERSION)
+        .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
         .setTimeMillis(scheduler.getCurrentTimeMillis());
     if (command.hasDecide()) {
       command.getDecideBuilder().setLogicalTime(clock.getTime());

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ErrorCode;
@@ -10,6 +9,7 @@ import dev.fdrepair.server.controller.proto.CloseOperation;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.handler.OperationHandler;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -125,7 +125,7 @@ final class OperationTransitions {
     String name = operation.getTable().getName();
     long version = operation.getDecision().getTableVersion();
     boolean isCommitted = operation.getDecision().getOutcome() == Outcome.COMMITTED;
-    if (version == 0 || (isCommitted && operation.getKind() == OperationKind.DROP)) {
+    if (version == 0 || (isCommitted && OperationHandler.of(operation).removesTable())) {
       return catalog.withoutTable(name);
     }
     TableRecord.Builder table = catalog.state().getTablesOrThrow(name).toBuilder();

@@ -7,13 +7,14 @@ import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.handler.OperationHandler;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -66,8 +67,7 @@ public record PassHistory(TableRecord table) {
   public Optional<Pass> findBaseline() {
     return findPass(table.getLastCommittedRepair())
         .filter(pass -> pass.getRulesVersion() == table.getTable().getRulesVersion())
-        .filter(pass ->
-            pass.getStatistics().getDataVersion() == FormatVersion.DATA_DIRECTORY.getCurrent())
+        .filter(pass -> pass.getStatistics().getDataVersion() == ClusterVersion.LATEST.getNumber())
         .filter(Pass::getSnapshotRetained);
   }
 
@@ -285,7 +285,8 @@ public record PassHistory(TableRecord table) {
     if (outcome == Outcome.COMMITTED) {
       return Pass.State.COMMITTED;
     }
-    boolean isDryRun = outcome == Outcome.DRY_RUN || operation.getKind() == OperationKind.APPLY;
+    boolean isDryRun =
+        outcome == Outcome.DRY_RUN || OperationHandler.of(operation).continuesDryRun();
     return isDryRun ? Pass.State.DRY_RUN : Pass.State.ABORTED;
   }
 

@@ -1,8 +1,6 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -19,31 +17,29 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /** Runs a driver for every open operation while this node leads the controller. Thread-safe. */
 public final class OperationCoordinator {
-  /**
-   * The time that the shards have for a CREATE or DROP, and for a LOAD's markers and its commit.
-   */
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
-
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
   private final Scheduler scheduler;
   private final Controller controller;
   private final Participants participants;
-  private final Stager repairStager;
+  private final Function<OperationKind, Stager> stagers;
 
   /** The drivers of the latest leadership, by operation id. */
   private volatile Map<Long, OperationDriver> currentDrivers = Map.of();
 
   public OperationCoordinator(
-      Scheduler scheduler, Controller controller, Participants participants, Stager repairStager) {
+      Scheduler scheduler,
+      Controller controller,
+      Participants participants,
+      Function<OperationKind, Stager> stagers) {
     this.scheduler = scheduler;
     this.controller = controller;
     this.participants = participants;
-    this.repairStager = repairStager;
+    this.stagers = stagers;
   }
 
   /** Returns what an open operation is doing or waiting for. */
@@ -89,7 +85,9 @@ public final class OperationCoordinator {
           drivers.computeIfAbsent(
               operation.getId(), _ -> startDriver(catalog, operation, leadership));
       if (operation.hasDecision()) {
-        driver.cancelStaging(new FdRepairException(ErrorCode.ABORTED, "the operation is decided"));
+        driver.cancelStaging(
+            new FdRepairException(
+                ErrorCode.ABORTED, "operation " + operation.getId() + " is decided"));
       }
     }
     drivers.keySet().retainAll(openOperations.stream().map(OperationRecord::getId).toList());
@@ -98,7 +96,8 @@ public final class OperationCoordinator {
   private OperationDriver startDriver(
       Catalog catalog, OperationRecord operation, Leadership leadership) {
     var dependencies =
-        new OperationDriver.Dependencies(scheduler, controller, participants, this::stageChange);
+        new OperationDriver.Dependencies(
+            scheduler, controller, participants, stagers.apply(operation.getKind()));
     var driver = new OperationDriver(dependencies, leadership, operation.getId());
     setDeadline(driver, catalog, operation);
     leadership.startTask("operation-" + operation.getId(), driver::runToClose);
@@ -117,42 +116,9 @@ public final class OperationCoordinator {
       driver.setDeadline(
           Duration.ofMillis(Math.max(0, timeoutMillis - elapsedMillis)),
           "the pass reached its timeout of " + timeoutMillis / 1e3 + " s");
-    } else if (operation.getKind() == OperationKind.LOAD
-        && operation.getAttempt() > 0
-        && !operation.getCommitRequested()) {
-      driver.setDeadline(
-          LoadOperation.LEASE_DURATION, "the load's client or a shard is unreachable");
     } else {
-      driver.setDeadline(COMMIT_TIMEOUT, "a shard is unavailable");
+      Stager.Deadline deadline = stagers.apply(operation.getKind()).getDeadline(operation);
+      driver.setDeadline(deadline.timeout(), deadline.reason());
     }
-  }
-
-  private Stager.Result stageChange(StagingAttempt attempt) {
-    return switch (attempt.operation().getKind()) {
-      case REPAIR -> repairStager.stageChange(attempt);
-      case UNDO -> stageUndo(attempt);
-      case LOAD -> awaitCommitRequest(attempt);
-      case CREATE, DROP, APPLY -> Stager.Result.forCommit(PassStatistics.getDefaultInstance());
-      case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
-          throw new FdRepairException(
-              ErrorCode.INTERNAL,
-              "an operation of kind " + attempt.operation().getKind() + " has no staging step");
-    };
-  }
-
-  private Stager.Result stageUndo(StagingAttempt attempt) {
-    participants.stageUndoAll(attempt.operation(), attempt.cancellation());
-    return Stager.Result.forCommit(PassStatistics.getDefaultInstance());
-  }
-
-  private Stager.Result awaitCommitRequest(StagingAttempt attempt) {
-    Predicate<Catalog> isRequested =
-        catalog -> catalog.getOperation(attempt.operation().getId()).getCommitRequested();
-    Catalog catalog;
-    do {
-      catalog =
-          attempt.cancellation().await(controller.awaitCatalog(isRequested, CATALOG_WAIT_TIMEOUT));
-    } while (!isRequested.test(catalog));
-    return Stager.Result.forCommit(PassStatistics.getDefaultInstance());
   }
 }

@@ -3,12 +3,10 @@ package dev.fdrepair.server.operation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
@@ -21,6 +19,7 @@ import dev.fdrepair.server.controller.proto.CloseOperation;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.handler.OperationHandler;
 import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,7 @@ final class OperationDriver {
   /** Whether the workers of the latest attempt have run, or may have under an earlier leader. */
   private volatile boolean haveWorkersRun;
 
-  /** What all drivers of a node share. */
+  /** {@code stager} is that of the operation's kind. */
   record Dependencies(
       Scheduler scheduler, Controller controller, Participants participants, Stager stager) {}
 
@@ -182,9 +181,6 @@ final class OperationDriver {
     StagingAttempt attempt = openAttempt(isInherited);
     Stager.Result staged = dependencies.stager().stageChange(attempt);
     statistics.mergeFrom(staged.statistics());
-    if (attempt.operation().getKind() == OperationKind.REPAIR) {
-      statistics.setDataVersion(FormatVersion.DATA_DIRECTORY.getCurrent());
-    }
     if (staged.outcome() == Outcome.COMMITTED) {
       runPhase(
           Phase.PREPARE,
@@ -210,10 +206,11 @@ final class OperationDriver {
     TableRecord table =
         catalog
             .findTable(operation.getTable().getName())
-            .orElseThrow(
-                () -> new FdRepairException(ErrorCode.ABORTED, "the operation is decided"));
+            .orElseThrow(() ->
+                new FdRepairException(
+                    ErrorCode.ABORTED, "operation " + operationId + " is decided"));
     progress = Phase.STAGE;
-    haveWorkersRun = isInherited && operation.getKind() == OperationKind.REPAIR;
+    haveWorkersRun = isInherited && dependencies.stager().runsWorkers();
     return new StagingAttempt(
         operation, table, isInherited, leadership, stagingCancellation, this::recordJobProgress);
   }
@@ -225,12 +222,11 @@ final class OperationDriver {
     }
   }
 
-  /** An APPLY records no phases, because its pass already has those of the dry run. */
   private void runPhase(Phase phase, PassStatistics.Builder statistics, Runnable step) {
     progress = phase;
     long startNanos = dependencies.scheduler().getNanoTime();
     step.run();
-    if (getOperation().getKind() != OperationKind.APPLY) {
+    if (!OperationHandler.of(getOperation()).continuesDryRun()) {
       long elapsedNanos = dependencies.scheduler().getNanoTime() - startNanos;
       statistics.addPhases(
           PhaseTime.newBuilder().setName(phase.getLabel()).setSeconds(elapsedNanos / 1e9));

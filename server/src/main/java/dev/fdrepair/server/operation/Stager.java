@@ -2,15 +2,37 @@ package dev.fdrepair.server.operation;
 
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import java.time.Duration;
 
-/** The step in which the kinds of operation differ. */
+/** What the controller's leader does for one kind of operation between marker and prepare. */
 @FunctionalInterface
 public interface Stager {
+  /** For the operations that the shards can prepare directly after the marker. */
+  Stager NOTHING = _ -> Result.forCommit(PassStatistics.getDefaultInstance());
+
   /**
    * Blocks until every shard has durably staged its part of the change. A retryable failure leads
    * to another attempt, and any other failure aborts the operation.
    */
   Result stageChange(StagingAttempt attempt);
+
+  /** Whether an attempt runs a job, whose lost attempts are counted and limited. */
+  default boolean runsWorkers() {
+    return false;
+  }
+
+  /** Returns the time left for an undecided operation that has no pass, and so no own timeout. */
+  default Deadline getDeadline(OperationRecord operation) {
+    return Deadline.COMMIT;
+  }
+
+  /** The operation aborts with {@code reason} after {@code timeout}. */
+  record Deadline(Duration timeout, String reason) {
+    /** The time that the shards have for their markers, and for the commit. */
+    public static final Deadline COMMIT =
+        new Deadline(Duration.ofSeconds(60), "a shard is unavailable");
+  }
 
   /** The decision that the staged change calls for. */
   record Result(Outcome outcome, PassStatistics statistics, String abortReason) {

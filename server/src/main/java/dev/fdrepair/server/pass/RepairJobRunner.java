@@ -9,6 +9,7 @@ import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.Controller;
@@ -52,6 +53,11 @@ public final class RepairJobRunner implements Stager {
   }
 
   @Override
+  public boolean runsWorkers() {
+    return true;
+  }
+
+  @Override
   public Stager.Result stageChange(StagingAttempt attempt) {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
@@ -60,6 +66,7 @@ public final class RepairJobRunner implements Stager {
     PassStatistics statistics =
         RewriteStatistics.sumWorkerStatistics(result.workerResults())
             .mergeFrom(result.statistics())
+            .setDataVersion(ClusterVersion.LATEST.getNumber())
             .build();
     if (options.getDryRun()) {
       return new Stager.Result(Outcome.DRY_RUN, statistics, "");

@@ -1,13 +1,13 @@
 package dev.fdrepair.server.shard;
 
 import com.google.protobuf.Empty;
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.handler.OperationHandler;
 import dev.fdrepair.server.shard.proto.CommandRequest;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
@@ -15,7 +15,6 @@ import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.StageUndoRequest;
 import dev.fdrepair.server.shard.state.CommandResult;
-import dev.fdrepair.server.shard.state.OperationParticipant;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.log.RewriteLog;
@@ -90,11 +89,8 @@ final class ParticipantService {
   }
 
   private static boolean isPatchCommit(OperationCommand step) {
-    OperationKind kind = step.getOperation().getKind();
     return step.getFinish().getDecision().getOutcome() == Outcome.COMMITTED
-        && (kind == OperationKind.REPAIR
-            || kind == OperationKind.APPLY
-            || kind == OperationKind.UNDO);
+        && OperationHandler.of(step.getOperation()).commitsPatch();
   }
 
   private static Callable<OperationCounts> createCountTask(
@@ -106,7 +102,9 @@ final class ParticipantService {
           "another coordinator has completed operation " + operation.getOperationId());
     }
     Optional<RewriteLog> log =
-        table.store().findRewriteLog(OperationParticipant.getStagingOperationId(operation));
+        table
+            .store()
+            .findRewriteLog(OperationHandler.of(operation).getStagingOperationId(operation));
     return () ->
         OperationCounts.newBuilder()
             .setSupersededRewrites(log.map(RewriteLog::getSupersededCount).orElse(0))

@@ -5,11 +5,11 @@ import com.google.common.collect.Lists;
 import dev.fdrepair.client.filter.RowFilter;
 import dev.fdrepair.client.table.proto.RowMutation.Kind;
 import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.storage.TableStore;
-import dev.fdrepair.storage.history.HistoryRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +18,6 @@ import java.util.List;
  * a failed condition leaves nothing to roll back. Runs on the shard's Raft executor.
  */
 final class AtomicWrite {
-  /** The last {@code SHARD_STATE} version whose writes end exceptions without a change. */
-  private static final int LEGACY_COMMAND_VERSION = 2;
-
   private final List<DecodedMutation> mutations;
   private final PendingRows pendingRows;
 
@@ -30,7 +27,7 @@ final class AtomicWrite {
   }
 
   static WriteResponse executeWrite(
-      ShardTable table, WriteCommand command, long position, int commandVersion) {
+      ShardTable table, WriteCommand command, long position, ClusterVersion commandVersion) {
     Schema schema = table.getSchema();
     List<DecodedMutation> mutations = DecodedMutation.decodeCommitted(command.getRequest(), schema);
     WriteResponse.Builder response = WriteResponse.newBuilder().setPosition(position);
@@ -41,10 +38,7 @@ final class AtomicWrite {
         && RowSizeLimit.isExceeded(table, mutations, command.getMaxRowBytes())) {
       return response.setStatus(WriteResponse.Status.ROW_TOO_LARGE).build();
     }
-    int storageVersion =
-        commandVersion <= LEGACY_COMMAND_VERSION
-            ? HistoryRecord.LEGACY_EXCEPTION_VERSION
-            : FormatVersion.STORAGE_FILE.getCurrent();
+    int storageVersion = FormatVersion.STORAGE_FILE.getNumber(commandVersion);
     for (DecodedMutation mutation : mutations) {
       if (mutation.kind() == Kind.DELETE) {
         table.store().deleteRow(mutation.key());

@@ -1,11 +1,13 @@
 package dev.fdrepair.server.shard.state;
 
 import dev.fdrepair.client.controller.proto.OperationDecision;
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.server.handler.OperationHandler;
+import dev.fdrepair.server.handler.OperationHandler.Refusal;
+import dev.fdrepair.server.handler.OperationHandler.StagedChange;
 import dev.fdrepair.server.shard.proto.FinishStep;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
@@ -44,13 +46,6 @@ public final class OperationParticipant {
     this.store = store;
     this.latest = latest;
     this.retained = new RetainedOperations(store, retention);
-  }
-
-  /** Returns the operation under whose id the store keeps what {@code operation} commits. */
-  public static long getStagingOperationId(OperationAttempt operation) {
-    return operation.getKind() == OperationKind.APPLY
-        ? operation.getSourceOperationId()
-        : operation.getOperationId();
   }
 
   public OperationProgress getLatest() {
@@ -142,16 +137,22 @@ public final class OperationParticipant {
       return reject(ErrorCode.FAILED_PRECONDITION, operation, "has not begun");
     }
     boolean isPrepared = latest.getPhase() == Phase.PREPARED;
-    if (hasOwnPatch(operation)) {
-      if (isPrepared && isPatchStaged(operation.getAttempt())) {
-        return CommandResult.ACCEPTED;
+    switch (OperationHandler.of(operation).getStagedChange()) {
+      case NONE -> {
+        return reject(ErrorCode.INVALID_INPUT, operation, "stages no file");
       }
-      store.stagePatch(operation.getOperationId(), file.getName());
-    } else {
-      if (isPrepared) {
-        return reject(ErrorCode.FENCED, operation, "is already prepared");
+      case LOAD -> {
+        if (isPrepared) {
+          return reject(ErrorCode.FENCED, operation, "is already prepared");
+        }
+        store.stageLoad(operation.getOperationId(), file.getName());
       }
-      store.stageLoad(operation.getOperationId(), file.getName());
+      case PATCH -> {
+        if (isPrepared && isPatchStaged(operation.getAttempt())) {
+          return CommandResult.ACCEPTED;
+        }
+        store.stagePatch(operation.getOperationId(), file.getName());
+      }
     }
     latest =
         latest.toBuilder()
@@ -170,10 +171,9 @@ public final class OperationParticipant {
     if (hasOwnPatch(operation) && !isPatchStaged(operation.getAttempt())) {
       return reject(ErrorCode.FAILED_PRECONDITION, operation, "has no staged patch");
     }
-    if (operation.getKind() == OperationKind.APPLY
-        && !store.canCommitPatch(operation.getSourceOperationId())) {
-      return reject(
-          ErrorCode.VERSION_EXPIRED, operation, "applies a dry run that is no longer retained");
+    Optional<Refusal> refusal = OperationHandler.of(operation).validatePrepare(store, operation);
+    if (refusal.isPresent()) {
+      return reject(refusal.get().code(), operation, refusal.get().problem());
     }
     latest = latest.toBuilder().setOperation(operation).setPhase(Phase.PREPARED).build();
     return CommandResult.ACCEPTED;
@@ -222,15 +222,13 @@ public final class OperationParticipant {
                 operation.getSourceOperationId(), decision.getTableVersion());
           });
 
-      long stagingId = getStagingOperationId(operation);
-      if (operation.getKind() == OperationKind.REPAIR
-          || operation.getKind() == OperationKind.APPLY) {
-        store.recordRepair(stagingId);
-      } else if (operation.getKind() == OperationKind.UNDO && !operation.hasReview()) {
-        store.recordUndo(operation.getSourceOperationId());
-      }
+      OperationHandler handler = OperationHandler.of(operation);
+      handler.recordCommit(store, operation);
       store.commitOperation(
-          stagingId, decision.getTableVersion(), position, decision.getLogicalTime());
+          handler.getStagingOperationId(operation),
+          decision.getTableVersion(),
+          position,
+          decision.getLogicalTime());
     }
     retained.recordStartTime(operation, decision, hasOwnPatch(operation));
     OperationProgress.Builder finished =
@@ -271,7 +269,7 @@ public final class OperationParticipant {
   }
 
   private static boolean hasOwnPatch(OperationAttempt operation) {
-    return operation.getKind() == OperationKind.REPAIR || operation.getKind() == OperationKind.UNDO;
+    return OperationHandler.of(operation).getStagedChange() == StagedChange.PATCH;
   }
 
   private static Rejected reject(ErrorCode code, OperationAttempt operation, String problem) {

@@ -2,13 +2,14 @@ package dev.fdrepair.server.shard.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.server.handler.OperationHandler;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
@@ -42,16 +43,8 @@ final class ShardState implements AutoCloseable {
   /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
   static final int FORMAT_VERSION = FormatVersion.SHARD_STATE.getCurrent();
 
-  /** A discarded response would change the result of a later command of an earlier version. */
-  private static final int FIRST_VERSION_WITH_RESPONSE_LIMIT = 3;
-
   static final ShardManifest EMPTY_MANIFEST =
       ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
-
-  /**
-   * In commands before this version, any write of several mutations counts as one of several rows.
-   */
-  private static final int ROW_COUNT_FORMAT_VERSION = 3;
 
   private final Function<StoredTable, ShardTable> tableOpener;
   private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
@@ -92,7 +85,11 @@ final class ShardState implements AutoCloseable {
             command.getWrite().getTimeMillis(),
             command.getOperation().getFinish().getDecision().getLogicalTime());
     return switch (command.getCommandCase()) {
-      case WRITE -> applyWrite(position, command.getWrite(), command.getFormatVersion());
+      case WRITE ->
+          applyWrite(
+              position,
+              command.getWrite(),
+              FormatVersion.SHARD_STATE.findClusterVersion(command.getFormatVersion()));
       case OPERATION -> applyOperationStep(position, command.getOperation());
       case COMPACTION -> applyCompaction(position, command.getCompaction());
       case RETAIN -> applyRetention(command.getRetain());
@@ -179,7 +176,8 @@ final class ShardState implements AutoCloseable {
     tables.values().forEach(table -> table.store().close());
   }
 
-  private CommandResult applyWrite(long position, WriteCommand command, int formatVersion) {
+  private CommandResult applyWrite(
+      long position, WriteCommand command, ClusterVersion commandVersion) {
     WriteRequest request = command.getRequest();
     WriteResponse earlierResponse = deduplicator.findResponse(request.getId());
     if (earlierResponse != null) {
@@ -211,14 +209,14 @@ final class ShardState implements AutoCloseable {
                     .build())) {
       return ShardTable.REPLACED_VIEW;
     }
-    WriteResponse response = AtomicWrite.executeWrite(table, command, position, formatVersion);
-    if (formatVersion < ROW_COUNT_FORMAT_VERSION
-        ? request.getMutationsCount() > 1
-        : countChangedRows(request, response) > 1) {
+    WriteResponse response = AtomicWrite.executeWrite(table, command, position, commandVersion);
+    if (commandVersion.countsChangedRows()
+        ? countChangedRows(request, response) > 1
+        : request.getMutationsCount() > 1) {
       table.multiRowWriteCount().incrementAndGet();
     }
     deduplicator.recordResponse(request.getId(), response);
-    if (formatVersion >= FIRST_VERSION_WITH_RESPONSE_LIMIT) {
+    if (commandVersion.limitsWriteResponses()) {
       deduplicator.limitResponses();
     }
     return new CommandResult.Written(response);
@@ -268,7 +266,7 @@ final class ShardState implements AutoCloseable {
   private boolean isTableRemoval(OperationCommand command) {
     Outcome outcome = command.getFinish().getDecision().getOutcome();
     if (outcome == Outcome.COMMITTED) {
-      return command.getOperation().getKind() == OperationKind.DROP;
+      return OperationHandler.of(command.getOperation()).removesTable();
     }
     ShardTable table = tables.get(command.getOperation().getTableId());
     return outcome == Outcome.ABORTED && (table == null || table.store().getVersion() == 0);

@@ -1,0 +1,68 @@
+package dev.fdrepair.core;
+
+/**
+ * The releases that changed a stored format or a message, in order. Code asks a named predicate
+ * instead of comparing numbers. {@link FormatVersion#findClusterVersion} gives the version of
+ * stored data, and the controller's catalog that of a running cluster.
+ */
+public enum ClusterVersion {
+  /** 0.2.0 and bac4071. */
+  V1(1),
+  /** 87a2dff. */
+  V2(2),
+  /** c930cca9. */
+  V3(3),
+  /** 06095eaa. */
+  V4(4),
+  /** 45a04ebf. */
+  V5(5),
+  /** f46f5f96. */
+  V6(6),
+  /** 703d3f02. */
+  V7(7),
+  /** 0.3.0. */
+  V8(8);
+
+  /** The newest version that this build can run. */
+  public static final ClusterVersion LATEST = V8;
+
+  /**
+   * The oldest version that this build can run. It opens the data of earlier ones after a full
+   * stop, which raises the cluster to this version.
+   */
+  public static final ClusterVersion MINIMUM = V8;
+
+  private final int number;
+
+  ClusterVersion(int number) {
+    this.number = number;
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /** Returns the number in the RPC handshake. The builds before 703d3f02 used it differently. */
+  public int getProtocolVersion() {
+    return number + 1;
+  }
+
+  /** Whether the catalog records the start times of operations, and the positions of requests. */
+  public boolean hasOperationStartTimes() {
+    return isAtLeast(V5);
+  }
+
+  /** Whether a write counts as one of several rows only if it changed several. */
+  public boolean countsChangedRows() {
+    return isAtLeast(V5);
+  }
+
+  /** Whether a shard discards old responses to writes, which changes the result of a retry. */
+  public boolean limitsWriteResponses() {
+    return isAtLeast(V5);
+  }
+
+  private boolean isAtLeast(ClusterVersion other) {
+    return number >= other.number;
+  }
+}

@@ -1,0 +1,9 @@
+package dev.fdrepair.server.handler;
+
+/** Removes a table. */
+final class DropHandler implements OperationHandler {
+  @Override
+  public boolean removesTable() {
+    return true;
+  }
+}
