@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
@@ -64,8 +65,7 @@ class UpgradeCompactionTest {
     WriteCommand command = WriteCommand.newBuilder().setMaxRowBytes(maxRowBytes).build();
 
     try (TableStore store = table.store()) {
-      assertThat(
-              AtomicWrite.executeWrite(table, command, 1, ShardState.FORMAT_VERSION).getPosition())
+      assertThat(AtomicWrite.executeWrite(table, command, 1, ClusterVersion.LATEST).getPosition())
           .isEqualTo(1);
       assertThat(store.isCompacting()).isEqualTo(expectsCompaction);
     }
@@ -109,7 +109,7 @@ class UpgradeCompactionTest {
 
     try (TableStore store = table.store()) {
       assertThat(
-              AtomicWrite.executeWrite(table, command.build(), 1, ShardState.FORMAT_VERSION)
+              AtomicWrite.executeWrite(table, command.build(), 1, ClusterVersion.LATEST)
                   .getPosition())
           .isEqualTo(1);
       assertThat(firstSampleBytes.get() - initialBytes).isLessThan(40 << 20);
