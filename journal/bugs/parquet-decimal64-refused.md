@@ -1,4 +1,4 @@
-# A Parquet file with an Arrow `decimal32` or `decimal64` column is refused (open)
+# A Parquet file with an Arrow `decimal32` or `decimal64` column is refused
 
 **Found by** the tester of the connectors, on the real program.
 
@@ -7,6 +7,6 @@ A plain load of one file works. This is a regression: `run` of `06095eaa` accept
 
 **Cause.** `ArrowSchemas.parseFields` uses Arrow's Java library, which accepts only decimals of 128 and 256 bits.
 
-**Fix.** None was attempted.
+**Fix.** `ArrowFields` decodes the fields from the flatbuffer. Arrow 19.0.0 has the same check as 18.3.0, so an upgrade would not help.
 
-**Test.** `ParquetFileTest.parsesAnArrowSchemaWithADecimal64` is expected to fail.
+**Test.** `ParquetFileTest.parsesAnArrowSchemaWithNarrowDecimals`.

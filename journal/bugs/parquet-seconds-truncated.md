@@ -1,4 +1,4 @@
-# `run` writes a fraction into a `timestamp[s]` column (open)
+# `run` writes a fraction into a `timestamp[s]` column
 
 **Found by** the tester of the connectors, on the real program.
 
@@ -7,6 +7,7 @@ pyarrow, pandas and DuckDB read it. `06095eaa` does the same.
 
 **Cause.** Both parts are MILLIS in Parquet, so `ParquetRewrite.toEncodedField` keeps the part's own Arrow unit.
 
-**Fix.** None was attempted.
+**Fix.** An encoded or merged column declares the unit that Parquet stores, also inside a nested type. That covers a fraction from a
+reference file too, which taking the finest unit among the parts would not.
 
-**Test.** `ParquetFileTest.rewrittenPartInSecondsTakesTheFinerUnit` is expected to fail.
+**Test.** `ParquetFileTest.rewrittenPartInSecondsTakesTheFinerUnit`.

@@ -1,4 +1,4 @@
-# `run` replaces a Parquet part's time zone with UTC (open)
+# `run` replaces a Parquet part's time zone with UTC
 
 **Found by** the tester of the connectors, on the real program.
 
@@ -7,6 +7,6 @@
 
 **Cause.** `ParquetRewrite.findArrowField` finds no source field of the common type, and `ArrowSchemas.convertCommonType` always uses UTC.
 
-**Fix.** None was attempted.
+**Fix.** The output takes its zones from its sources, whatever their units. Sources with different zones are refused for one output file.
 
-**Test.** `ParquetFileTest.rewrittenPartWithACoarserUnitKeepsItsTimeZone` is expected to fail.
+**Test.** `ParquetFileTest.rewrittenPartWithACoarserUnitKeepsItsTimeZone` and `refusesToMergeTimeZones`.

@@ -17,14 +17,14 @@ import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.csv.CsvOptions;
-import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.InputPath;
 import dev.fdrepair.formats.io.TableFile;
 import dev.fdrepair.formats.io.TableLayouts;
-import dev.fdrepair.formats.parquet.ArrowSchemas;
+import dev.fdrepair.formats.parquet.NestedTypes;
 import dev.fdrepair.formats.parquet.ParquetColumnTypes;
 import dev.fdrepair.formats.parquet.ParquetFile;
 import dev.fdrepair.formats.proto.FileListing;
+import dev.fdrepair.formats.proto.NestedProperty;
 import dev.fdrepair.formats.proto.ReadReport;
 import dev.fdrepair.formats.proto.StoredTypes;
 import java.nio.file.Path;
@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -314,21 +315,26 @@ public final class InputFiles implements RowSource {
   private List<ParquetColumnTypes> collectParquetTypes(boolean includesArrowFields) {
     ListMultimap<Integer, Type> typesByColumn = ArrayListMultimap.create();
     ListMultimap<Integer, Field> arrowFieldsByColumn = ArrayListMultimap.create();
+    ListMultimap<Integer, NestedProperty> propertiesByColumn = ArrayListMultimap.create();
     for (int index = 0; index < files.size(); index++) {
       if (files.get(index) instanceof ParquetFile file) {
         for (int field = 0; field < file.getColumnNames().size(); field++) {
           int column = getColumnMapping(index).get(field);
           typesByColumn.put(column, file.getType(field));
-          if (includesArrowFields && file.canHaveDurations(field)) {
-            file.findArrowField(field).ifPresent(arrowFieldsByColumn.get(column)::add);
-          }
+          Optional<Field> arrowField =
+              includesArrowFields && file.canHaveDurations(field)
+                  ? file.findArrowField(field)
+                  : Optional.empty();
+          arrowField.ifPresent(arrowFieldsByColumn.get(column)::add);
+          propertiesByColumn.putAll(
+              column, NestedTypes.listProperties(file.getPath(), file.getType(field), arrowField));
         }
       }
     }
     return getColumnMapping(0).stream()
         .map(column ->
             ParquetColumnTypes.of(typesByColumn.get(column))
-                .withArrowFields(arrowFieldsByColumn.get(column)))
+                .withProperties(arrowFieldsByColumn.get(column), propertiesByColumn.get(column)))
         .toList();
   }
 
@@ -341,12 +347,8 @@ public final class InputFiles implements RowSource {
       columnTypes.set(column, columnTypes.get(column).withStoredTypes(otherTypes.get(column)));
     }
     for (int column = 0; column < columnTypes.size(); column++) {
-      if (ArrowSchemas.hasConflictingUnits(columnTypes.get(column).nestedDurationUnits())) {
-        throw FileErrors.createError(
-            describeHeader(),
-            "the files differ in the units of the durations inside the column \"%s\"; write them with one unit"
-                .formatted(getColumnNames().get(column)));
-      }
+      NestedTypes.checkAgreement(
+          getColumnNames().get(column), columnTypes.get(column).nestedProperties());
     }
     for (int index = 0; index < files.size(); index++) {
       if (files.get(index) instanceof ParquetFile file) {

@@ -70,6 +70,15 @@ public final class ParquetRewrite implements FileFormat {
       return file.getDurationFactor(fieldIndexes.get(column));
     }
 
+    List<String> listTimeZones(int column) {
+      return findArrowField(column).map(ArrowSchemas::listTimeZones).orElse(List.of());
+    }
+
+    Optional<Field> findArrowField(int column) {
+      int field = fieldIndexes.get(column);
+      return field < 0 ? Optional.empty() : file.findArrowField(field);
+    }
+
     /** Returns the column's Arrow field, if the file stores the column as {@code parquetType}. */
     Optional<Field> findArrowField(int column, Type parquetType) {
       int field = fieldIndexes.get(column);
@@ -119,6 +128,7 @@ public final class ParquetRewrite implements FileFormat {
                 ? ParquetColumnTypes.toNullable(first.getType(column), name)
                 : first.getColumnTypes(column).getCommonType(name);
         encodedTypes.put(column, type);
+        checkStaysNested(input, columns.get(column), type);
         readCategories(column, type);
         if (!type.isPrimitive()
             && sources.stream()
@@ -128,6 +138,28 @@ public final class ParquetRewrite implements FileFormat {
                   nestedArrowFields.put(outputColumn, ArrowSchemas.toNullable(field, name)));
         }
       }
+    }
+  }
+
+  /** Throws INVALID_INPUT if only nested types would be merged into the string {@code type}. */
+  private static void checkStaysNested(InputFiles input, int inputColumn, Type type) {
+    Map<Type, Path> filesByType = new LinkedHashMap<>();
+    for (int index = 0; index < input.getFiles().size(); index++) {
+      int field = input.getColumnMapping(index).indexOf(inputColumn);
+      if (input.getFiles().get(index) instanceof ParquetFile file
+          && field < file.getColumnNames().size()
+          && !ParquetColumnTypes.isUntyped(file.getType(field))) {
+        filesByType.putIfAbsent(
+            ParquetColumnTypes.toNullable(file.getType(field), type.getName()), file.getPath());
+      }
+    }
+    if (type.isPrimitive()
+        && filesByType.size() > 1
+        && filesByType.keySet().stream().noneMatch(Type::isPrimitive)) {
+      throw FileErrors.createError(
+          Iterables.get(filesByType.values(), 1),
+          "the nested type of the column \"%s\" differs from that in %s, and no file has a type for all values; write CSV, or give the files one type"
+              .formatted(type.getName(), Iterables.get(filesByType.values(), 0)));
     }
   }
 
@@ -273,6 +305,7 @@ public final class ParquetRewrite implements FileFormat {
     boolean keepsArrowSchema =
         retypedColumns.isEmpty()
             && categoriesByColumn.isEmpty()
+            && encodedTypes.keySet().stream().allMatch(this::hasStoredUnits)
             && fields.equals(first.footer.fields())
             && ParquetFile.haveSameArrowSchema(Lists.transform(sources, Source::file));
     if (!keepsArrowSchema) {
@@ -285,6 +318,11 @@ public final class ParquetRewrite implements FileFormat {
     return footer;
   }
 
+  private boolean hasStoredUnits(int column) {
+    return sources.getFirst().findArrowField(column).stream()
+        .allMatch(field -> field.equals(ArrowSchemas.toStoredUnits(field)));
+  }
+
   /** Returns the Arrow field that describes the output's {@code column}. */
   private Optional<Field> findArrowField(int column) {
     if (sources.stream().noneMatch(source -> source.file.findArrowSchema().isPresent())) {
@@ -293,21 +331,50 @@ public final class ParquetRewrite implements FileFormat {
     ParquetFile firstFile = sources.getFirst().file;
     Type encodedType = encodedTypes.get(column);
     Type type = encodedType == null ? firstFile.getType(column) : encodedType;
+    List<Source> typedSources =
+        sources.stream().filter(source -> source.findArrowField(column, type).isPresent()).toList();
     List<Field> fields =
         ArrowSchemas.removePartialEnums(
-            sources.stream()
-                .flatMap(source -> source.findArrowField(column, type).stream())
-                .toList());
-    if (fields.stream().map(ArrowSchemas::describeMeaning).distinct().count() > 1) {
-      throw FileErrors.createError(
-          firstFile.getPath(),
-          "the files differ in the durations, categories or Arrow type of the column \"%s\"; write a directory instead"
-              .formatted(type.getName()));
-    }
+            Lists.transform(typedSources, source -> source.findArrowField(column).orElseThrow()));
+    checkAgreement(
+        typedSources,
+        Lists.transform(fields, ArrowSchemas::describeMeaning),
+        "durations, categories or Arrow type",
+        type);
+    List<Source> zonedSources =
+        sources.stream().filter(source -> !source.listTimeZones(column).isEmpty()).toList();
+    checkAgreement(
+        zonedSources,
+        Lists.transform(
+            zonedSources,
+            source ->
+                Lists.transform(source.listTimeZones(column), ArrowSchemas::normalizeTimeZone)),
+        "time zone",
+        type);
+    List<String> zones =
+        zonedSources.isEmpty() ? List.of() : zonedSources.getFirst().listTimeZones(column);
     return ArrowSchemas.findFinestField(fields)
         .map(field -> encodedType == null ? field : toEncodedField(field, column, type.getName()))
         .or(() -> ArrowSchemas.convertCommonType(type))
-        .or(() -> Optional.ofNullable(nestedArrowFields.get(column)));
+        .or(() -> Optional.ofNullable(nestedArrowFields.get(column)))
+        .map(field -> ArrowSchemas.replaceTimeZones(field, zones.iterator()))
+        .map(field ->
+            encodedType == null && fields.stream().distinct().count() == 1
+                ? field
+                : ArrowSchemas.toStoredUnits(field));
+  }
+
+  /** Throws INVALID_INPUT unless {@code values}, one for each of {@code sources}, are equal. */
+  private static void checkAgreement(
+      List<Source> sources, List<?> values, String propertyName, Type type) {
+    for (int index = 1; index < values.size(); index++) {
+      if (!values.get(index).equals(values.getFirst())) {
+        throw FileErrors.createError(
+            sources.get(index).file.getPath(),
+            "this file and %s differ in the %s of the column \"%s\"; write a directory instead"
+                .formatted(sources.getFirst().file.getPath(), propertyName, type.getName()));
+      }
+    }
   }
 
   /** An encoded duration has the finest unit of the whole input, not only that of the sources. */

@@ -2,17 +2,18 @@ package dev.fdrepair.formats.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.fdrepair.formats.io.FileErrors;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -20,8 +21,10 @@ import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
@@ -39,8 +42,7 @@ public final class ArrowSchemas {
 
   static List<Field> parseFields(Path file, String encodedSchema) {
     try {
-      return Schema.deserializeMessage(ByteBuffer.wrap(Base64.getDecoder().decode(encodedSchema)))
-          .getFields();
+      return ArrowFields.decodeFields(Base64.getDecoder().decode(encodedSchema));
     } catch (RuntimeException _) {
       throw FileErrors.createError(file, "the metadata " + METADATA_KEY + " cannot be read");
     }
@@ -102,31 +104,59 @@ public final class ArrowSchemas {
     return metadataKey.startsWith("_PL_ENUM");
   }
 
-  /**
-   * Returns "PATH UNIT" for each duration inside {@code field}. A path has positions for the
-   * children of lists and maps, whose names depend on the writer.
-   */
-  static List<String> formatNestedDurationUnits(Field field) {
-    List<String> units = new ArrayList<>();
-    for (int index = 0; index < field.getChildren().size(); index++) {
-      Field child = field.getChildren().get(index);
-      String path =
-          "/"
-              + (field.getType() instanceof ArrowType.Struct
-                  ? child.getName()
-                  : Integer.toString(index));
-      if (child.getType() instanceof ArrowType.Duration duration) {
-        units.add(path + " " + duration.getUnit());
-      }
-      formatNestedDurationUnits(child).forEach(unit -> units.add(path + unit));
-    }
-    return units;
+  /** Returns the time zones of the timestamps in {@code field}, in schema order. */
+  public static List<String> listTimeZones(Field field) {
+    return field.getType() instanceof ArrowType.Timestamp timestamp
+            && timestamp.getTimezone() != null
+        ? List.of(timestamp.getTimezone())
+        : field.getChildren().stream().flatMap(child -> listTimeZones(child).stream()).toList();
   }
 
-  /** Whether {@code units}, from {@link #formatNestedDurationUnits}, has two for one path. */
-  public static boolean hasConflictingUnits(Set<String> units) {
-    return units.stream().map(unit -> unit.substring(0, unit.lastIndexOf(' '))).distinct().count()
-        < units.size();
+  /** Returns one name for the equivalent zones, such as "UTC" and "+00:00". */
+  public static String normalizeTimeZone(String zone) {
+    try {
+      return ZoneId.of(zone).normalized().getId();
+    } catch (DateTimeException _) {
+      return zone;
+    }
+  }
+
+  /**
+   * Returns {@code field} with milliseconds for its times and timestamps in seconds. Parquet stores
+   * those as milliseconds, so a merged or rewritten column can have a fraction.
+   */
+  public static Field toStoredUnits(Field field) {
+    ArrowType type =
+        switch (requireNonNull(field.getType())) {
+          case ArrowType.Timestamp timestamp when timestamp.getUnit() == TimeUnit.SECOND ->
+              new ArrowType.Timestamp(TimeUnit.MILLISECOND, timestamp.getTimezone());
+          case ArrowType.Time time when time.getUnit() == TimeUnit.SECOND ->
+              new ArrowType.Time(TimeUnit.MILLISECOND, time.getBitWidth());
+          case ArrowType other -> other;
+        };
+    return replaceType(
+        field, type, Lists.transform(field.getChildren(), ArrowSchemas::toStoredUnits));
+  }
+
+  /** Returns {@code field} with the next of {@code zones} in each timestamp that has a zone. */
+  public static Field replaceTimeZones(Field field, Iterator<String> zones) {
+    ArrowType type =
+        field.getType() instanceof ArrowType.Timestamp timestamp
+                && timestamp.getTimezone() != null
+                && zones.hasNext()
+            ? new ArrowType.Timestamp(timestamp.getUnit(), zones.next())
+            : field.getType();
+    return replaceType(
+        field,
+        type,
+        field.getChildren().stream().map(child -> replaceTimeZones(child, zones)).toList());
+  }
+
+  private static Field replaceType(Field field, ArrowType type, List<Field> children) {
+    return new Field(
+        field.getName(),
+        new FieldType(field.isNullable(), type, field.getDictionary(), field.getMetadata()),
+        children);
   }
 
   public static boolean isOrdered(Field field) {
@@ -196,8 +226,11 @@ public final class ArrowSchemas {
                   decimal.getPrecision() <= MAX_DECIMAL128_PRECISION ? 128 : 256);
           case TimestampLogicalTypeAnnotation timestamp ->
               new ArrowType.Timestamp(
-                  TimeUnit.valueOf(timestamp.getUnit().name().replaceFirst("S$", "SECOND")),
-                  timestamp.isAdjustedToUTC() ? "UTC" : null);
+                  convertUnit(timestamp.getUnit()), timestamp.isAdjustedToUTC() ? "UTC" : null);
+          case TimeLogicalTypeAnnotation time ->
+              new ArrowType.Time(
+                  convertUnit(time.getUnit()),
+                  physicalType == PrimitiveTypeName.INT32 ? Integer.SIZE : Long.SIZE);
           case null ->
               switch (physicalType) {
                 case INT64 -> new ArrowType.Int(Long.SIZE, true);
@@ -207,6 +240,10 @@ public final class ArrowSchemas {
           default -> null;
         };
     return Optional.ofNullable(arrowType).map(known -> Field.nullable(type.getName(), known));
+  }
+
+  private static TimeUnit convertUnit(LogicalTypeAnnotation.TimeUnit unit) {
+    return TimeUnit.valueOf(unit.name().replaceFirst("S$", "SECOND"));
   }
 
   private static int getUnitExponent(Field field) {

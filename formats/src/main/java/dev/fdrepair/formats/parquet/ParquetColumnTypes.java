@@ -10,11 +10,12 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.formats.proto.NestedProperty;
 import dev.fdrepair.formats.proto.StoredTypes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -26,8 +27,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -36,6 +35,7 @@ import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -55,14 +55,14 @@ import org.apache.parquet.schema.Types;
  *     duration
  * @param widensFloats whether a float among other numeric types has the text of the equal double
  * @param leaves the types of each primitive field of a nested column, by {@link #formatLeafPath}
- * @param nestedDurationUnits the distinct results of {@link ArrowSchemas#formatNestedDurationUnits}
+ * @param nestedProperties the distinct results of {@link NestedTypes#listProperties}
  */
 public record ParquetColumnTypes(
     List<Type> types,
     Optional<Integer> durationExponent,
     boolean widensFloats,
     Map<String, ParquetColumnTypes> leaves,
-    Set<String> nestedDurationUnits) {
+    List<NestedProperty> nestedProperties) {
   private static final String NAME = "column";
   private static final int INT64_DIGITS = 20;
   private static final int MAX_PLAIN_SCALE = 1_000;
@@ -86,7 +86,7 @@ public record ParquetColumnTypes(
         Optional.empty(),
         false,
         Maps.toMap(leafTypes.keySet(), path -> of(leafTypes.get(path))),
-        Set.of());
+        List.of());
   }
 
   ParquetColumnTypes withWidenedFloats() {
@@ -95,7 +95,7 @@ public record ParquetColumnTypes(
         durationExponent,
         true,
         Map.copyOf(Maps.transformValues(leaves, ParquetColumnTypes::withWidenedFloats)),
-        nestedDurationUnits);
+        nestedProperties);
   }
 
   /** Returns the types of {@code leaf}, which are these unless the column is nested. */
@@ -103,8 +103,8 @@ public record ParquetColumnTypes(
     return leaves.getOrDefault(formatLeafPath(leaf), this);
   }
 
-  /** Adds the units that the column has in the files' Arrow schemas. */
-  public ParquetColumnTypes withArrowFields(List<Field> fields) {
+  /** Adds the column's {@code fields} in the files' Arrow schemas, and its {@code properties}. */
+  public ParquetColumnTypes withProperties(List<Field> fields, List<NestedProperty> properties) {
     return new ParquetColumnTypes(
         types,
         fields.stream()
@@ -112,9 +112,7 @@ public record ParquetColumnTypes(
             .max(Integer::compare),
         widensFloats,
         leaves,
-        fields.stream()
-            .flatMap(field -> ArrowSchemas.formatNestedDurationUnits(field).stream())
-            .collect(Collectors.toSet()));
+        NestedTypes.removeDuplicates(properties));
   }
 
   /** Adds the types that the column has on other nodes. */
@@ -135,8 +133,8 @@ public record ParquetColumnTypes(
             : durationExponent,
         widensFloats,
         allLeaves,
-        Set.copyOf(
-            Sets.union(nestedDurationUnits, Set.copyOf(other.getNestedDurationUnitsList()))));
+        NestedTypes.removeDuplicates(
+            Iterables.concat(nestedProperties, other.getNestedPropertiesList())));
   }
 
   /** Returns the types that {@link #createCodec} depends on. */
@@ -144,7 +142,7 @@ public record ParquetColumnTypes(
     StoredTypes.Builder message =
         StoredTypes.newBuilder()
             .putAllLeaves(Maps.transformValues(leaves, ParquetColumnTypes::toMessage))
-            .addAllNestedDurationUnits(nestedDurationUnits);
+            .addAllNestedProperties(nestedProperties);
     types.stream()
         .filter(type -> isNumber(type) || type.equals(STRING) || isUtcTimestamp(type))
         .forEach(type -> message.addTypes(type.toString()));
@@ -217,6 +215,12 @@ public record ParquetColumnTypes(
     }
     if (types.stream().allMatch(ParquetColumnTypes::isNumber)) {
       return getCommonNumberType(name);
+    }
+    List<TimeLogicalTypeAnnotation> times = listAnnotations(TimeLogicalTypeAnnotation.class);
+    if (times.size() == types.size()) {
+      TimeLogicalTypeAnnotation finest =
+          Collections.max(times, Comparator.comparing(TimeLogicalTypeAnnotation::getUnit));
+      return toNullable(types.get(times.indexOf(finest)), name);
     }
     List<TimestampLogicalTypeAnnotation> timestamps =
         listAnnotations(TimestampLogicalTypeAnnotation.class);

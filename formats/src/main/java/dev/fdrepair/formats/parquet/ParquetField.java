@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.io.api.RecordConsumer;
@@ -73,6 +75,28 @@ final class ParquetField {
 
   int getLeafCount() {
     return leafCount;
+  }
+
+  /** Passes the path and the JSON kind of each part of the field, unless it has only NULLs. */
+  void describeShape(String path, BiConsumer<String, String> consumer) {
+    String valuePath = path;
+    if (isRepeated()) {
+      consumer.accept(path, "a list");
+      valuePath += "[]";
+    }
+    if (isWrapper) {
+      children.getFirst().describeShape(valuePath, consumer);
+    } else if (codec == null) {
+      consumer.accept(
+          valuePath, "a struct of " + Lists.transform(children, child -> child.type.getName()));
+      for (ParquetField child : children) {
+        child.describeShape(valuePath + "." + child.type.getName(), consumer);
+      }
+    } else if (ParquetColumnTypes.hasPhysicalType(type, PrimitiveTypeName.BOOLEAN)) {
+      consumer.accept(valuePath, "a boolean");
+    } else if (!ParquetColumnTypes.isUntyped(type)) {
+      consumer.accept(valuePath, ParquetColumnTypes.isNumber(type) ? "a number" : "a string");
+    }
   }
 
   /** Consumes one row's values from the readers of this column's leaves. */

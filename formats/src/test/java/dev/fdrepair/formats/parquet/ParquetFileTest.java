@@ -2,12 +2,11 @@ package dev.fdrepair.formats.parquet;
 
 import static dev.fdrepair.formats.FileRows.createRow;
 import static dev.fdrepair.formats.FileRows.readRows;
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.FileFormats;
@@ -17,6 +16,7 @@ import dev.fdrepair.formats.ParquetRewrite;
 import dev.fdrepair.formats.TypedColumns;
 import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.io.FileFormat;
+import dev.fdrepair.formats.io.InputPath;
 import dev.fdrepair.formats.io.RowWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -423,7 +423,7 @@ class ParquetFileTest {
     }
 
     assertThatThrownBy(() -> readRows(directory))
-        .hasMessageContaining("durations inside the column \"v\"");
+        .hasMessageContainingAll("\"v.d\" is a duration", "/SECOND.parquet", "MILLISECOND.parquet");
   }
 
   @Test
@@ -433,7 +433,10 @@ class ParquetFileTest {
     Field time = Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC"));
     FieldType struct = FieldType.nullable(ArrowType.Struct.INSTANCE);
     writeArrowPart(
-        "a.parquet", "{d: 5::BIGINT} AS v", new Field("v", struct, List.of(seconds)), time);
+        "a.parquet",
+        "{d: 5::BIGINT, e: 6::BIGINT} AS v",
+        new Field("v", struct, List.of(seconds, millis)),
+        Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "+00:00")));
     writeArrowPart(
         "b.parquet",
         "{d: 5::BIGINT, e: 6::BIGINT} AS v",
@@ -519,15 +522,78 @@ class ParquetFileTest {
         .getBitWidth();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{x: 1, y: 2}|{y: 2, x: 1}",
+        "[{x: 1, y: 2}]|[{y: 2, x: 1}]",
+        "{x: 1}|{x: 1, y: NULL::INT}",
+        "{x: 1}|{X: 1}",
+        "[1]|['1']",
+        "{x: 1}|MAP {'x': 1}",
+        "{x: [1]}|{x: 1}"
+      })
+  void refusesNestedTypesThatGiveEqualValuesDifferentTexts(String first, String second)
+      throws SQLException, IOException {
+    writePart("a.parquet", first);
+    writePart("b.parquet", second);
+
+    assertThatThrownBy(() -> readRows(directory))
+        .hasMessageContainingAll("a.parquet", "b.parquet", "\"v");
+  }
+
   @Test
-  void equalStructsWithAnotherFieldOrderHaveOneText() throws SQLException, IOException {
-    Files.move(
-        writeWithDuckDb("SELECT {x: 1, y: 2} AS v", "snappy"), directory.resolve("a.parquet"));
-    writeWithDuckDb("SELECT {y: 2, x: 1} AS v", "snappy");
+  void refusesANestedTypeThatDiffersOnAnotherNode() throws SQLException, IOException {
+    var first = new InputFiles(List.of(writePart("a.parquet", "{x: 1, y: 2}")), CsvOptions.DEFAULT);
+    Path second = writePart("b.parquet", "{y: 2, x: 1}");
 
-    List<List<String>> rows = readRows(directory);
+    assertThatThrownBy(() ->
+            new InputFiles(
+                listener -> InputPath.listFiles(second, listener),
+                CsvOptions.DEFAULT,
+                first.createListing().getColumnTypesList()))
+        .hasMessageContainingAll("a.parquet", "b.parquet");
+  }
 
-    expectFailure("{\"y\":2,\"x\":1}", () -> assertThat(rows.get(2)).isEqualTo(rows.get(1)));
+  @Test
+  void refusesToMergeNestedTypesIntoJsonStrings() throws SQLException, IOException {
+    writePart("a.parquet", "{x: 1::BIGINT, y: 2::DOUBLE}");
+    writePart("b.parquet", "{x: 1::DOUBLE, y: 2::BIGINT}");
+
+    assertThatThrownBy(() -> rewriteFiles(directory, directory.resolve("output"), Set.of()))
+        .hasMessageContainingAll("a.parquet", "b.parquet", "nested type");
+  }
+
+  @Test
+  void refusesToMergeTimeZones() throws SQLException, IOException {
+    for (String zone : List.of("Japan", "UTC")) {
+      writeArrowPart(
+          zone + ".parquet",
+          "1 AS v",
+          Field.nullable("v", new ArrowType.Int(32, true)),
+          Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, zone)));
+    }
+
+    assertThatThrownBy(() -> rewriteFiles(directory, directory.resolve("output"), Set.of()))
+        .hasMessageContainingAll("Japan.parquet", "UTC.parquet", "time zone");
+  }
+
+  @Test
+  void mergesTimesIntoTheFinestUnit() {
+    MessageType types =
+        MessageTypeParser.parseMessageType(
+            "message m { optional int32 a (TIME(MILLIS,false)); optional int64 b (TIME(MICROS,false)); }");
+
+    assertThat(ParquetColumnTypes.of(types.getFields()).getCommonType("b"))
+        .isEqualTo(types.getType("b"));
+  }
+
+  @CanIgnoreReturnValue
+  private Path writePart(String name, String expression) throws SQLException, IOException {
+    return Files.move(
+        writeWithDuckDb("SELECT " + expression + " AS v", "snappy"), directory.resolve(name));
   }
 
   @Test
@@ -547,7 +613,7 @@ class ParquetFileTest {
 
     ArrowType.Timestamp type = rewriteTimestampsOfFirstPart(1);
 
-    expectFailure("but was: \"UTC\"", () -> assertThat(type.getTimezone()).isEqualTo("Asia/Tokyo"));
+    assertThat(type.getTimezone()).isEqualTo("Asia/Tokyo");
   }
 
   @Test
@@ -562,21 +628,19 @@ class ParquetFileTest {
 
     ArrowType.Timestamp type = rewriteTimestampsOfFirstPart(0);
 
-    expectFailure(
-        "but was: SECOND", () -> assertThat(type.getUnit()).isEqualTo(TimeUnit.MILLISECOND));
+    assertThat(type.getUnit()).isEqualTo(TimeUnit.MILLISECOND);
   }
 
-  @Test
-  void parsesAnArrowSchemaWithADecimal64() {
-    String schema =
-        ArrowSchemas.encodeSchema(
-            List.of(Field.nullable("v", new ArrowType.Decimal(9, 2, 64))), Map.of());
+  @ParameterizedTest
+  @ValueSource(ints = {32, 64})
+  void parsesAnArrowSchemaWithNarrowDecimals(int bitWidth) {
+    Field decimal = Field.nullable("d", new ArrowType.Decimal(9, 2, bitWidth));
+    List<Field> fields =
+        List.of(
+            decimal, new Field("v", FieldType.nullable(ArrowType.List.INSTANCE), List.of(decimal)));
 
-    expectFailure(
-        "ARROW:schema cannot be read",
-        () ->
-            assertThatCode(() -> ArrowSchemas.parseFields(directory, schema))
-                .doesNotThrowAnyException());
+    assertThat(ArrowSchemas.parseFields(directory, ArrowSchemas.encodeSchema(fields, Map.of())))
+        .isEqualTo(fields);
   }
 
   /** Returns the Arrow type that {@code column} has in the first file of an output directory. */
