@@ -1,4 +1,4 @@
-# Two literal quotes can merge the rows between them (partly open)
+# Two literal quotes can merge the rows between them
 
 **Found by** the tester of file loading.
 
@@ -27,3 +27,5 @@ both [refused addresses and exports](multiline-addresses-refused.md).
 **Test.** `InputFilesTest.literalQuotesAroundRowsNeedTheQuoteOption` and `literalQuotesAroundManyRowsAndAnIrregularOneNeedTheQuoteOption`;
 `FeedProcessTest.refusesLiteralQuotesAroundNumberedRows`. `literalQuotesInCsvMergeNoRows` and
 `literalQuotesBeforeNullInEscapedTsvMergeNoRows` are expected failures.
+
+**Superseded** by [one rule for ambiguous CSV](../design/ambiguous-csv.md).

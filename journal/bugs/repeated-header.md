@@ -16,3 +16,5 @@ file's byte order mark, as in concatenated spreadsheet files. The writer quotes 
 
 **Test.** `InputFilesTest.readsARowThatEqualsTheHeader`, `FeedProcessTest.skipsARepeatedHeaderOnlyAfterAByteOrderMark`,
 `CsvRoundTripTest.readsAWrittenRowThatEqualsTheByteOrderMarkAndTheHeader`.
+
+**Superseded** by [one rule for ambiguous CSV](../design/ambiguous-csv.md), which skips the header.

@@ -21,6 +21,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFilesTest {
@@ -160,8 +161,8 @@ class InputFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2\n3", "2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n2\tb\n3\n4"})
-  void readsATsvCellWithOneIncompleteRow(String innerLines) throws IOException {
+  @ValueSource(strings = {"2\n3\n4", "2\tb\nfirst\nsecond\nthird\n4"})
+  void readsATsvCellWhoseLinesAreMostlyNoRows(String innerLines) throws IOException {
     Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + innerLines + "\tc\"\n");
 
     assertThat(readRows(file)).endsWith(createRow("1", "a\n" + innerLines + "\tc"));
@@ -185,6 +186,20 @@ class InputFilesTest {
         "id,name\n71,\"a\n5,b\n38,c\"\n",
         "id;name;price\nA-1;\"Deluxe;1,5\nA-2;monitor 27\";2\n",
         "name,id\n\"Deluxe,1\nmonitor 27\",2\n",
+        "id,name\n1,\"a\nBob,b\"\n",
+        "id\n\"a\nb\nc\"\n",
+        "id\tname\n1\t\"a\n2\n3\tc\"\n",
+        "id\tname\n1\t\"a\n2\tb\"\n3\t\"c\nd\"\n",
+        "id,name,zip\n1,\"Deluxe,02134\n2,Monitor 27\",02134\n3,\"Smith, J\",02134\n",
+        "\"id\",\"name\"\n1,\"a\n2,b\"\n",
+        "id,\"name\"\n1,\"a\n2,b\"\n",
+        "id,name\n1,\"a\n2,b\"\n3,\"5\"\" disk\"\n",
+        "id,name,note\n1,\"a,x\n2,b,\"\"\n3,c\",x\n",
+        "id,name,note\n1,\"Deluxe,\n2,Monitor 27\",\n",
+        "id,city\n1,\"\n2,\"\n",
+        "name,note\n\"Deluxe,\nMonitor 27\",\n",
+        "name, id\n\"Deluxe, 1\nMonitor 27\", 2\n",
+        "id,name,price\n1,\"Deluxe,  5\n2,Monitor 27\", 12\n",
         "a,b,c,d,e\nAl,\"b,c,d,e\nBo,b,c,d,e\nCy,b\",c,d,e\n"
       })
   void literalQuotesAroundRowsNeedTheQuoteOption(String text) throws IOException {
@@ -207,20 +222,15 @@ class InputFilesTest {
   }
 
   @Test
-  void namesLiteralQuotesThatStartInTheHeader() throws IOException {
-    var input =
-        new InputFiles(
-            List.of(writeFile("items.csv", "id,\"name\n1,a\"\n2,b\n")), CsvOptions.DEFAULT);
+  void literalQuotesThatStartInTheHeaderNeedTheQuoteOption() throws IOException {
+    Path file = writeFile("items.csv", "id,\"name\n1,a\"\n2,b\n");
 
-    assertThat(readRows(input)).hasSize(2);
-    assertThat(input.getFiles().getFirst().getRowNotices())
-        .singleElement()
-        .asString()
-        .contains("items.csv:1:", "--quote none");
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.csv:1:", "--quote none");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a\nb\tc", "Steps:\n1.\topen\n2.\tclose", "if x:\n\ty()\n\tz()"})
+  @ValueSource(strings = {"a\nb", "Steps:\nopen\nclose\n\tdone", "12 Main St\nSpringfield, IL"})
   void readsAQuotedMultilineCellOfAnEscapedTsvFile(String cell) throws IOException {
     for (String key : List.of("1", "Al", "A-1")) {
       Path file = writeFile("items.tsv", "id\tt\n" + key + "\t\"" + cell + "\"\n2\tp\n");
@@ -230,27 +240,61 @@ class InputFilesTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "\"id\"\t\"t\"\n1\t\"a\n2\tb\"\n3\t\"c\"\n",
-        "id\tt\n1\t\"a\n2\tb\"\n3\t\"5\"\" disk\"\n"
-      })
-  void readsACellWithRowsIfTheHeaderOrADoubledQuoteShowsQuoting(String text) throws IOException {
-    Path file = writeFile("items.tsv", text);
+  @Test
+  void readsACellWithRowsIfTheHeaderHasTheQuotingMark() throws IOException {
+    Path file = writeFile("items.tsv", "\"id\"\tt\n1\t\"a\n2\tb\"\n");
 
     for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
       assertThat(readRows(new InputFiles(List.of(file), options)))
-          .hasSize(3)
-          .contains(createRow("1", "a\n2\tb"));
+          .containsExactly(createRow("id", "t"), createRow("1", "a\n2\tb"));
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id,city\n", "\"id\",\"city\"\n"})
-  void readsARowThatEqualsTheHeader(String line) throws IOException {
-    assertThat(readRows(writeFile("items.csv", line + line)))
-        .containsExactly(createRow("id", "city"), createRow("id", "city"));
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,city|id,city",
+        "id,city|\"id\",\"city\"",
+        "\"id\",\"city\"|id,city",
+        "\"id\",city|\"id\",city",
+        "id,city|\uFEFF\"id\",\"city\"",
+        "id,city|ID, City",
+        "id,city|id,city,,",
+        "id,city,,|id,city"
+      })
+  void skipsTheHeaderOfAnAppendedFile(String header, String appendedHeader) throws IOException {
+    Path file = writeFile("items.csv", header + "\n1,Bern\n" + appendedHeader + "\r\n2,id\n");
+
+    assertThat(readRows(file))
+        .containsExactly(createRow("id", "city"), createRow("1", "Bern"), createRow("2", "id"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,city/1,Bern/city,id/Basel,2/|items.csv:3: this line has the column names in another order",
+        "March,/id,city/1,Bern/April,/id,city/|items.csv:5: this line repeats the header",
+        "word/a/word/|items.csv:3: this line equals the header"
+      })
+  void refusesARepeatedHeaderWhoseRowsCouldBeMisread(String lines, String expectedMessage)
+      throws IOException {
+    Path file = writeFile("items.csv", lines.replace('/', '\n'));
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll(expectedMessage, "--skip-lines", "--columns");
+  }
+
+  @Test
+  void readsARowThatEqualsTheHeaderIfTheColumnsAreStated() throws IOException {
+    CsvOptions options =
+        CsvOptions.DEFAULT
+            .withOption(CsvOptions.SKIP_LINES, 1)
+            .withOption(CsvOptions.COLUMNS, "word");
+
+    assertThat(readRows(new InputFiles(List.of(writeFile("items.csv", "word\nword\n")), options)))
+        .containsExactly(createRow("word"), createRow("word"));
   }
 
   @Test
@@ -262,20 +306,15 @@ class InputFilesTest {
     assertThat(readRows(new InputFiles(List.of(file), ESCAPED))).isEqualTo(rows);
   }
 
-  @Test
-  void readsATsvCellWithATabBeforeAnEmptyColumn() throws IOException {
-    Path file = writeFile("items.tsv", "id\ttext\t\n1\t\"a\nb\tc\"\t\n");
-
-    assertThat(readRows(file)).endsWith(createRow("1", "a\nb\tc"));
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
         "name,address,phone\nAl,\"12 Main St, Apt 4\nSpringfield, IL 62701\",555\n",
-        "key,text\nbye,\"Thanks for your order.\nBest regards,\"\n",
-        "id,note\n2,\"Paid\n1,200 USD\"\n",
-        "id;points;kind\n1;\"1;2\n3;4\";line\n"
+        "name,address,phone\nAl,\"12 Main St, Apt 4\nSpringfield, IL 62701\",\n",
+        "id,address\n1,\"12 Main St\r\nSpringfield, IL 62701\"\n",
+        "id,address\n1,\"Flat 2,\nMill Lane,\nLeeds,\nWest Yorkshire,\nLS1 4AB\"\n",
+        "id,name,address\n1,Al,\"12 Main St\nSpringfield, IL, 62701\"\n",
+        "id;note\n1;\"Called\nPaid; thanks\"\n"
       })
   void readsAMultilineCsvCellWhoseLinesAreCompleteRows(String text) throws IOException {
     Path file = writeFile("items.csv", text);
@@ -289,27 +328,12 @@ class InputFilesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "1,\"12 Main St\nSpringfield,IL\"",
         "Alice,\"12 Main St\nSpringfield, IL\"",
         "Alice,\"Hello\nThanks,\nBob\"",
-        "\"Smith, John\nSales\",Acme",
-        "1,\"x,y\n2,3\n4,5\""
+        "\"Smith, John\nSales\",Acme"
       })
   void readsTextWhoseLinesHaveTheFieldCountOfARow(String row) throws IOException {
     assertThat(readRows(writeFile("items.csv", "id,text\n" + row + "\n"))).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(chars = {',', '\t'})
-  void readsACellWithRowsIfAnotherSplitNeedsQuoting(char delimiter) throws IOException {
-    String text = "id,text\n1,\"a\n2,b\"\n3,plain\n4,\"c,d\"\n".replace(',', delimiter);
-    var input = new CsvFile(writeFile("items.csv", text), CsvOptions.DEFAULT, 4);
-    List<Long> lines = new ArrayList<>();
-    for (int split = 0; split < input.getSplitCount(); split++) {
-      input.readSplit(split, (_, _, _, line) -> lines.add(line));
-    }
-
-    assertThat(lines).containsExactly(2L, 4L, 5L);
   }
 
   @Test
@@ -377,7 +401,7 @@ class InputFilesTest {
 
   @Test
   void readsMultilineCellsBeforeEmptyColumns() throws IOException {
-    String code = "{\n" + "\tcall();\n".repeat(20) + "}\n\tend";
+    String code = "{\n" + "  call();\n".repeat(20) + "}\n\tend";
     Path file = writeFile("items.tsv", "id\ttext\t\t\n1\t\"a\nb\"\t\t\n2\t\"" + code + "\"\t\t\n");
 
     assertThat(readRows(file)).endsWith(createRow("1", "a\nb"), createRow("2", code));

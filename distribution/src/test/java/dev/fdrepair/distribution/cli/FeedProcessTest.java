@@ -1,6 +1,5 @@
 package dev.fdrepair.distribution.cli;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -213,15 +212,14 @@ class FeedProcessTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", " --on-nodes"})
-  void skipsARepeatedHeaderOnlyAfterAByteOrderMark(String option) throws IOException {
+  void skipsARepeatedHeader(String option) throws IOException {
     CLUSTER.writeFile(
         "joined.csv", "\uFEFFid,city\n1,Bern\nid,city\n2,Basel\n\uFEFF\"id\",\"city\"\n");
 
     assertThat(
             CLUSTER.runCommand(0, "load " + table + " DIR/joined.csv --key id" + option).stderr())
-        .contains("joined.csv:3: this row equals the header", "joined.csv:5: skipped");
-    assertThat(CLUSTER.readOutput("export " + table))
-        .containsExactly("1,Bern", "2,Basel", "id,city");
+        .contains("joined.csv:3: skipped");
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Bern", "2,Basel");
   }
 
   @ParameterizedTest
@@ -408,34 +406,6 @@ class FeedProcessTest {
 
     assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv").stderr())
         .contains("feed.csv:2", "'101.10'");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id,name\n1,\"a\nBob,b\"\n",
-        "id\n\"a\nb\nc\"\n",
-        "id\tname\n1\t\"a\n2\n3\tc\"\n",
-        "id\tname\n1\t\"a\n2\tb\"\n3\t\"c\nd\"\n"
-      })
-  void literalQuotesInCsvMergeNoRows(String text) throws IOException {
-    expectMergedRows(text, "");
-  }
-
-  @Test
-  void literalQuotesBeforeNullInEscapedTsvMergeNoRows() throws IOException {
-    expectMergedRows("id\tname\n\"a\t1\nb\t2\nc\"\t\n", " --escape \\");
-  }
-
-  private void expectMergedRows(String text, String options) throws IOException {
-    CLUSTER.writeFile("feed.csv", text);
-    String command = "load " + table + " DIR/feed.csv --key id" + options;
-
-    assertThat(CLUSTER.runCommand(0, command).stderr()).contains("feed.csv:2:", "--quote none");
-    long rowCount = CLUSTER.runJson(command).get("rows").asLong();
-    expectFailure(
-        "loaded row count",
-        () -> assertThat(rowCount).as("loaded row count").isEqualTo(text.lines().count() - 1));
   }
 
   @ParameterizedTest

@@ -3,6 +3,8 @@ package dev.fdrepair.formats.csv;
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,14 @@ public record CsvDialect(
     } else {
       output.append(removeMarks(cell));
     }
+  }
+
+  /** Returns the indexes of the {@code names} that are not empty and are valid without quotes. */
+  List<Integer> findPlainNames(List<String> names) {
+    return IntStream.range(0, names.size())
+        .filter(index -> !names.get(index).isEmpty() && !hasSpecialCharacter(names.get(index)))
+        .boxed()
+        .toList();
   }
 
   public String removeMarks(String cell) {

@@ -158,14 +158,9 @@ final class CsvEscapeReader extends Reader {
       previousCharacter = character;
     }
     UnquotedLines lines = findings.getCurrentRecord();
-    if (character == dialect.quote() && (followsEscape || state == State.AFTER_QUOTE)) {
-      lines.addEscapedQuote();
-      return;
-    }
     if (followsEscape && dialect.isSpecial(character)) {
-      return;
-    }
-    if (state == State.QUOTED || !(isLineBreak || character == dialect.delimiter())) {
+      lines.addLiteral();
+    } else if (state == State.QUOTED || !(isLineBreak || character == dialect.delimiter())) {
       lines.addCharacter(character);
     } else if (isLineBreak) {
       startRecord();

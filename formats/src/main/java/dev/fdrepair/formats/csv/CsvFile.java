@@ -1,6 +1,5 @@
 package dev.fdrepair.formats.csv;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.RowSink;
@@ -11,10 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 public final class CsvFile implements TableFile {
@@ -31,12 +27,8 @@ public final class CsvFile implements TableFile {
   private final CsvHeader header;
   private final int firstFieldIndex;
   private final List<String> columnNames;
-  private final LongAccumulator firstRepeatedHeaderLine =
-      new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstSkippedHeaderLine =
       new LongAccumulator(Math::min, Long.MAX_VALUE);
-  private final LongAccumulator firstAmbiguousLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
-  private final Supplier<Boolean> usesQuoting = Suppliers.memoize(this::detectQuoting);
 
   public CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -77,65 +69,13 @@ public final class CsvFile implements TableFile {
 
   @Override
   public void readSplit(int split, RowSink sink) {
-    var firstMergedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
-    visitRows(
-        splitter.findRange(split),
-        row -> {
-          UnquotedLines.Ambiguity ambiguity = row.consumeAmbiguity();
-          if (ambiguity == UnquotedLines.Ambiguity.LIKELY_ROWS) {
-            firstMergedLine.accumulate(row.getLine());
-          }
-          if (ambiguity.hasSeveralRows()) {
-            firstAmbiguousLine.accumulate(row.getLine());
-          }
-          checkFields(row);
-          if (row.isHeader()) {
-            firstSkippedHeaderLine.accumulate(row.getLine());
-            return true;
-          }
-          if (row.equalsHeader()) {
-            firstRepeatedHeaderLine.accumulate(row.getLine());
-          }
-          row.buildRecord().emitRow(sink, row.getLine());
-          return true;
-        });
-    if (firstMergedLine.get() != Long.MAX_VALUE
-        && !hasQuoteOption()
-        && !header.hasQuotedName()
-        && !usesQuoting.get()) {
-      throw FileErrors.createError(
-          input.describeLine(firstMergedLine.get()),
-          "a quoted field spans several lines that are also complete rows"
-              + QUOTE_HINT
-              + ", and otherwise --quote '\"'");
-    }
-  }
-
-  private boolean hasQuoteOption() {
-    return input.options().hasOption(CsvOptions.QUOTE);
-  }
-
-  /** Reads the file up to the first row that a writer without quoting would not produce. */
-  private boolean detectQuoting() {
-    var hasQuoting = new AtomicBoolean();
-    visitRows(
-        new CsvRange(0, Long.MAX_VALUE, input.getSkippedLineCount()),
-        row -> {
-          hasQuoting.set(row.consumeAmbiguity().provesQuoting());
-          return !hasQuoting.get();
-        });
-    return hasQuoting.get();
-  }
-
-  /** Passes the rows that are not blank for as long as {@code visitor} returns true. */
-  private void visitRows(CsvRange range, Predicate<CsvRowHandler> visitor) {
+    CsvRange range = splitter.findRange(split);
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
             columnNames.size(),
             format.dialect(),
-            new HeaderFields(
-                header.isInFile() ? header.fields() : List.of(), input.hasByteOrderMark()),
+            new HeaderFields(header.isInFile() ? header.fields() : List.of()),
             range.precedingLineCount(),
             new UnquotedLines(
                 format.dialect(),
@@ -148,11 +88,10 @@ public final class CsvFile implements TableFile {
           handler,
           handler.getEscapedLines(),
           _ -> {
-            if (handler.getLine() > header.line()) {
-              return handler.isBlank() || visitor.test(handler);
-            }
-            if (handler.consumeAmbiguity().hasSeveralRows()) {
-              firstAmbiguousLine.accumulate(handler.getLine());
+            checkQuotes(handler);
+            if (handler.getLine() > header.line() && !handler.isBlank() && !skipHeader(handler)) {
+              checkFields(handler);
+              handler.buildRecord().emitRow(sink, handler.getLine());
             }
             return true;
           });
@@ -200,29 +139,51 @@ public final class CsvFile implements TableFile {
 
   @Override
   public List<String> getRowNotices() {
-    List<String> notices = new ArrayList<>();
-    addRowNotice(
-        firstSkippedHeaderLine,
-        "skipped this and any later repetition of the byte order mark and the header",
-        notices);
-    addRowNotice(
-        firstRepeatedHeaderLine,
-        "this row equals the header; it and any later one is read as data, so delete it if it is a header",
-        notices);
-    if (!hasQuoteOption()) {
-      addRowNotice(
-          firstAmbiguousLine,
-          "a quoted field spans lines that are also complete rows; this and any later one is read as one cell"
-              + QUOTE_HINT,
-          notices);
-    }
-    return notices;
+    long line = firstSkippedHeaderLine.get();
+    return line == Long.MAX_VALUE
+        ? List.of()
+        : List.of(
+            input.describeLine(line) + ": skipped this and any later repetition of the header");
   }
 
-  private void addRowNotice(LongAccumulator firstLine, String text, List<String> notices) {
-    if (firstLine.get() != Long.MAX_VALUE) {
-      notices.add(input.describeLine(firstLine.get()) + ": " + text);
+  private void checkQuotes(CsvRowHandler row) {
+    if (row.consumeAmbiguity()
+        && !header.hasQuotingMark()
+        && !input.options().hasOption(CsvOptions.QUOTE)) {
+      throw FileErrors.createError(
+          input.describeLine(row.getLine()),
+          "a quoted field spans several lines that are also complete rows"
+              + QUOTE_HINT
+              + ", and otherwise --quote '\"'");
     }
+  }
+
+  /**
+   * Returns whether {@code row} is the header of an appended file. Throws INVALID_INPUT if the rows
+   * around such a header could be misread.
+   */
+  private boolean skipHeader(CsvRowHandler row) {
+    HeaderFields.Match match = row.getHeaderMatch();
+    if (match == HeaderFields.Match.NONE
+        || (header.hasQuotingMark() && row.getQuotedFieldCount() < header.quotedFieldCount())) {
+      return false;
+    }
+    String cause;
+    if (match == HeaderFields.Match.OTHER_ORDER) {
+      cause = "this line has the column names in another order";
+    } else if (header.hasTitle() || input.getSkippedLineCount() > 0) {
+      cause = "this line repeats the header, so the lines above the header could repeat too";
+    } else if (header.fields().size() == 1) {
+      cause = "this line equals the header of the only column";
+    } else {
+      firstSkippedHeaderLine.accumulate(row.getLine());
+      return true;
+    }
+    throw FileErrors.createError(
+        input.describeLine(row.getLine()),
+        cause
+            + "; if files were concatenated, pass them separately, and if the line is data, pass"
+            + " --skip-lines %d and --columns".formatted(header.line()));
   }
 
   private void checkFields(CsvRowHandler row) {

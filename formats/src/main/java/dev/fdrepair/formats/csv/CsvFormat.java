@@ -91,7 +91,7 @@ public record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat heade
   @Override
   public RowWriter createWriter(Path file, List<String> columnNames) {
     try {
-      byte[] headerBytes = encodeHeader(columnNames, /* needsQuotes= */ false);
+      byte[] headerBytes = encodeHeader(columnNames, /* needsQuotingMark= */ false);
       var output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES);
       output.write(headerBytes);
       return new CsvRowWriter(
@@ -107,8 +107,8 @@ public record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat heade
   @Override
   public void mergeFiles(List<Path> parts, Path target, List<String> columnNames)
       throws IOException {
-    int headerLength = encodeHeader(columnNames, /* needsQuotes= */ false).length;
-    byte[] quotedHeader = encodeHeader(columnNames, /* needsQuotes= */ true);
+    int headerLength = encodeHeader(columnNames, /* needsQuotingMark= */ false).length;
+    byte[] quotedHeader = encodeHeader(columnNames, /* needsQuotingMark= */ true);
     Files.move(parts.getFirst(), target);
     for (Path part : parts.subList(1, parts.size())) {
       boolean hasQuotedHeader = startsWithBytes(part, quotedHeader);
@@ -119,13 +119,13 @@ public record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat heade
     }
   }
 
-  /** Rewrites {@code file} with a quoted name, which shows that its quotes are not literal. */
+  /** Rewrites {@code file} with the header that {@link CsvHeader#hasQuotingMark} describes. */
   private void quoteHeader(Path file, List<String> columnNames) throws IOException {
-    byte[] quotedHeader = encodeHeader(columnNames, /* needsQuotes= */ true);
+    byte[] quotedHeader = encodeHeader(columnNames, /* needsQuotingMark= */ true);
     if (!startsWithBytes(file, quotedHeader)) {
       Path original = Files.move(file, file.resolveSibling("." + UUID.randomUUID()));
       Files.write(file, quotedHeader);
-      moveRows(original, encodeHeader(columnNames, /* needsQuotes= */ false).length, file);
+      moveRows(original, encodeHeader(columnNames, /* needsQuotingMark= */ false).length, file);
     }
   }
 
@@ -153,7 +153,8 @@ public record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat heade
             isGzip ? new GZIPOutputStream(output, BUFFER_BYTES) : output, encoding.newEncoder()));
   }
 
-  private byte[] encodeHeader(List<String> columnNames, boolean needsQuotes) throws IOException {
+  private byte[] encodeHeader(List<String> columnNames, boolean needsQuotingMark)
+      throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (Writer text = createEncoder(bytes)) {
       if (header.hasByteOrderMark) {
@@ -165,51 +166,55 @@ public record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat heade
       if (header.hasColumnNames) {
         text.append(
                 String.join(
-                    String.valueOf(dialect.delimiter()), formatNames(columnNames, needsQuotes)))
+                    String.valueOf(dialect.delimiter()),
+                    formatNames(columnNames, needsQuotingMark)))
             .append('\n');
       }
     }
     return bytes.toByteArray();
   }
 
-  /** Returns the header that a reader of this format would skip among the rows. */
-  HeaderFields getHeaderFields(List<String> columnNames) {
-    if (!header.hasColumnNames) {
-      return new HeaderFields(List.of(), false);
-    }
-    return new HeaderFields(
-        Lists.transform(columnNames, name -> header.originalNames.getOrDefault(name, name)),
-        header.hasByteOrderMark);
+  /** Returns the fields of the header, or none if it is not written. */
+  List<String> getHeaderFields(List<String> columnNames) {
+    return header.hasColumnNames
+        ? Lists.transform(columnNames, name -> header.originalNames.getOrDefault(name, name))
+        : List.of();
   }
 
   /**
    * Quotes keep a name's surrounding spaces. Around the first name, they rule out other delimiters
-   * and a byte order mark. With {@code needsQuotes}, at least one name is quoted.
+   * and a byte order mark.
    */
-  private List<String> formatNames(List<String> columnNames, boolean needsQuotes) {
+  private List<String> formatNames(List<String> columnNames, boolean needsQuotingMark) {
     String allNames = String.join("", columnNames);
     boolean hasOtherDelimiter =
         header.originalNames.isEmpty()
             && CsvHeader.USUAL_DELIMITERS.stream()
                 .anyMatch(delimiter ->
                     delimiter != dialect.delimiter() && allNames.indexOf(delimiter) >= 0);
+    List<String> names = getHeaderFields(columnNames);
+    List<Integer> plainIndexes = dialect.findPlainNames(names);
+    int markedIndex =
+        needsQuotingMark
+                && !plainIndexes.isEmpty()
+                && plainIndexes.stream().map(names::get).noneMatch(CsvHeader::isPadded)
+            ? plainIndexes.getFirst()
+            : -1;
     List<String> fields = new ArrayList<>();
-    for (String name : columnNames) {
-      String text = header.originalNames.getOrDefault(name, name);
+    for (String text : names) {
       var field = new StringBuilder();
       if (!text.isEmpty()) {
         boolean isAmbiguousStart =
             hasOtherDelimiter
                 || (!header.hasByteOrderMark && text.charAt(0) == TextFiles.BYTE_ORDER_MARK);
         dialect.appendField(
-            text, !text.equals(text.strip()) || (isAmbiguousStart && fields.isEmpty()), field);
+            text,
+            CsvHeader.isPadded(text)
+                || fields.size() == markedIndex
+                || (isAmbiguousStart && fields.isEmpty()),
+            field);
       }
       fields.add(field.toString());
-    }
-    if (needsQuotes
-        && dialect.quote() == '"'
-        && fields.stream().noneMatch(field -> field.startsWith("\""))) {
-      fields.set(0, '"' + fields.getFirst() + '"');
     }
     return fields;
   }

@@ -25,7 +25,9 @@ import java.util.stream.IntStream;
  * @param line 0 if the file has no header and the names are those of {@code --columns}
  * @param fields the header's fields; the last ones may be empty. Surrounding spaces are kept only
  *     between the quotes of a header that also has an unquoted name
- * @param hasQuotedName whether a name is quoted, which shows that the file uses quoting
+ * @param hasTitle whether records that are not blank precede it
+ * @param hasQuotingMark whether it is quoted as {@link CsvFormat} does to declare that the file's
+ *     quotes are not literal, and that a row which equals the header with fewer quotes is data
  * @param notices the properties of the file whose effect the user may not expect
  * @param sampleRows the first records that follow
  */
@@ -33,7 +35,9 @@ record CsvHeader(
     char delimiter,
     long line,
     List<String> fields,
-    boolean hasQuotedName,
+    boolean hasTitle,
+    boolean hasQuotingMark,
+    int quotedFieldCount,
     List<String> notices,
     List<CsvRecord> sampleRows) {
   static final String UNNAMED_COLUMN_PREFIX = "column_";
@@ -161,7 +165,7 @@ record CsvHeader(
       if (!sample.isEmpty() && sample.getFirst().getFields().equals(names)) {
         notices.add("the first row equals the names; if it is a header, omit --columns");
       }
-      return Optional.of(new CsvHeader(delimiter, 0, names, false, notices, sample));
+      return Optional.of(new CsvHeader(delimiter, 0, names, false, false, 0, notices, sample));
     }
     if (sample.isEmpty()) {
       return Optional.empty();
@@ -195,7 +199,35 @@ record CsvHeader(
             .filter(row -> !row.getFields().equals(header.getFields()))
             .toList();
     return Optional.of(
-        new CsvHeader(delimiter, line, fields, !quotedIndexes.isEmpty(), notices, rows));
+        new CsvHeader(
+            delimiter,
+            line,
+            fields,
+            headerIndex > 0,
+            hasQuotingMark(
+                input.options().createDialect(delimiter), header.getFields(), quotedIndexes),
+            quotedIndexes.size(),
+            notices,
+            rows));
+  }
+
+  /**
+   * The mark is a pair of quotes around the first name that is valid without them, or around a
+   * padded one. Quotes around all names are no mark, because they say nothing about the rows.
+   */
+  private static boolean hasQuotingMark(
+      CsvDialect dialect, List<String> names, Set<Integer> quotedIndexes) {
+    List<Integer> plainIndexes = dialect.findPlainNames(names);
+    if (quotedIndexes.containsAll(plainIndexes)) {
+      return plainIndexes.size() <= 1;
+    }
+    return plainIndexes.stream()
+        .filter(quotedIndexes::contains)
+        .anyMatch(index -> index.equals(plainIndexes.getFirst()) || isPadded(names.get(index)));
+  }
+
+  static boolean isPadded(String name) {
+    return !name.equals(name.strip());
   }
 
   /** A title has one value. So has the header of a row index and one column. */

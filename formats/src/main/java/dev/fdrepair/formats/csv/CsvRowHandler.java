@@ -30,8 +30,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final @Nullable UnquotedLines unquotedLines;
   private final @Nullable EscapedLines escapedLines;
   private final HeaderFields header;
-  private boolean matchesHeader;
-  private boolean repeatsByteOrderMark;
+  private int quotedFieldCount;
   private long rowLength;
   private boolean hasLargeRowPermit;
   private boolean isBlank;
@@ -77,13 +76,12 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return isBlank;
   }
 
-  boolean equalsHeader() {
-    return matchesHeader && getFieldCount() == header.fields().size();
+  HeaderFields.Match getHeaderMatch() {
+    return header.getMatch();
   }
 
-  /** Whether the record is the header of an appended file, with its byte order mark. */
-  boolean isHeader() {
-    return repeatsByteOrderMark && equalsHeader();
+  int getQuotedFieldCount() {
+    return quotedFieldCount;
   }
 
   /** Whether a field after the last column is not empty. */
@@ -91,11 +89,11 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return hasExtraValue;
   }
 
-  /** Call it once for each record. */
-  UnquotedLines.Ambiguity consumeAmbiguity() {
+  /** Returns whether the record's quotes could be literal. Call it once for each record. */
+  boolean consumeAmbiguity() {
     return escapedLines != null
         ? escapedLines.removeAmbiguity(getStartingLineNumber())
-        : requireNonNull(unquotedLines).getAmbiguity();
+        : requireNonNull(unquotedLines).finishRecord();
   }
 
   @Override
@@ -106,7 +104,8 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     row.clear();
     rowLength = 0;
     isBlank = true;
-    matchesHeader = true;
+    header.clear();
+    quotedFieldCount = 0;
     hasExtraValue = false;
   }
 
@@ -120,13 +119,10 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       LARGE_ROW_PERMIT.acquireUninterruptibly();
       hasLargeRowPermit = true;
     }
-    if (matchesHeader) {
-      CharBuffer field = CharBuffer.wrap(buffer, offset, length);
-      matchesHeader = header.matchesField(index, field);
-      if (index == 0) {
-        repeatsByteOrderMark = !isQuoted && header.repeatsByteOrderMark(field);
-      }
+    if (header.isMatching()) {
+      header.addField(index, CharBuffer.wrap(buffer, offset, length));
     }
+    quotedFieldCount += isQuoted ? 1 : 0;
     if (isBlank) {
       isBlank =
           !isQuoted

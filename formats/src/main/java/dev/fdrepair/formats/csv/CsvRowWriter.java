@@ -24,19 +24,23 @@ final class CsvRowWriter implements RowWriter {
   private final StringBuilder line = new StringBuilder();
   private final int[] fieldEndOffsets;
   private final Runnable headerQuoter;
+  private final boolean canMarkHeader;
   private boolean hasAmbiguousRow;
 
   /** Null if the encoding has every character. */
   private final @Nullable Charset partialEncoding;
 
-  /** {@code headerQuoter} runs after closing {@code writer} if a row's quotes could be literal. */
+  /** {@code headerQuoter} runs after closing {@code writer} if a row needs the quoting mark. */
   CsvRowWriter(Writer writer, CsvFormat format, List<String> columnNames, Runnable headerQuoter) {
     this.headerQuoter = headerQuoter;
     this.writer = writer;
     this.columnNames = columnNames;
     fieldEndOffsets = new int[columnNames.size()];
     dialect = format.dialect();
-    header = format.getHeaderFields(columnNames);
+    header = new HeaderFields(format.getHeaderFields(columnNames));
+    canMarkHeader =
+        dialect.quote() != CsvOptions.NO_QUOTE
+            && !dialect.findPlainNames(format.getHeaderFields(columnNames)).isEmpty();
     blankCharacters = CharMatcher.whitespace().or(CharMatcher.is(dialect.delimiter()));
     partialEncoding = format.encoding().name().startsWith("UTF-") ? null : format.encoding();
   }
@@ -54,12 +58,12 @@ final class CsvRowWriter implements RowWriter {
   public void writeRow(List<@Nullable Value> cells) {
     boolean hasQuotes = dialect.quote() != CsvOptions.NO_QUOTE;
     formatRow(cells, _ -> false);
-    if (header.repeatsByteOrderMark(line) && equalsHeader(cells)) {
-      if (!hasQuotes) {
+    if (equalsHeader(cells)) {
+      if (!canMarkHeader) {
         throw createCellError(
-            cells, 0, "the row would be read as a repeated header; omit --quote none");
+            cells, 0, "the row would be read as a repeated header; delete it, or write Parquet");
       }
-      formatRow(cells, column -> column == 0);
+      hasAmbiguousRow = true;
     }
     hasAmbiguousRow = hasAmbiguousRow || couldBeSeveralRows();
     if (blankCharacters.matchesAllOf(line) && cells.stream().anyMatch(Objects::nonNull)) {
@@ -95,16 +99,15 @@ final class CsvRowWriter implements RowWriter {
       }
       offset = endOffset + 1;
     }
-    return lines.getAmbiguity() == UnquotedLines.Ambiguity.LIKELY_ROWS;
+    return lines.finishRecord();
   }
 
   private boolean equalsHeader(List<@Nullable Value> cells) {
-    for (int column = 0; column < cells.size(); column++) {
-      if (!header.matchesField(column, Objects.toString(cells.get(column), dialect.nullValue()))) {
-        return false;
-      }
+    header.clear();
+    for (int column = 0; column < cells.size() && header.isMatching(); column++) {
+      header.addField(column, Objects.toString(cells.get(column), dialect.getNullText()));
     }
-    return true;
+    return header.getMatch() != HeaderFields.Match.NONE;
   }
 
   /** Sets {@code line}. The cells of {@code quotedColumns} are quoted even without need. */

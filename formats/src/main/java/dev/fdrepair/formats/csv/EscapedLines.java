@@ -1,10 +1,9 @@
 package dev.fdrepair.formats.csv;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * What the translated text of {@link CsvEscapeReader} cannot show about its lines. The translation
@@ -12,7 +11,7 @@ import java.util.Queue;
  */
 final class EscapedLines {
   private final UnquotedLines currentRecord;
-  private final Map<Long, UnquotedLines.Ambiguity> ambiguitiesByLine = new HashMap<>();
+  private final Set<Long> ambiguousLines = new HashSet<>();
   private final Queue<Long> addedLines = new ArrayDeque<>();
   private long addedLineCount;
 
@@ -26,17 +25,16 @@ final class EscapedLines {
   }
 
   void endRecord(long firstLine) {
-    UnquotedLines.Ambiguity ambiguity = currentRecord.getAmbiguity();
-    if (ambiguity != UnquotedLines.Ambiguity.NONE) {
-      ambiguitiesByLine.put(firstLine, ambiguity);
+    if (currentRecord.finishRecord()) {
+      ambiguousLines.add(firstLine);
     }
     currentRecord.clear();
     currentRecord.startField();
   }
 
-  UnquotedLines.Ambiguity removeAmbiguity(long firstLine) {
-    return Objects.requireNonNullElse(
-        ambiguitiesByLine.remove(firstLine), UnquotedLines.Ambiguity.NONE);
+  /** Returns whether the record at {@code firstLine} is ambiguous. */
+  boolean removeAmbiguity(long firstLine) {
+    return ambiguousLines.remove(firstLine);
   }
 
   /** Notes that the translation has added {@code line} by putting a quote between CR and LF. */

@@ -3,171 +3,127 @@ package dev.fdrepair.formats.csv;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Range;
 
-/** Reads the lines of one CSV record as if its double quotes were ordinary characters. */
+/**
+ * Reads the lines of one CSV record as if its double quotes were ordinary characters.
+ *
+ * <p>The record is ambiguous if two or more of its lines, and the majority, have the field count of
+ * a row. A quoted delimiter before a space or line break is punctuation, as in an address, and is
+ * no evidence of a row unless the record's real delimiters are written the same way.
+ */
 final class UnquotedLines {
-  /** Whether the record could be several rows with literal quotes. */
-  enum Ambiguity {
-    /** The record is one row with and without quoting. */
+  private enum Delimiter {
     NONE,
-    /** A writer without quoting would not produce the record. */
-    NEEDS_QUOTING,
-    /** The record is valid only with quoting, but several of its lines are complete rows. */
-    SOME_ROWS,
-    /** All lines are complete rows, but they are more like the text of a cell. */
-    UNLIKELY_ROWS,
-    LIKELY_ROWS;
-
-    boolean provesQuoting() {
-      return this == NEEDS_QUOTING || this == SOME_ROWS;
-    }
-
-    boolean hasSeveralRows() {
-      return this != NONE && this != NEEDS_QUOTING;
-    }
+    QUOTED,
+    UNQUOTED
   }
 
-  /** Text rarely has this many commas or semicolons in the positions that rows need. */
-  private static final int MIN_MERGED_DELIMITER_COUNT = 8;
-
-  private static final int SIMILAR_LINES_PER_MALFORMED_ROW = 20;
-
-  /** More complete rows than this are not text, whatever their keys are. */
-  private static final int MAX_TEXT_ROW_COUNT = 50;
-
-  private final CsvDialect dialect;
+  private final char delimiter;
   private final Range<Integer> validFieldCounts;
-  private final LineKeys keys = new LineKeys();
-  private boolean hasQuotedDelimiter;
-  private boolean hasEscapedQuote;
-  private boolean startsWithRow;
+
+  /** The kind of the previous character, if it is a delimiter. */
+  private Delimiter previousDelimiter = Delimiter.NONE;
+
+  private boolean hasQuotedDelimiterBeforeText;
+  private boolean hasUnquotedDelimiterBeforeText;
+  private boolean hasUnquotedDelimiterBeforeSpace;
   private int lineCount;
-  private int completeRowCount;
-  private int recordFieldCount;
-  private int minRowFieldCount;
-  private int fieldCount;
+  private int rowCount;
+  private int punctuatedRowCount;
+  private int lineFieldCount;
+  private boolean isLinePunctuated;
   private boolean isLineBlank;
 
   UnquotedLines(CsvDialect dialect, Range<Integer> validFieldCounts) {
-    this.dialect = dialect;
+    this.delimiter = dialect.delimiter();
     this.validFieldCounts = validFieldCounts;
     clear();
   }
 
   void clear() {
-    keys.clear();
-    hasQuotedDelimiter = false;
-    hasEscapedQuote = false;
-    startsWithRow = false;
+    previousDelimiter = Delimiter.NONE;
+    hasQuotedDelimiterBeforeText = false;
+    hasUnquotedDelimiterBeforeText = false;
+    hasUnquotedDelimiterBeforeSpace = false;
     lineCount = 0;
-    completeRowCount = 0;
-    recordFieldCount = 0;
-    minRowFieldCount = Integer.MAX_VALUE;
-    fieldCount = 0;
+    rowCount = 0;
+    punctuatedRowCount = 0;
+    lineFieldCount = 0;
+    isLinePunctuated = false;
     isLineBlank = false;
   }
 
   /** Adds a field from which the parser has removed the quoting. */
   void addField(char[] buffer, int offset, int length, boolean isQuoted) {
     startField();
-    if (!isQuoted) {
-      for (int index = offset; index < offset + length && keys.isInKey(); index++) {
-        keys.addCharacter(buffer[index]);
-      }
-      return;
-    }
-    addCharacter('"');
-    for (int index = offset; index < offset + length; index++) {
-      if (buffer[index] == '"') {
-        addEscapedQuote();
-      } else {
+    if (isQuoted) {
+      addLiteral();
+      for (int index = offset; index < offset + length; index++) {
         addCharacter(buffer[index]);
       }
+      addLiteral();
+    } else if (length > 0) {
+      addCharacter(buffer[offset]);
     }
-    addCharacter('"');
   }
 
   void startField() {
-    keys.startField(recordFieldCount == 0);
-    recordFieldCount++;
-    fieldCount++;
-    isLineBlank = false;
+    previousDelimiter = lineFieldCount == 0 ? Delimiter.NONE : Delimiter.UNQUOTED;
+    lineFieldCount++;
   }
 
-  /** Adds a character that is not escaped, or one of the quotes around a field. */
+  /** Adds a character that is not escaped. A delimiter or line break is between quotes. */
   void addCharacter(char character) {
-    if (character == dialect.delimiter()) {
-      hasQuotedDelimiter = true;
-      fieldCount++;
-      keys.startField(/* isFirstOfLine= */ false);
-    } else if (character == '\n' || character == '\r') {
+    if (character == '\n' || character == '\r') {
       endLine();
+      return;
+    }
+    if (character == ' ') {
+      isLinePunctuated |= previousDelimiter == Delimiter.QUOTED;
+      hasUnquotedDelimiterBeforeSpace |= previousDelimiter == Delimiter.UNQUOTED;
     } else {
-      keys.addCharacter(character);
+      hasQuotedDelimiterBeforeText |= previousDelimiter == Delimiter.QUOTED;
+      hasUnquotedDelimiterBeforeText |= previousDelimiter == Delimiter.UNQUOTED;
+    }
+    if (character == delimiter) {
+      previousDelimiter = Delimiter.QUOTED;
+      lineFieldCount++;
+    } else {
+      previousDelimiter = Delimiter.NONE;
       isLineBlank = isLineBlank && CharMatcher.whitespace().matches(character);
     }
   }
 
-  /** Adds a doubled or escaped quote. */
-  void addEscapedQuote() {
-    hasEscapedQuote = true;
+  /** Adds a quote or an escaped character. */
+  void addLiteral() {
     addCharacter('"');
   }
 
-  /** Call it once, at the end of the record. */
-  Ambiguity getAmbiguity() {
+  /** Ends the record, and returns whether it could be several rows with literal quotes. */
+  boolean finishRecord() {
     if (lineCount == 0) {
-      return hasEscapedQuote || (hasQuotedDelimiter && !validFieldCounts.contains(fieldCount))
-          ? Ambiguity.NEEDS_QUOTING
-          : Ambiguity.NONE;
-    }
-    endLine();
-    if (completeRowCount < 2 || !(hasQuotedDelimiter || validFieldCounts.contains(1))) {
-      return Ambiguity.NEEDS_QUOTING;
-    }
-    int malformedRowCount = lineCount - completeRowCount;
-    if (!startsWithRow
-        || malformedRowCount > keys.getSimilarLineCount() / SIMILAR_LINES_PER_MALFORMED_ROW) {
-      return Ambiguity.SOME_ROWS;
-    }
-    return minRowFieldCount >= recordFieldCount && resemblesRows()
-        ? Ambiguity.LIKELY_ROWS
-        : Ambiguity.UNLIKELY_ROWS;
-  }
-
-  /** The more usual quoting is in the dialect, the more evidence against it is required. */
-  private boolean resemblesRows() {
-    // Files with tabs or bars are often written without quoting.
-    boolean isDelimiterRare = dialect.delimiter() != ',' && dialect.delimiter() != ';';
-    if (isDelimiterRare && !dialect.hasEscape()) {
-      return true;
-    }
-    if (!hasQuotedDelimiter) {
       return false;
     }
-    int minSimilarLineCount;
-    if (keys.hasDigit()) {
-      minSimilarLineCount = isDelimiterRare || keys.areConsecutive() ? 1 : 2;
-    } else {
-      int neededLineCount =
-          Math.ceilDiv(MIN_MERGED_DELIMITER_COUNT, Math.max(1, minRowFieldCount - 1));
-      minSimilarLineCount = isDelimiterRare ? Math.min(2, neededLineCount) : neededLineCount;
+    endLine();
+    if (rowCount < 2 || 2 * rowCount <= lineCount) {
+      return false;
     }
-    return keys.getSimilarLineCount() >= minSimilarLineCount
-        || completeRowCount > MAX_TEXT_ROW_COUNT;
+    boolean isPunctuationDistinct =
+        hasUnquotedDelimiterBeforeText && !hasUnquotedDelimiterBeforeSpace;
+    return !isPunctuationDistinct
+        || (hasQuotedDelimiterBeforeText && rowCount - punctuatedRowCount >= 2);
   }
 
   private void endLine() {
     if (!isLineBlank) {
-      if (validFieldCounts.contains(fieldCount)) {
-        startsWithRow |= lineCount == 0;
-        completeRowCount++;
-        minRowFieldCount = Math.min(minRowFieldCount, fieldCount);
-      }
-      keys.endLine();
       lineCount++;
+      if (validFieldCounts.contains(lineFieldCount)) {
+        rowCount++;
+        punctuatedRowCount += isLinePunctuated ? 1 : 0;
+      }
     }
-    fieldCount = 1;
-    keys.startField(/* isFirstOfLine= */ true);
+    previousDelimiter = Delimiter.NONE;
+    lineFieldCount = 1;
+    isLinePunctuated = false;
     isLineBlank = true;
   }
 }

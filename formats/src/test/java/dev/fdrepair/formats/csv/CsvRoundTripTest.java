@@ -29,6 +29,11 @@ class CsvRoundTripTest {
         List.of(createRow("id", "text"), createRow("1", "a\n2,b\n3,c")),
         List.of(createRow("id", "text "), createRow("1", "a\n2,b\n3,c")),
         List.of(createRow("id", "city"), createRow("\uFEFFid", "city")),
+        List.of(createRow("id", "city"), createRow("City", "ID")),
+        List.of(createRow("id", "city "), createRow("id", "city ")),
+        List.of(createRow("a,b", "city"), createRow("a,b", "city"), createRow("1", "a\n2,b")),
+        List.of(createRow("a,b", "c,d"), createRow("1", "a\n2,b")),
+        List.of(createRow("text"), createRow("a\nb")),
         List.of(createRow("word"), createRow("word")));
   }
 
