@@ -30,7 +30,9 @@ public record SequenceValue(Kind kind, BigDecimal number) {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "(\\d{4})-(\\d\\d)-(\\d\\d)(?:[T ](\\d\\d):(\\d\\d)(?::(\\d\\d)(?<fraction>\\.\\d+)?)?"
-              + " ?(?:Z|UTC|GMT|(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2})(?: UTC)?)?)?",
+              + " ?(?:Z|UTC|GMT|(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2})(?: UTC)?)?"
+              // pgjdbc appends the client's offset to a java.sql.Date, which is still that date.
+              + "| [+-]\\d\\d(?::\\d\\d){0,2})?",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern ZERO_DATE = Pattern.compile("0000-00-00([T ]00:00:00(\\.0+)?)?");
 

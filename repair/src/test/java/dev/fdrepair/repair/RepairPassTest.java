@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairPassTest {
   @ParameterizedTest
@@ -102,19 +103,31 @@ class RepairPassTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"soon", "01/31/2026", "2026-02-30", "1/26", "20260131", "1577836800000"})
+  void preferLatestTakesARareUnorderedTimeAsNull(String time) {
+    var table =
+        new TextTable("plan price day", "plan -> price", "prefer latest day for price")
+            .addRows(Collections.nCopies(20, "A 10 2026-01-01").toArray(String[]::new))
+            .addRows("B 5 " + time, "B 6 0000-00-00", "B 7 1999-01-01");
+
+    assertThat(table.repairRows(MERGE)).containsOnlyKeys("20 price=7 vote", "21 price=7 vote");
+    Map<String, Rewrite> rewrites = table.repairRows(GUARDED);
+    assertThat(rewrites).containsOnlyKeys("20 price=7 vote", "21 price=7 vote");
+    assertThat(rewrites.get("20 price=7 vote").decision().confidence()).isLessThanOrEqualTo(0.5f);
+  }
+
+  @ParameterizedTest
   @EnumSource
-  void preferLatestAbortsOnOneUnorderedValueUnlessItIsIgnored(RepairPolicy policy) {
+  void preferLatestAbortsOnAFeedOfUnorderedTimesUnlessTheyAreIgnored(RepairPolicy policy) {
     Function<String, TextTable> createTable =
         directive ->
             new TextTable(
                     "plan price day", "plan -> price", "prefer latest day for price", directive)
-                .addRows(Collections.nCopies(20, "A 10 2026-01-01").toArray(String[]::new))
-                .addRows("B 5 soon", "B 6 0000-00-00", "B 7 1999-01-01");
+                .addRows(1_000, row -> "A 10 " + (row <= 100 ? "soon" : "2026-01-01"));
 
     assertThatThrownBy(() -> createTable.apply("").repairRows(policy))
         .hasMessageContaining("but found 'soon'");
-    assertThat(createTable.apply("ignore day = 'soon'").repairRows(policy))
-        .containsOnlyKeys("20 price=7 vote", "21 price=7 vote");
+    assertThat(createTable.apply("ignore day = 'soon'").repairRows(policy)).isEmpty();
   }
 
   /** As seconds, the milliseconds of 2020 would beat every timestamp. Group B has none. */

@@ -11,6 +11,8 @@ import dev.fdrepair.testkit.history.JdbcConnections;
 import java.math.BigDecimal;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +208,69 @@ class StatementsProcessTest {
             sql.copyIn(
                 "COPY cells FROM STDIN CSV", ("bad-1,a,b\n" + line + "\n").getBytes(ISO_8859_1)));
     assertThat(sql.selectRows("SELECT * FROM cells WHERE id = 'bad-1'")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | (id, a, b) | HEADER       | id,a,b
+          true  | (id, a, b) | HEADER MATCH | ID, A ,b
+          true  | (id, a, b) | HEADER       | Number,Town,Region
+          true  | (id, a, b) | HEADER       | id,a,b;id,a,b
+          false | (id, a, b) | HEADER MATCH | id,a,Region
+          false | (id, a, b) | HEADER MATCH | id,a
+          false | ''         | HEADER       | id,b,a
+          false | ''         | HEADER       | ID, B,Town
+          false | (id, b, a) | HEADER       | id,a,b
+          false | ''         | HEADER       | id,a,b;id,b,a
+          false | ''         | HEADER false | id,b,a
+          """)
+  void copyRefusesAHeaderThatNamesOtherColumns(
+      boolean isAccepted, String columns, String option, String headers) throws Exception {
+    sql.execute("DELETE FROM cells WHERE id = 'header'");
+    String copy = "COPY cells " + columns + " FROM STDIN (FORMAT csv, " + option + ")";
+    String data = headers.replace(';', '\n') + "\nheader,Boston,MA\n";
+
+    if (isAccepted) {
+      assertThat(sql.copyIn(copy, data)).isOne();
+    } else {
+      SqlClient.assertSqlState("22P04", () -> sql.copyIn(copy, data));
+    }
+
+    assertThat(sql.selectRows("SELECT a, b FROM cells WHERE id IN ('header', 'id')"))
+        .isEqualTo(isAccepted ? List.of("Boston,MA") : List.of());
+  }
+
+  @Test
+  @SuppressWarnings("JavaUtilDate")
+  void jdbcDateIsStoredWithoutAnOffsetAndAStringAsWritten() throws SQLException {
+    java.sql.Date date = java.sql.Date.valueOf("2026-01-31");
+    sql.execute("INSERT INTO cells VALUES ('date', ?, ?)", date, "2026-01-31 +00");
+
+    assertThat(sql.selectRows("SELECT a, b FROM cells WHERE id = 'date' AND a = ?", date))
+        .containsExactly("2026-01-31,2026-01-31 +00");
+  }
+
+  @Test
+  void startTimeOfAPassIsATimestamp() throws Exception {
+    CLUSTER.createDirtyTable("timed");
+    CLUSTER.repairTable("timed");
+    String query = "SELECT started_at FROM fdrepair.passes WHERE table_name = 'timed'";
+    OffsetDateTime start;
+    try (var statement = sql.connection().createStatement();
+        var rows = statement.executeQuery(query)) {
+      assertThat(rows.next()).isTrue();
+      start = rows.getObject(1, OffsetDateTime.class).withOffsetSameInstant(ZoneOffset.ofHours(9));
+    }
+    String laterLocalTime = start.plusSeconds(1).toLocalDateTime().toString().replace('T', ' ');
+    sql.execute("SET TimeZone = 'Asia/Tokyo'");
+
+    assertThat(sql.selectRows(query + " AND started_at = '" + start + "'")).hasSize(1);
+    assertThat(sql.selectRows(query + " AND started_at < '" + laterLocalTime + "'")).hasSize(1);
+    assertThat(sql.selectRows(query + " AND started_at > '" + laterLocalTime + "'")).isEmpty();
+    sql.assertFailure("22007", query + " AND started_at > 'soon'");
   }
 
   @Test

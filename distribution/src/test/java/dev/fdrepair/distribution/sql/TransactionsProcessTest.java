@@ -181,6 +181,7 @@ class TransactionsProcessTest {
   @Test
   void conditionThatFailsOnAnOutdatedVersionIsAConflict() throws Exception {
     CLUSTER.createDirtyTable("outdated");
+    sql.execute("SET fdrepair.pin_version = on");
     assertThat(sql.selectRows("SELECT id FROM outdated")).hasSize(3);
     CLUSTER.repairTable("outdated");
     other.execute("DELETE FROM outdated WHERE id = 1");
@@ -264,7 +265,30 @@ class TransactionsProcessTest {
   }
 
   @Test
-  void transactionReadsOneVersionAndCannotWriteAfterAPass() throws Exception {
+  void eachStatementSeesAcknowledgedWritesAndACursorKeepsItsVersion() throws Exception {
+    CLUSTER.createDirtyTable("current");
+    assertThat(sql.selectRows("SELECT city FROM current WHERE id = 3")).containsExactly("Bostn");
+    sql.execute("DECLARE cities CURSOR FOR SELECT city FROM current");
+
+    CLUSTER.repairTable("current");
+    other.execute("INSERT INTO current VALUES (4, '01970', 'Salem')");
+
+    assertThat(sql.selectRows("SELECT city FROM current WHERE id = 4")).containsExactly("Salem");
+    assertThat(sql.selectRows("SELECT city FROM current WHERE id IN (3, 4)"))
+        .containsExactly("Boston", "Salem");
+    assertThat(sql.selectRows("SELECT id FROM current WHERE zip = '01970'")).containsExactly("4");
+    assertThat(sql.selectRows("SELECT count(*) FROM current")).containsExactly("4");
+    assertThat(sql.selectRows("FETCH ALL FROM cities"))
+        .containsExactly("Bostn", "Boston", "Boston");
+    assertThat(sql.execute("UPDATE current SET city = 'Lynn' WHERE id = 4")).isOne();
+    assertThat(sql.selectRows("SELECT city FROM current WHERE zip = '01970'"))
+        .containsExactly("Lynn");
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void pinnedTransactionReadsOneVersionAndCannotWriteAfterAPass() throws Exception {
+    sql.execute("SET fdrepair.pin_version = on");
     CLUSTER.createDirtyTable("pinned");
     assertThat(sql.selectRows("SELECT city FROM pinned WHERE id = 1")).containsExactly("Boston");
     CLUSTER.repairTable("pinned");

@@ -50,6 +50,11 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     Conflict lastBounded = null;
     for (CellRepair repair : best.repairs()) {
       odds = Math.max(odds, boundThirdValueOdds(repair));
+      if (repair.time() != Recency.NONE
+          && rules.getTable().hasUnknownTime(row.getIndex(), repair.column())) {
+        // The row may as well be the newer one.
+        odds = Math.max(odds, 1);
+      }
       if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
         odds = Math.max(odds, MIN_REVERTED_EDIT_ERROR_ODDS);
       } else if (repair.isStale()) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.recency;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -22,6 +24,7 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -29,14 +32,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 
 /**
- * Checks that all values of the {@code prefer latest} columns can be ordered, and maps them to
- * {@link Recency recencies} that keep their order exactly.
+ * Maps the values of the {@code prefer latest} columns to {@link Recency recencies} that keep their
+ * order exactly. A few cells without an order count as NULL. More of them abort the pass, because
+ * they show that a source has an unsupported format, and would always lose.
  */
 public final class TimestampCheck {
   private static final RecordCodec<List<Value>> CELLS_CODEC =
@@ -60,11 +63,22 @@ public final class TimestampCheck {
   private static final long KEY_COPY_COUNT = 4;
   private static final long MIN_RANGE_BYTES = 1 << 20;
 
-  /** The cells that have no order, alone or beside each other. */
+  private static final long MAX_UNORDERED_ROW_COUNT = 100;
+  private static final long ORDERED_ROWS_PER_UNORDERED_ROW = 100;
+
   private enum CellKind {
     INVALID,
+    /** Text such as 1/28, which is an LSN only in a column that has an unambiguous one. */
+    PARTIAL_DATE,
     TIMESTAMP,
-    NUMBER_OF_UNKNOWN_UNIT
+    /** Has no order beside a TIMESTAMP. */
+    NUMBER_OF_UNKNOWN_UNIT,
+    OTHER_NUMBER
+  }
+
+  /** Receives a distinct cell of a batch, and the number of live rows that have it. */
+  private interface CellVisitor {
+    void visitCell(Value cell, Optional<SequenceValue> value, int rowCount);
   }
 
   /** Some rows of one worker, each with the id of the rows that it is compared with. */
@@ -113,7 +127,11 @@ public final class TimestampCheck {
       WorkingTable table, Exchange exchange, int dependent, GroupedRows classes) {
     Integer column = table.findMixedTimeColumn(dependent);
     if (column != null) {
-      new TimestampCheck(table, exchange, List.of(column)).checkGroups(classes, column);
+      var check = new TimestampCheck(table, exchange, List.of(column));
+      List<Value> mixedCells = check.findMixedCells(classes, column);
+      if (!mixedCells.isEmpty()) {
+        throw check.createMixedUnitError(column, mixedCells);
+      }
     }
   }
 
@@ -132,46 +150,74 @@ public final class TimestampCheck {
         .orElseGet(() ->
             DecimalRanks.computeRanks(
                 exchange,
-                sink -> columns.forEach(column -> scanColumn(column, sink, (_, _) -> {}))));
+                sink -> columns.forEach(column -> scanColumn(column, sink, (_, _, _) -> {}))));
   }
 
   private void checkColumn(int column, Consumer<BigDecimal> numberSink) {
-    Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
-    var partialDates = new PartialDates();
-    scanColumn(
-        column,
-        numberSink,
-        (value, cell) -> {
-          findKind(value).ifPresent(kind -> examples.merge(kind, cell, Comparators::min));
-          if (value.isPresent() && value.get().kind() == SequenceValue.Kind.NUMBER) {
-            partialDates.addCell(cell);
-          }
-        });
-
-    Map<CellKind, Value> allExamples =
-        selectExamples(
-            column,
-            createExampleReduction(column).reduceAll(exchange, List.copyOf(examples.values())));
-    if (allExamples.containsKey(CellKind.INVALID)) {
-      throw createError(
-          column, SequenceValue.SUPPORTED_FORMATS, List.of(allExamples.get(CellKind.INVALID)));
+    var census = new Census();
+    scanColumn(column, numberSink, census);
+    census.reduceCounts();
+    long unorderedCount =
+        census.getRowCount(CellKind.INVALID)
+            + (census.hasLsn() ? 0 : census.getRowCount(CellKind.PARTIAL_DATE));
+    long orderedCount = census.getTotalRowCount() - unorderedCount;
+    if (unorderedCount > 0) {
+      if (!isRare(unorderedCount, orderedCount)) {
+        CellKind kind =
+            census.getRowCount(CellKind.INVALID) > 0 ? CellKind.INVALID : CellKind.PARTIAL_DATE;
+        throw createError(column, SequenceValue.SUPPORTED_FORMATS, census.reduceExample(kind));
+      }
+      boolean hasLsn = census.hasLsn();
+      table.addUnorderedCells(
+          column,
+          cell ->
+              SequenceValue.isPartialDate(cell) ? !hasLsn : SequenceValue.tryParse(cell).isEmpty());
     }
-    partialDates.checkColumn(column);
-    if (allExamples.size() > 1) {
-      for (Rule rule : table.getRuleSet().rules()) {
-        if (table.getRuleSet().preferences().contains(new PreferLatest(rule.dependent(), column))) {
-          table.setMixedTimeColumn(rule.dependent(), column);
-          checkGroups(visitor -> visitRows(rule, visitor), column);
+    if (census.getRowCount(CellKind.TIMESTAMP) > 0) {
+      long numberCount =
+          census.getRowCount(CellKind.NUMBER_OF_UNKNOWN_UNIT)
+              + (census.hasLsn() ? census.getRowCount(CellKind.PARTIAL_DATE) : 0);
+      if (numberCount > 0) {
+        checkUnits(column, isRare(unorderedCount + numberCount, orderedCount - numberCount - 1));
+      }
+    }
+  }
+
+  private static boolean isRare(long unorderedCount, long orderedCount) {
+    return unorderedCount <= orderedCount
+        && unorderedCount
+            <= Math.max(MAX_UNORDERED_ROW_COUNT, orderedCount / ORDERED_ROWS_PER_UNORDERED_ROW);
+  }
+
+  /**
+   * A column may have both timestamps and numbers of an unknown unit. If a group has both, such
+   * numbers have no order.
+   */
+  private void checkUnits(int column, boolean areNumbersRare) {
+    for (Rule rule : table.getRuleSet().rules()) {
+      if (table.getRuleSet().preferences().contains(new PreferLatest(rule.dependent(), column))) {
+        table.setMixedTimeColumn(rule.dependent(), column);
+        List<Value> mixedCells = findMixedCells(visitor -> visitRows(rule, visitor), column);
+        if (!mixedCells.isEmpty()) {
+          if (!areNumbersRare) {
+            throw createMixedUnitError(column, mixedCells);
+          }
+          table.addUnorderedCells(
+              column,
+              cell ->
+                  SequenceValue.tryParseBesideLsn(cell)
+                      .filter(SequenceValue::hasUnknownUnit)
+                      .isPresent());
         }
       }
     }
   }
 
   /**
-   * A column may have both timestamps and numbers of an unknown unit, but a group must not. The
+   * Returns a timestamp and a number of an unknown unit that share a group, or else no cell. The
    * heap holds one range of the groups' hashes at a time.
    */
-  private void checkGroups(GroupedRows rows, int column) {
+  private List<Value> findMixedCells(GroupedRows rows, int column) {
     Reduction<List<Value>> reduction = createExampleReduction(column);
     List<Value> mixedCells = List.of();
     int rangeCount = countRanges(rows);
@@ -183,7 +229,7 @@ public final class TimestampCheck {
             rangeCount,
             (group, row) -> {
               Value cell = table.getValue(row, column);
-              if (cell != null && findKind(table.parseSequenceValue(column, cell)).isPresent()) {
+              if (cell != null && findUnitKind(column, cell).isPresent()) {
                 if (!examplesByGroup.containsKey(group)) {
                   memory.reserveBytes(estimateGroupBytes(group));
                 }
@@ -196,10 +242,11 @@ public final class TimestampCheck {
                 .reduce(mixedCells, LEAST_CELLS.combiner());
       }
     }
-    mixedCells = LEAST_CELLS.reduceAll(exchange, mixedCells);
-    if (!mixedCells.isEmpty()) {
-      throw createError(column, "a number beside a timestamp to be epoch seconds", mixedCells);
-    }
+    return LEAST_CELLS.reduceAll(exchange, mixedCells);
+  }
+
+  private FdRepairException createMixedUnitError(int column, List<Value> mixedCells) {
+    return createError(column, "a number beside a timestamp to be epoch seconds", mixedCells);
   }
 
   /** Returns the number of ranges that fit even if each row has its own group. Collective. */
@@ -249,75 +296,102 @@ public final class TimestampCheck {
   private Map<CellKind, Value> selectExamples(int column, Iterable<Value> cells) {
     Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
     for (Value cell : cells) {
-      findKind(table.parseSequenceValue(column, cell))
-          .ifPresent(kind -> examples.merge(kind, cell, Comparators::min));
+      findUnitKind(column, cell).ifPresent(kind -> examples.merge(kind, cell, Comparators::min));
     }
     return examples;
   }
 
-  private static Optional<CellKind> findKind(Optional<SequenceValue> value) {
-    if (value.isEmpty()) {
-      return Optional.of(CellKind.INVALID);
-    }
-    if (value.get().kind() == SequenceValue.Kind.TIMESTAMP) {
-      return Optional.of(CellKind.TIMESTAMP);
-    }
-    return value.filter(SequenceValue::hasUnknownUnit).map(_ -> CellKind.NUMBER_OF_UNKNOWN_UNIT);
+  /** Returns the kind of {@code cell} if it is one of the two that must not share a group. */
+  private Optional<CellKind> findUnitKind(int column, Value cell) {
+    return table
+        .parseSequenceValue(column, cell)
+        .flatMap(TimestampCheck::findKind)
+        .filter(kind -> kind != CellKind.OTHER_NUMBER);
+  }
+
+  private static Optional<CellKind> findKind(SequenceValue value) {
+    return switch (value.kind()) {
+      case UNSET -> Optional.empty();
+      case TIMESTAMP -> Optional.of(CellKind.TIMESTAMP);
+      case NUMBER ->
+          Optional.of(
+              value.hasUnknownUnit() ? CellKind.NUMBER_OF_UNKNOWN_UNIT : CellKind.OTHER_NUMBER);
+    };
   }
 
   /** Passes the values of the live rows to the sinks that apply to them. */
-  private void scanColumn(
-      int column,
-      Consumer<BigDecimal> numberSink,
-      BiConsumer<Optional<SequenceValue>, Value> cellSink) {
+  private void scanColumn(int column, Consumer<BigDecimal> numberSink, CellVisitor cellSink) {
     Snapshot snapshot = table.getSnapshot();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
       RowBatch batch = snapshot.getBatch(batchIndex);
       ColumnVector cells = batch.getColumn(column);
-      for (int code : findLiveCodes(batch, cells)) {
-        Value cell = cells.decodeValue(code);
-        Optional<SequenceValue> value = table.parseSequenceValue(column, cell);
-        cellSink.accept(value, cell);
-        if (value.isPresent() && value.get().kind() != SequenceValue.Kind.UNSET) {
-          numberSink.accept(value.get().number());
+      int[] rowCounts = countLiveRowsByCode(batch, cells);
+      for (int code = 0; code < rowCounts.length; code++) {
+        if (rowCounts[code] > 0 && code != ColumnVector.NULL_CODE) {
+          Value cell = requireNonNull(cells.decodeValue(code));
+          Optional<SequenceValue> value = table.parseSequenceValue(column, cell);
+          cellSink.visitCell(cell, value, rowCounts[code]);
+          if (value.isPresent() && value.get().kind() != SequenceValue.Kind.UNSET) {
+            numberSink.accept(value.get().number());
+          }
         }
       }
     }
   }
 
-  /** Text such as 1/28 is an LSN only in a column that has an unambiguous one. */
-  private final class PartialDates {
-    private List<Value> leastCell = List.of();
-    private boolean hasLsn;
+  /** The number of a column's rows of each {@link CellKind}, and the least cell of each. */
+  @SuppressWarnings("EnumOrdinal") // The workers sum the counts as an array.
+  private final class Census implements CellVisitor {
+    private static final int LSN_INDEX = CellKind.values().length;
 
-    void addCell(Value cell) {
-      if (!hasLsn) {
-        hasLsn = SequenceValue.identifiesLsnColumn(cell);
-        if (SequenceValue.isPartialDate(cell)) {
-          leastCell = LEAST_CELLS.combiner().apply(leastCell, List.of(cell));
-        }
-      }
+    private final Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
+    private long[] rowCounts = new long[LSN_INDEX + 1];
+
+    @Override
+    public void visitCell(Value cell, Optional<SequenceValue> value, int rowCount) {
+      (value.isEmpty() ? Optional.of(CellKind.INVALID) : findKind(value.get()))
+          .map(kind -> SequenceValue.isPartialDate(cell) ? CellKind.PARTIAL_DATE : kind)
+          .ifPresent(kind -> {
+            rowCounts[kind.ordinal()] += rowCount;
+            examples.merge(kind, cell, Comparators::min);
+            if (!hasLsn() && SequenceValue.identifiesLsnColumn(cell)) {
+              rowCounts[LSN_INDEX] = 1;
+            }
+          });
     }
 
-    /** Throws ABORTED on every worker if the column has only ambiguous LSNs. Collective. */
-    void checkColumn(int column) {
-      List<Value> cells = LEAST_CELLS.reduceAll(exchange, leastCell);
-      if (!cells.isEmpty()
-          && exchange.reduceLongs(new long[] {hasLsn ? 1 : 0}, Math::max)[0] == 0) {
-        throw createError(column, SequenceValue.SUPPORTED_FORMATS, cells);
-      }
+    /** Replaces this worker's counts with those of all workers. Collective. */
+    void reduceCounts() {
+      rowCounts = exchange.reduceLongs(rowCounts, Long::sum);
+    }
+
+    /** Returns the least cell of {@code kind} on any worker. Collective. */
+    List<Value> reduceExample(CellKind kind) {
+      return LEAST_CELLS.reduceAll(
+          exchange, Optional.ofNullable(examples.get(kind)).stream().toList());
+    }
+
+    long getRowCount(CellKind kind) {
+      return rowCounts[kind.ordinal()];
+    }
+
+    long getTotalRowCount() {
+      return Arrays.stream(rowCounts, 0, LSN_INDEX).sum();
+    }
+
+    boolean hasLsn() {
+      return rowCounts[LSN_INDEX] > 0;
     }
   }
 
-  private static int[] findLiveCodes(RowBatch batch, ColumnVector cells) {
-    var codes = new BitSet();
+  private static int[] countLiveRowsByCode(RowBatch batch, ColumnVector cells) {
+    int[] rowCounts = new int[cells.getDictionarySize()];
     BitSet deletedRows = batch.getDeletedRows();
     for (int row = 0; row < batch.getRowCount(); row++) {
       if (!deletedRows.get(row)) {
-        codes.set(cells.getCode(row));
+        rowCounts[cells.getCode(row)]++;
       }
     }
-    codes.clear(ColumnVector.NULL_CODE);
-    return codes.stream().toArray();
+    return rowCounts;
   }
 }

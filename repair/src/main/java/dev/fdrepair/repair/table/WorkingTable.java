@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -56,6 +57,7 @@ public final class WorkingTable {
   private final ChangeLog changeLog;
   private final Supplier<ExceptedCells> exceptedCells;
   private final Map<Integer, Integer> mixedTimeColumnsByDependent = new HashMap<>();
+  private final Map<Integer, Predicate<Value>> unorderedCellsByColumn = new HashMap<>();
   private final MessageWriter valueWriter = new MessageWriter();
 
   private Set<Condition> realKeys = Set.of();
@@ -363,7 +365,31 @@ public final class WorkingTable {
 
   /** Parses a cell of a {@code prefer latest} column, in which an ignored value is like NULL. */
   public Optional<SequenceValue> parseSequenceValue(int column, @Nullable Value cell) {
-    return SequenceValue.tryParseBesideLsn(cell == null || isIgnored(column, cell) ? null : cell);
+    return SequenceValue.tryParseBesideLsn(
+        cell == null || isIgnored(column, cell) || isUnordered(column, cell) ? null : cell);
+  }
+
+  /** Makes the cells of a {@code prefer latest} column that match {@code cells} count as NULL. */
+  public void addUnorderedCells(int column, Predicate<Value> cells) {
+    unorderedCellsByColumn.merge(column, cells, Predicate::or);
+  }
+
+  /** Whether the {@code prefer latest} time of the cell is neither NULL nor can be ordered. */
+  public boolean hasUnknownTime(int row, int column) {
+    return !unorderedCellsByColumn.isEmpty()
+        && ruleSet.preferences().stream()
+            .anyMatch(preference ->
+                preference instanceof PreferLatest(int dependent, int timeColumn)
+                    && dependent == column
+                    && isUnordered(timeColumn, snapshot.getValue(row, timeColumn)));
+  }
+
+  private boolean isUnordered(int column, @Nullable Value cell) {
+    Predicate<Value> unorderedCells = unorderedCellsByColumn.get(column);
+    return unorderedCells != null
+        && cell != null
+        && !isIgnored(column, cell)
+        && unorderedCells.test(cell);
   }
 
   /** Sets the {@link Recency} of each number in the live rows' {@code prefer latest} columns. */

@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.check;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Checks a column of timestamps and one number, whose groups exceed the memory budget. */
 class TimestampCheckTest {
   private static final int GROUP_COUNT = 50_000;
+  private static final int CITY_COLUMN = 2;
   private static final long HEAP_BYTES = 16 << 20;
   private static final String TIMESTAMP = "2026-01-01T00:00:00Z";
   private static final String EPOCH_MILLIS = "1767225600000";
@@ -37,44 +37,45 @@ class TimestampCheckTest {
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
 
   @Test
-  void numberInItsOwnGroupIsAccepted() {
-    assertThatCode(() -> checkTable(GROUP_COUNT)).doesNotThrowAnyException();
+  void numberInItsOwnGroupKeepsItsOrder() {
+    assertThat(checkTable(GROUP_COUNT).hasUnknownTime(0, CITY_COLUMN)).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, GROUP_COUNT - 1})
-  void numberInAGroupWithATimestampIsRejected(int numberGroup) {
-    assertThatThrownBy(() -> checkTable(numberGroup))
-        .hasMessageContainingAll("to be epoch seconds", TIMESTAMP, EPOCH_MILLIS);
+  void numberInAGroupWithATimestampHasNoOrder(int numberGroup) {
+    assertThat(checkTable(numberGroup).hasUnknownTime(0, CITY_COLUMN)).isTrue();
   }
 
-  /** Worker 0 has a timestamp in each group, and worker 1 a number in {@code numberGroup}. */
-  private void checkTable(int numberGroup) {
+  /**
+   * Worker 0 has a timestamp in each group. Returns the table of worker 1, which has a number in
+   * {@code numberGroup}.
+   */
+  private WorkingTable checkTable(int numberGroup) {
     List<@Nullable Value[]> rows = new ArrayList<>();
     for (int group = 0; group < GROUP_COUNT; group++) {
       rows.add(createRow(group, group, TIMESTAMP));
     }
     rows.add(createRow(GROUP_COUNT, numberGroup, EPOCH_MILLIS));
-    var _ =
-        new InMemoryCluster(scheduler, 2)
-            .runJob(exchange -> {
-              var table =
-                  new WorkingTable(
-                      SCHEMA,
-                      RulesParser.parseRules(
-                          "rules", "zip -> city\nprefer latest updated for city", SCHEMA),
-                      List.of(
-                          HeapRowBatch.of(
-                              SCHEMA.getColumnCount(),
-                              exchange.getWorkerIndex() == 0
-                                  ? rows.subList(0, GROUP_COUNT)
-                                  : rows.subList(GROUP_COUNT, rows.size()))));
-              try (MemoryAccount memory =
-                  new MemoryBudget(HEAP_BYTES).openAccount(MemoryPool.JOBS)) {
-                TimestampCheck.checkColumns(table, new BudgetedExchange(exchange, memory));
-              }
-              return table;
-            });
+    return new InMemoryCluster(scheduler, 2)
+        .runJob(exchange -> {
+          var table =
+              new WorkingTable(
+                  SCHEMA,
+                  RulesParser.parseRules(
+                      "rules", "zip -> city\nprefer latest updated for city", SCHEMA),
+                  List.of(
+                      HeapRowBatch.of(
+                          SCHEMA.getColumnCount(),
+                          exchange.getWorkerIndex() == 0
+                              ? rows.subList(0, GROUP_COUNT)
+                              : rows.subList(GROUP_COUNT, rows.size()))));
+          try (MemoryAccount memory = new MemoryBudget(HEAP_BYTES).openAccount(MemoryPool.JOBS)) {
+            TimestampCheck.checkColumns(table, new BudgetedExchange(exchange, memory));
+          }
+          return table;
+        })
+        .getLast();
   }
 
   private static Value[] createRow(int id, int group, String updateTime) {

@@ -13,7 +13,19 @@ import java.util.regex.Pattern;
  *
  * @param nullText the unquoted, unescaped field that stands for NULL
  */
-public record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean hasHeader) {
+public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header header) {
+  /** The values of the option HEADER. */
+  public enum Header {
+    ABSENT,
+    PRESENT,
+    /** Every field must be the name of its column. */
+    MATCH
+  }
+
+  public boolean hasHeader() {
+    return header != Header.ABSENT;
+  }
+
   /** The line with which psql ends the data. */
   static final String END_MARKER = "\\.";
 
@@ -49,9 +61,13 @@ public record CopyFormat(boolean isCsv, char delimiter, String nullText, boolean
           nullText);
     }
     return new CopyFormat(
-        isCsv,
-        delimiter.charAt(0),
-        nullText,
-        SqlType.parseBoolean(options.getOrDefault("header", "false")));
+        isCsv, delimiter.charAt(0), nullText, parseHeader(options.getOrDefault("header", "false")));
+  }
+
+  private static Header parseHeader(String value) {
+    if (value.equalsIgnoreCase("match")) {
+      return Header.MATCH;
+    }
+    return SqlType.parseBoolean(value) ? Header.PRESENT : Header.ABSENT;
   }
 }

@@ -61,11 +61,22 @@ public record CopySource(
   private long readRows(ObjLongConsumer<List<@Nullable Value>> consumer) {
     long line = 1;
     long rowCount = 0;
+    var header = new CopyHeader(columns.getSchema().columnNames(), getColumnNames());
+    List<@Nullable Value> firstHeader = null;
     try {
       for (Iterator<List<@Nullable Value>> records = parseRecords(); records.hasNext(); line++) {
         List<@Nullable Value> cells = records.next();
         boolean isFinalEndMarker = cells.isEmpty() && !records.hasNext();
-        if (!isFinalEndMarker && (line > 1 || !format.hasHeader())) {
+        if (isFinalEndMarker) {
+          break;
+        }
+        if (line == 1 && format.hasHeader()) {
+          firstHeader = cells;
+          checkHeader(header, cells);
+        } else if ((cells.size() > 1 && cells.equals(firstHeader)) || header.isHeader(cells)) {
+          // Concatenated files repeat their headers.
+          checkHeader(header, cells);
+        } else {
           checkFieldCount(cells.size());
           consumer.accept(cells, line);
           rowCount++;
@@ -83,6 +94,18 @@ public record CopySource(
     return format.isCsv()
         ? new CsvRecords(spool.openReader(), format)
         : new TextRecords(spool.openReader(), format);
+  }
+
+  private void checkHeader(CopyHeader header, List<@Nullable Value> cells) {
+    if (!format.hasHeader()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT, "the fields are column names; add the option HEADER");
+    }
+    boolean requiresNames = format.header() == CopyFormat.Header.MATCH;
+    if (requiresNames) {
+      checkFieldCount(cells.size());
+    }
+    header.checkFields(cells, requiresNames);
   }
 
   private void checkFieldCount(int fieldCount) {

@@ -95,6 +95,9 @@ public final class SqlParser {
     }
     reader.expect("to");
     CopyFormat format = new CopyOptionsParser(reader).parseFormat("stdout");
+    if (format.header() == CopyFormat.Header.MATCH) {
+      throw SqlException.ofUnsupported("HEADER MATCH in COPY TO");
+    }
     var query = (Query) select.statement();
     return select.withStatement(
         (session, arguments) -> new Result.CopyOut(query.execute(session, arguments), format));

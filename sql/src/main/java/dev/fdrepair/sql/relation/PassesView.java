@@ -27,7 +27,7 @@ final class PassesView extends PerTableView {
               Field.ofText("state"),
               Field.ofText("phase"),
               Field.ofText("abort_reason"),
-              Field.ofText("started_at"),
+              new Field("started_at", SqlType.TIMESTAMPTZ),
               new Field("seconds", SqlType.DOUBLE),
               new Field("rules_version", SqlType.BIGINT),
               new Field("incremental", SqlType.BOOLEAN),

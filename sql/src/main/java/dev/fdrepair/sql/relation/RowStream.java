@@ -23,6 +23,21 @@ public record RowStream(Iterator<List<@Nullable Value>> iterator, Runnable close
     return new RowStream(Iterators.transform(iterator, function::apply), closeAction);
   }
 
+  public RowStream concatRows(RowStream next) {
+    return new RowStream(Iterators.concat(iterator, next.iterator), closeAction)
+        .withCloseAction(next::close);
+  }
+
+  /** Returns a stream that also runs {@code action} when it is closed. */
+  public RowStream withCloseAction(Runnable action) {
+    return new RowStream(
+        iterator,
+        () -> {
+          closeAction.run();
+          action.run();
+        });
+  }
+
   public RowStream limitRows(long limit) {
     if (limit == Long.MAX_VALUE) {
       return this;

@@ -4,6 +4,7 @@ import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,16 +12,24 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedStatement {
   private final ParsedStatement parsed;
   private final List<Integer> parameterOids;
+  private final BitSet untypedParameters;
   private @Nullable List<Field> describedFields;
 
   /** {@code parameterOids} has the type of every parameter. */
-  public PreparedStatement(ParsedStatement parsed, List<Integer> parameterOids) {
+  public PreparedStatement(
+      ParsedStatement parsed, List<Integer> parameterOids, BitSet untypedParameters) {
+    this.untypedParameters = untypedParameters;
     this.parsed = parsed;
     this.parameterOids = parameterOids;
   }
 
   public List<Integer> getParameterOids() {
     return parameterOids;
+  }
+
+  /** Whether the client has left the type of the parameter with {@code index} to the server. */
+  public boolean isUntyped(int index) {
+    return untypedParameters.get(index);
   }
 
   public Portal bindPortal(List<Datum> parameters, FormatCodes resultFormats) {

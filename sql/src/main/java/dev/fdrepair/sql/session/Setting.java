@@ -23,6 +23,8 @@ public enum Setting {
   STATEMENT_TIMEOUT("statement_timeout", "0"),
   /** Whether the statements of one batch outside BEGIN are one transaction, as in PostgreSQL. */
   ATOMIC_BATCHES("fdrepair.atomic_batches", "on", "on|off|true|false"),
+  /** Whether a transaction's first read of a table fixes the version for its later statements. */
+  PIN_VERSION("fdrepair.pin_version", "off", "on|off|true|false"),
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", "\\w+"),
   // The server sends no dates or rounded numbers, so every value of these is honoured.
   DATE_STYLE("DateStyle", "ISO, MDY", ".+"),

@@ -1,7 +1,9 @@
 package dev.fdrepair.sql.session;
 
 import com.google.common.collect.ImmutableMap;
+import dev.fdrepair.sql.type.DateTimeText;
 import dev.fdrepair.sql.type.SqlType;
+import java.time.ZoneId;
 import java.util.Map;
 
 /** The values of a session's parameters. Immutable, so that a rollback can restore them. */
@@ -14,6 +16,10 @@ public record Settings(Map<Setting, String> assignedValues) {
 
   public boolean isEnabled(Setting setting) {
     return SqlType.parseBoolean(getValue(setting));
+  }
+
+  public ZoneId getTimeZone() {
+    return DateTimeText.parseZone(getValue(Setting.TIME_ZONE));
   }
 
   public Settings withValue(Setting setting, String value) {

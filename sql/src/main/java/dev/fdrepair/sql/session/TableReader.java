@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a table at its transaction's pinned version, with the transaction's pending writes. */
+/** Reads one version of a table per call, with the transaction's pending writes. */
 record TableReader(Transaction transaction, OpenTable table) implements Relation {
   @Override
   public Columns getColumns() {
@@ -51,11 +51,14 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
       return Relation.super.countRows(selection);
     }
     Filter filter = selection.filter();
-    if (getChangedKeys().isEmpty()) {
-      return pinVersion().count(filter);
-    }
-    try (RowStream rows = scanChangedShard(filter, List.of())) {
-      return pinUnchangedShards().count(filter) + Streams.stream(rows.iterator()).count();
+    try (TableView view = transaction.openView(table)) {
+      if (getChangedKeys().isEmpty()) {
+        return view.count(filter);
+      }
+      try (RowStream rows = scanChangedShard(view, filter, List.of())) {
+        return view.withoutShard(getChangedShard()).count(filter)
+            + Streams.stream(rows.iterator()).count();
+      }
     }
   }
 
@@ -64,48 +67,39 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
   }
 
   private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {
-    if (!getChangedKeys().isEmpty()) {
-      return scanWithPendingWrites(filter, columns, limit);
-    }
     var scan = new Scan(getColumns().getNames(columns), filter, limit);
-    if (transaction.isSingleStatement()) {
+    if (getChangedKeys().isEmpty() && transaction.allowsLiveRead(table)) {
       Optional<List<Row>> rows = table.table().tryIndexLookup(scan);
       if (rows.isPresent()) {
         return RowStream.of(Iterators.transform(rows.get().iterator(), Row::values));
       }
     }
-    return streamRows(pinVersion().scan(scan));
-  }
-
-  private RowStream scanWithPendingWrites(Filter filter, List<Integer> columns, long limit) {
-    RowStream changedShard = scanChangedShard(filter, columns);
-    RowStream otherShards =
-        streamRows(
-            pinUnchangedShards().scan(new Scan(getColumns().getNames(columns), filter, limit)));
-    return new RowStream(
-            Iterators.concat(changedShard.iterator(), otherShards.iterator()),
-            () -> {
-              changedShard.close();
-              otherShards.close();
-            })
-        .limitRows(limit);
+    TableView view = transaction.openView(table);
+    try {
+      RowStream rows =
+          getChangedKeys().isEmpty()
+              ? streamRows(view.scan(scan))
+              : scanChangedShard(view, filter, columns)
+                  .concatRows(streamRows(view.withoutShard(getChangedShard()).scan(scan)))
+                  .limitRows(limit);
+      return rows.withCloseAction(view::close);
+    } catch (RuntimeException failure) {
+      view.close();
+      throw failure;
+    }
   }
 
   /**
    * Reads the changed rows and their shard's other rows in one scan, so atomic writes are whole.
    */
-  private RowStream scanChangedShard(Filter filter, List<Integer> columns) {
+  private RowStream scanChangedShard(TableView view, Filter filter, List<Integer> columns) {
     var overlay =
         new PendingOverlay(
             getColumns().getSchema(), transaction.getWrites().getChangesByKey(), filter, columns);
-    RowStream storedRows = streamRows(pinVersion().scanShard(getChangedShard(), overlay.getScan()));
+    RowStream storedRows = streamRows(view.scanShard(getChangedShard(), overlay.getScan()));
     return new RowStream(
         getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter),
         storedRows::close);
-  }
-
-  private TableView pinUnchangedShards() {
-    return pinVersion().withoutShard(getChangedShard());
   }
 
   private int getChangedShard() {
@@ -142,19 +136,17 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
     return getColumns().scanRows(rows.iterator(), columns, filter);
   }
 
-  /** A transaction that only reads one row needs no pin, and so does not involve the controller. */
+  /** A read of one row without a pin does not involve the controller. */
   private Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
-    if (keys.size() == 1 && transaction.isSingleStatement()) {
+    if (keys.size() == 1 && transaction.allowsLiveRead(table)) {
       return table.fetchRow(keys.getFirst(), columns);
     }
-    return pinVersion().getAll(keys, columns);
+    try (TableView view = transaction.openView(table)) {
+      return view.getAll(keys, columns);
+    }
   }
 
   private List<Key> getChangedKeys() {
     return List.copyOf(transaction.getWrites().getChangedKeys(table));
-  }
-
-  private TableView pinVersion() {
-    return transaction.getVersions().pinVersion(table);
   }
 }

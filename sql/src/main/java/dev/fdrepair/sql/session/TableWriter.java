@@ -3,10 +3,12 @@ package dev.fdrepair.sql.session;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Executes the row changes of one statement. Each method returns the number that applied. */
 record TableWriter(Transaction transaction, OpenTable table) {
@@ -46,7 +48,7 @@ record TableWriter(Transaction transaction, OpenTable table) {
         writes.addChange(table, change);
         appliedCount++;
       } else if (change.kind() == RowChange.Kind.INSERT) {
-        if (transaction.getVersions().isPinned(table)) {
+        if (transaction.getVersions().findPinnedView(table).isPresent()) {
           // An outdated version keeps rows that have since been deleted.
           transaction.checkCurrent(table);
         }
@@ -63,9 +65,9 @@ record TableWriter(Transaction transaction, OpenTable table) {
     if (keys.isEmpty()) {
       return Map.of();
     }
-    PinnedVersions versions = transaction.getVersions();
-    if (versions.isPinned(table)) {
-      return versions.pinVersion(table).getAll(keys);
+    Optional<TableView> view = transaction.getVersions().findPinnedView(table);
+    if (view.isPresent()) {
+      return view.get().getAll(keys);
     }
     return keys.size() == 1 ? table.fetchRow(keys.getFirst()) : table.table().getAll(keys);
   }

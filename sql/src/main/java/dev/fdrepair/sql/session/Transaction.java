@@ -7,6 +7,7 @@ import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.FdRepairException;
@@ -49,7 +50,7 @@ public final class Transaction {
 
   private final AdminClient admin;
   private final Cancellation cancellation;
-  private final PinnedVersions versions;
+  private final ReadVersions versions = new ReadVersions();
   private final PendingWrites writes = new PendingWrites();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> endActions = new ArrayList<>();
@@ -68,7 +69,7 @@ public final class Transaction {
   Transaction(FdRepairClient client, Cancellation cancellation, Settings settings) {
     this.admin = client.getAdminClient();
     this.cancellation = cancellation;
-    this.versions = new PinnedVersions(client.getEnvironment().scheduler());
+
     this.committedSettings = settings;
     this.settings = settings;
     this.isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
@@ -193,8 +194,21 @@ public final class Transaction {
     return writes;
   }
 
-  PinnedVersions getVersions() {
+  ReadVersions getVersions() {
     return versions;
+  }
+
+  /** Pins a version of {@code table} for the running statement, which must close the view. */
+  TableView openView(OpenTable table) {
+    return versions.openView(table, settings.isEnabled(Setting.PIN_VERSION));
+  }
+
+  /** Whether a read of {@code table} that is atomic by itself needs no pinned version. */
+  boolean allowsLiveRead(OpenTable table) {
+    return isSingleStatement()
+        || (versions.findFirstView(table).isPresent()
+            && versions.findPinnedView(table).isEmpty()
+            && !settings.isEnabled(Setting.PIN_VERSION));
   }
 
   @Nullable OpenTable findUsedTable(String name) {
@@ -205,7 +219,7 @@ public final class Transaction {
     usedTablesByName.put(table.getName(), table);
   }
 
-  /** A change whose condition failed on a pinned version requires that version, as a write does. */
+  /** A change whose condition failed requires the versions that were read, as a write does. */
   void recordSkippedChange() {
     hasSkippedChange = true;
   }
@@ -254,21 +268,22 @@ public final class Transaction {
     isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
   }
 
-  /** Writes that may depend on the rows of a pinned version require that it is still current. */
+  /** Writes that may depend on the rows of a version require that it is still current. */
   private WriteResult writeMutations(OpenTable table, List<Mutation> mutations) {
     usedTablesByName.values().stream()
         .filter(other -> other.getId() != table.getId())
         .forEach(this::checkCurrent);
     try {
-      return versions.isPinned(table)
-          ? versions.pinVersion(table).writeAll(mutations)
-          : table.table().writeAll(mutations);
+      return versions
+          .findFirstView(table)
+          .map(view -> view.writeAll(mutations))
+          .orElseGet(() -> table.table().writeAll(mutations));
     } catch (FdRepairException failure) {
       throw SqlException.translateMissingTable(failure, table.getName());
     }
   }
 
-  /** Throws if {@code table} has been dropped, or has a later version than the pinned one. */
+  /** Throws if {@code table} has been dropped, or has a later version than the first one read. */
   void checkCurrent(OpenTable table) {
     versions.getExpectedTable(table.getId()).checkVersion(fetchCurrentTable(table));
   }

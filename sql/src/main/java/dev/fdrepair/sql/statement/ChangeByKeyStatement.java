@@ -34,7 +34,8 @@ public record ChangeByKeyStatement(
     session.checkWriteAccess(kind.name(), Role.WRITER);
     OpenTable table = session.openTable(target);
     Columns columns = table.columns();
-    Selection selection = where.toSelection(columns, arguments);
+    Selection selection =
+        where.toSelection(columns, arguments, session.getTransaction().getSettings());
     List<Key> keys =
         selection
             .findKeys(columns.getSchema())

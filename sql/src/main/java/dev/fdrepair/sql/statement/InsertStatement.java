@@ -11,6 +11,7 @@ import dev.fdrepair.sql.session.OpenTable;
 import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.RowChange;
 import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.session.Settings;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Operand;
@@ -62,7 +63,8 @@ public record InsertStatement(
             "ON CONFLICT DO UPDATE cannot affect the row %s a second time",
             key);
       }
-      createChanges(columns, key, cells, arguments).forEach(changes::addChange);
+      createChanges(columns, key, cells, arguments, session.getTransaction().getSettings())
+          .forEach(changes::addChange);
     }
     return new Result.Completion("INSERT 0 " + session.changeRows(changes));
   }
@@ -106,7 +108,11 @@ public record InsertStatement(
 
   /** Returns changes of which at most one applies. */
   private List<RowChange> createChanges(
-      Columns columns, Key key, Map<Integer, @Nullable Value> proposedRow, List<Datum> arguments) {
+      Columns columns,
+      Key key,
+      Map<Integer, @Nullable Value> proposedRow,
+      List<Datum> arguments,
+      Settings settings) {
     Map<Integer, @Nullable Value> insertedCells = new LinkedHashMap<>(proposedRow);
     columns.getSchema().keyColumns().forEach(insertedCells::remove);
     if (onConflict == null) {
@@ -119,7 +125,9 @@ public record InsertStatement(
     Map<Integer, @Nullable Value> updatedCells =
         onConflict.assignments().evaluateCells(columns, key, proposedRow, arguments);
     Filter condition =
-        onConflict.where() == null ? null : onConflict.where().toFilter(columns, arguments);
+        onConflict.where() == null
+            ? null
+            : onConflict.where().toFilter(columns, arguments, settings);
     if (condition == null && updatedCells.equals(insertedCells)) {
       return List.of(new RowChange(RowChange.Kind.PUT, key, insertedCells, null));
     }

@@ -50,12 +50,15 @@ public record SelectStatement(
       long rowCount =
           relation == null
               ? 1
-              : relation.countRows(where.toSelection(relation.getColumns(), arguments));
+              : relation.countRows(
+                  where.toSelection(
+                      relation.getColumns(), arguments, session.getTransaction().getSettings()));
       rows = RowStream.of(List.of(SqlType.formatRow(rowCount))).limitRows(maxRowCount);
     } else {
       rows =
           relation.readRows(
-              where.toSelection(relation.getColumns(), arguments),
+              where.toSelection(
+                  relation.getColumns(), arguments, session.getTransaction().getSettings()),
               selectList.getSourceColumns(),
               maxRowCount);
     }

@@ -3,6 +3,9 @@ package dev.fdrepair.sql.type;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Value;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +15,8 @@ public enum SqlType {
   TEXT(25, -1, "text"),
   BIGINT(20, Long.BYTES, "bigint"),
   DOUBLE(701, Double.BYTES, "double precision"),
-  BOOLEAN(16, 1, "boolean");
+  BOOLEAN(16, 1, "boolean"),
+  TIMESTAMPTZ(1184, Long.BYTES, "timestamp with time zone");
 
   private final int oid;
   private final int size;
@@ -43,6 +47,10 @@ public enum SqlType {
       case BIGINT -> Longs.toByteArray(Long.parseLong(value.toString()));
       case DOUBLE ->
           Longs.toByteArray(Double.doubleToLongBits(Double.parseDouble(value.toString())));
+      case TIMESTAMPTZ ->
+          Longs.toByteArray(
+              ChronoUnit.MICROS.between(
+                  DateTimeText.EPOCH, DateTimeText.parseInstant(value.toString(), ZoneOffset.UTC)));
       case BOOLEAN -> new byte[] {(byte) (parseBoolean(value.toString()) ? 1 : 0)};
     };
   }
@@ -55,6 +63,7 @@ public enum SqlType {
           switch (cell) {
             case null -> null;
             case Value value -> value;
+            case Instant instant -> Value.of(DateTimeText.formatInstant(instant, ZoneOffset.UTC));
             case Boolean flag -> Value.of(formatBoolean(flag));
             default -> Value.of(cell.toString());
           });

@@ -10,13 +10,23 @@ import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
-import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Handles Parse, Bind, Describe, Execute and Close. */
 record ExtendedQueries(
-    SqlParser parser, Session session, PortalRunner runner, MessageWriter output) {
+    SqlParser parser,
+    Session session,
+    PortalRunner runner,
+    MessageWriter output,
+    boolean isJdbcClient) {
+  /** pgjdbc sends a java.sql.Date without a type, and with the offset of the client's zone. */
+  private static final Pattern JDBC_DATE =
+      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(?::\\d\\d){0,2}");
+
   private record Target(boolean isStatement, String name) {
     static Target parse(Message message) {
       byte kind = message.readByte();
@@ -43,7 +53,7 @@ record ExtendedQueries(
   private void parseStatement(Message message) {
     String name = message.readString();
     String sql = message.readString();
-    List<Integer> oids = message.readList(() -> ParameterType.resolveOid(message.readInt()));
+    List<Integer> oids = message.readList(message::readInt);
     message.expectEnd();
     if (name.isEmpty()) {
       session.getStatements().remove(name);
@@ -56,9 +66,14 @@ record ExtendedQueries(
     }
     ParsedStatement parsed = statements.getFirst();
     while (oids.size() < parsed.parameterCount()) {
-      oids.add(SqlType.TEXT.getOid());
+      oids.add(0);
     }
-    session.getStatements().add(name, new PreparedStatement(parsed, oids));
+    var untypedParameters = new BitSet();
+    for (int index = 0; index < oids.size(); index++) {
+      untypedParameters.set(index, oids.get(index) == 0);
+    }
+    oids.replaceAll(ParameterType::resolveOid);
+    session.getStatements().add(name, new PreparedStatement(parsed, oids, untypedParameters));
     output.writeMessage(Response.PARSE_COMPLETE);
   }
 
@@ -66,6 +81,15 @@ record ExtendedQueries(
     String portalName = message.readString();
     PreparedStatement statement = session.getStatements().getOrThrow(message.readString());
     List<Datum> parameters = readParameters(message, statement.getParameterOids());
+    for (int index = 0; isJdbcClient && index < parameters.size(); index++) {
+      String text = parameters.get(index).text();
+      if (statement.isUntyped(index) && text != null) {
+        Matcher date = JDBC_DATE.matcher(text);
+        if (date.matches()) {
+          parameters.set(index, Datum.ofText(date.group(1)));
+        }
+      }
+    }
     FormatCodes resultFormats = readFormats(message);
     message.expectEnd();
     session.getPortals().add(portalName, statement.bindPortal(parameters, resultFormats));

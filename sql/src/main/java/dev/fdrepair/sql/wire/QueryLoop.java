@@ -35,13 +35,18 @@ final class QueryLoop {
   private final PortalRunner runner;
   private final ExtendedQueries extendedQueries;
 
-  QueryLoop(SqlServer server, Session session, MessageQueue input, MessageWriter output) {
+  QueryLoop(
+      SqlServer server,
+      Session session,
+      MessageQueue input,
+      MessageWriter output,
+      boolean isJdbcClient) {
     this.parser = server.getParser();
     this.session = session;
     this.input = input;
     this.output = output;
     this.runner = new PortalRunner(session, input, output, server.getContext().observer());
-    this.extendedQueries = new ExtendedQueries(parser, session, runner, output);
+    this.extendedQueries = new ExtendedQueries(parser, session, runner, output, isJdbcClient);
   }
 
   /** Logs an internal error without its message, which could contain a cell value. */

@@ -60,7 +60,8 @@ final class SqlConnection implements Runnable {
       if (code == CANCEL_REQUEST_CODE) {
         server.cancelStatement(message.readBytes(Long.BYTES).getLong());
       } else {
-        serveSession(openSession(StartupRequest.parse(code, message)));
+        StartupRequest request = StartupRequest.parse(code, message);
+        serveSession(openSession(request), request);
       }
       input.findInputError().ifPresent(error -> output.writeError("FATAL", error));
     } catch (RuntimeException failure) {
@@ -88,7 +89,7 @@ final class SqlConnection implements Runnable {
         context.client(), context.spoolDirectory(), role, request.createSettings(), memory);
   }
 
-  private void serveSession(Session session) {
+  private void serveSession(Session session, StartupRequest request) {
     long cancelKey = server.registerSession(session);
     try (session) {
       channel.closeFuture().addListener(_ -> session.getCancellation().cancelStatement());
@@ -101,7 +102,7 @@ final class SqlConnection implements Runnable {
             });
       }
       output.writeMessage(Response.BACKEND_KEY_DATA, body -> body.writeLong(cancelKey));
-      new QueryLoop(server, session, input, output).serveBatches();
+      new QueryLoop(server, session, input, output, request.isFromJdbcDriver()).serveBatches();
     } finally {
       server.unregisterSession(cancelKey);
     }

@@ -48,6 +48,11 @@ record StartupRequest(int version, Map<String, String> parameters) {
     }
   }
 
+  /** pgjdbc always sends this parameter. libpq spells it in lower case, if it sends it at all. */
+  boolean isFromJdbcDriver() {
+    return parameters.containsKey("DateStyle");
+  }
+
   Role getRole() {
     String user = parameters.getOrDefault("user", "");
     return Stream.of(Role.READER, Role.WRITER, Role.ADMIN)

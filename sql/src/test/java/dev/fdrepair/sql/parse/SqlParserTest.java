@@ -78,7 +78,10 @@ class SqlParserTest {
             .getFirst();
     List<Datum> arguments =
         parsed.operands().stream().map(operand -> operand.evaluate(List.of())).toList();
-    Filter filter = ((SelectStatement) parsed.statement()).where().toFilter(COLUMNS, arguments);
+    Filter filter =
+        ((SelectStatement) parsed.statement())
+            .where()
+            .toFilter(COLUMNS, arguments, dev.fdrepair.sql.session.Settings.DEFAULTS);
 
     assertThat(
             ROWS.stream()
