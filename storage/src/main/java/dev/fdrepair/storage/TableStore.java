@@ -183,11 +183,15 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  /** Deletes the row, if it exists. */
-  public void deleteRow(List<Value> key) {
+  /**
+   * Deletes the row, if it exists, and leaves its tombstone.
+   *
+   * @param time the cluster's logical time, or 0 for a delete of a release without tombstones
+   */
+  public void deleteRow(List<Value> key, long time) {
     PrimaryKey primaryKey = createKey(key);
     synchronized (state) {
-      state.live.deleteRow(primaryKey);
+      state.live.deleteRow(primaryKey, time);
       startDueWork();
     }
   }
@@ -315,6 +319,7 @@ public final class TableStore implements AutoCloseable {
         state.operations.remove(operationId);
       }
       state.retainedVersions.put(state.version, layersBefore);
+      state.endTimesByVersion.put(state.version, time);
       state.version = newVersion;
       resumeMaintenance();
     }
@@ -460,6 +465,7 @@ public final class TableStore implements AutoCloseable {
   public void releaseVersionsBefore(long version, long... pinnedVersions) {
     synchronized (state) {
       state.retainedVersions.headMap(version).keySet().retainAll(Longs.asList(pinnedVersions));
+      state.endTimesByVersion.keySet().retainAll(state.retainedVersions.keySet());
     }
   }
 
@@ -486,6 +492,13 @@ public final class TableStore implements AutoCloseable {
                 .formatted(version, state.version));
       }
       return new TableSnapshot(files, layers);
+    }
+  }
+
+  /** Returns the time of the commit that ended {@code version} since this store opened, or 0. */
+  public long getEndTime(long version) {
+    synchronized (state) {
+      return state.endTimesByVersion.getOrDefault(version, 0L);
     }
   }
 

@@ -25,6 +25,8 @@
  *   <li>{@code .delta}: one {@linkplain dev.fdrepair.storage.delta delta} for each of several
  *       segments.
  *   <li>{@code .index}: {@linkplain dev.fdrepair.storage.index indexes} of one segment.
+ *   <li>{@code .tombstones}: one segment with a {@code StoredTombstone} and the key columns for
+ *       each {@linkplain dev.fdrepair.storage.tombstone deleted row}.
  *   <li>{@code .archive}: an {@linkplain dev.fdrepair.storage.archive archive} of old rewrite logs.
  *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.
  * </ul>

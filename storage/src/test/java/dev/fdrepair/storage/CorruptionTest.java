@@ -167,7 +167,7 @@ class CorruptionTest {
     List<String> segments =
         originalFiles.keySet().stream().filter(FileKind.SEGMENT::matchesName).toList();
     segments.forEach(name -> clearKeyIndex(fixture.disk.contents.get(name)));
-    fixture.store.deleteRow(createKey("1"));
+    fixture.store.deleteRow(createKey("1"), 1);
     fixture.store.requestCompaction();
     fixture.compactionLog.clear();
 

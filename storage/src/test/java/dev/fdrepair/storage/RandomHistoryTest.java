@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,6 +67,7 @@ class RandomHistoryTest {
   private final Deque<Operation> retainedOperations = new ArrayDeque<>();
   private final Map<Long, List<LogEntry>> committedLogs = new TreeMap<>();
   private final Map<TableSnapshot, TableModel> openSnapshots = new LinkedHashMap<>();
+  private final Map<List<Value>, List<String>> deletedRows = new HashMap<>();
   private StoreFixture fixture;
   private Operation stagedOperation;
   private SplittableRandom random;
@@ -116,7 +118,10 @@ class RandomHistoryTest {
       putRow();
     } else if (choice >= 4) {
       List<Value> key = selectElement(KEYS);
-      fixture.store.deleteRow(key);
+      fixture.store.deleteRow(key, ++fixture.position);
+      if (live.getRow(key) != null) {
+        deletedRows.put(key, live.getRow(key));
+      }
       live.rows.remove(key);
     } else if (stagedOperation != null) {
       finishOperation();
@@ -183,6 +188,10 @@ class RandomHistoryTest {
   private void loadModelRow(LoadOptions options, List<Value> key, List<Value> row) {
     List<Integer> columns = options.columns();
     List<String> existing = live.getRow(key);
+    if (existing == null && deletedRows.containsKey(key)) {
+      String sequenceValue = deletedRows.get(key).getFirst();
+      existing = StoreFixture.createRow(hasOrder(sequenceValue) ? sequenceValue : null);
+    }
     if (options.ifNewerColumn().isEmpty()
         || existing == null
         || (hasOrder(existing.getFirst())

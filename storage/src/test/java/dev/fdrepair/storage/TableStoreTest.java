@@ -62,7 +62,7 @@ class TableStoreTest {
   @Test
   void rewriteSkipsARowThatWasDeletedCompactedAndInsertedAgain() {
     long passId = stageCityPatch();
-    IntStream.range(0, 20).forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id))));
+    IntStream.range(0, 20).forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
     fixture.scheduler.runTasks();
     fixture.putCell("1", ZIP, "60601");
     fixture.commitOperation(passId);
@@ -217,7 +217,7 @@ class TableStoreTest {
 
   @Test
   void compactionOfAFormerLeaderIsIgnoredOnceAnotherHasBegun() {
-    fixture.store.deleteRow(createKey("1"));
+    fixture.store.deleteRow(createKey("1"), 1);
     long formerPosition = ++fixture.position;
     fixture.store.beginCompaction(formerPosition);
     fixture.putCell("2", ZIP, "60601");
@@ -235,7 +235,7 @@ class TableStoreTest {
         () -> {
           fixture.disk.beforeCreate = () -> {};
           IntStream.range(0, 20)
-              .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id))));
+              .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
           fixture.store.beginCompaction(++fixture.position);
           fixture.store.finishCompaction(fixture.position, "");
           fixture.deleteUnreferencedFiles();
@@ -269,7 +269,7 @@ class TableStoreTest {
     fixture.loadRows(
         Stream.of("2", "3", "4").map(key -> createRow(key, "10001", "Nwe York")).toList());
     long passId = stageCityPatch();
-    fixture.store.deleteRow(createKey("2"));
+    fixture.store.deleteRow(createKey("2"), 1);
     fixture.putCell("3", CITY, "Nwe York");
     fixture.putCell("4", ZIP, "10002");
     fixture.store.requestCompaction();
@@ -343,7 +343,7 @@ class TableStoreTest {
     table.loadRows(
         IntStream.range(20, 60).mapToObj(id -> createRow("k" + id, "z" + id % 20, "new")).toList());
     table.putCell("k7", 1, "z3");
-    table.store.deleteRow(createKey("k43"));
+    table.store.deleteRow(createKey("k43"), 1);
     TableSnapshot snapshot = table.store.openLive();
     long unmergedRowCount = snapshot.estimateRowCount();
     var columns = new BitSet();

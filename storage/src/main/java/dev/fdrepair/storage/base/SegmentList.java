@@ -10,6 +10,7 @@ import dev.fdrepair.storage.proto.SegmentListEntry;
 import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.tombstone.TombstoneList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,29 +22,36 @@ import org.jspecify.annotations.Nullable;
  * @param fileName empty if the list has no file
  * @param stamp the commit of a load, which its file does not contain; otherwise {@link
  *     WriteStamp#NONE}
+ * @param tombstones those of a base
  * @param temporaryFileNames the deleted files whose mappings hold transient segments and deltas
  */
 public record SegmentList(
     String fileName,
     WriteStamp stamp,
     List<TableSegment> segments,
+    TombstoneList tombstones,
     Set<String> temporaryFileNames) {
   public static final SegmentList EMPTY = new SegmentList("", WriteStamp.NONE, List.of());
 
   public SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
-    this(fileName, stamp, segments, Set.of());
+    this(fileName, stamp, segments, TombstoneList.EMPTY, Set.of());
   }
 
   /** Returns a list without a file, of {@code newSegments} that derive from this list's. */
   public SegmentList withSegments(List<TableSegment> newSegments) {
-    return new SegmentList("", WriteStamp.NONE, newSegments, temporaryFileNames);
+    return new SegmentList("", WriteStamp.NONE, newSegments, tombstones, temporaryFileNames);
   }
 
-  /** Writes and fsyncs the list of a base whose segments and deltas are durable. */
-  public static SegmentList writeBase(TableFiles files, List<TableSegment> segments) {
-    String fileName =
-        files.writeMetadataFile(FileKind.SEGMENT_LIST, encodeSegments(segments).build());
-    return new SegmentList(fileName, WriteStamp.NONE, segments);
+  /** Writes and fsyncs the list of a base whose files are durable. An empty base has no list. */
+  public static SegmentList writeBase(
+      TableFiles files, List<TableSegment> segments, TombstoneList tombstones) {
+    if (segments.isEmpty() && tombstones.isEmpty()) {
+      return EMPTY;
+    }
+    SegmentListMetadata.Builder metadata = encodeSegments(segments);
+    tombstones.segments().forEach(segment -> metadata.addTombstones(segment.getReference()));
+    String fileName = files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
+    return new SegmentList(fileName, WriteStamp.NONE, segments, tombstones, Set.of());
   }
 
   /** Writes and fsyncs the list of a load, and returns its name. */
@@ -76,8 +84,9 @@ public record SegmentList(
         fileName, commit, segments.stream().map(segment -> segment.withStamp(commit)).toList());
   }
 
+  /** Whether the list has neither rows nor tombstones. */
   public boolean isEmpty() {
-    return segments.isEmpty();
+    return segments.isEmpty() && tombstones.isEmpty();
   }
 
   public @Nullable RowLocation findRow(PrimaryKey key) {
@@ -96,6 +105,7 @@ public record SegmentList(
       names.add(fileName);
     }
     names.addAll(temporaryFileNames);
+    tombstones.collectFileNames(names);
     segments.forEach(segment -> segment.collectFileNames(names));
   }
 }

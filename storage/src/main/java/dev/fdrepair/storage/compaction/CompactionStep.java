@@ -84,6 +84,7 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       List<Integer> indexedColumns,
       boolean updatesIndexes,
       List<String> newFileNames) {
+    SegmentList compacted;
     List<TableSegment> segments;
     try (MemoryAccount memory = files.getMemory().openAccount(MemoryPool.COMPACTION)) {
       // The guaranteed share holds one segment builder for each of the two shards that a node
@@ -91,14 +92,14 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       memory.awaitBytes(
           files.getMemory().getGuaranteedBytes(MemoryPool.COMPACTION) / 2,
           files.getScheduler()::sleep);
-      segments = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
+      compacted = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
+      segments = compacted.segments();
       if (updatesIndexes) {
         segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
       }
     }
-    SegmentList base = SegmentList.EMPTY;
-    if (!segments.isEmpty()) {
-      base = SegmentList.writeBase(files, segments);
+    SegmentList base = SegmentList.writeBase(files, segments, compacted.tombstones());
+    if (!base.isEmpty()) {
       newFileNames.add(base.fileName());
     }
     return base;

@@ -11,11 +11,13 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.CommittedPatch;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.MergedRowWriter;
 import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
+import dev.fdrepair.storage.tombstone.TombstoneWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -56,21 +58,32 @@ final class Compactor {
   }
 
   /**
-   * Returns fsynced segments and deltas with the rows of {@code layers}.
+   * Returns fsynced segments, deltas and tombstones with the content of {@code layers}.
    *
    * @param newFileNames receives the name of each file written, even if the compaction fails
    * @param hasWriteBacklog whether later writes wait for the next compaction
    */
-  static List<TableSegment> compactLayers(
+  static SegmentList compactLayers(
       TableFiles files,
       LayerStack layers,
       List<String> newFileNames,
       BooleanSupplier hasWriteBacklog) {
-    var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
+    SegmentList merged = layers.mergeLayers(files);
+    var compactor = new Compactor(files, merged, newFileNames);
     boolean hasLargePatch = compactor.hasLargePatch(layers);
     compactor.rewriteSegments(() -> hasLargePatch && !hasWriteBacklog.getAsBoolean());
     compactor.writeDeltas();
-    return List.copyOf(compactor.segments.values());
+    long latestTime =
+        layers.overlays().stream()
+            .mapToLong(overlay -> overlay.stamp().time())
+            .reduce(merged.tombstones().getLatestTime(), Math::max);
+    return new SegmentList(
+        "",
+        WriteStamp.NONE,
+        List.copyOf(compactor.segments.values()),
+        TombstoneWriter.compactTombstones(
+            files, merged.tombstones(), latestTime, newFileNames::add),
+        Set.of());
   }
 
   private boolean hasLargePatch(LayerStack layers) {

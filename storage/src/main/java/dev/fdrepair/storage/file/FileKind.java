@@ -23,7 +23,9 @@ public enum FileKind {
   /** Cells that replace those of segments. */
   DELTA(20, "delta"),
   /** The indexes of some columns of one segment. */
-  INDEX(21, "index");
+  INDEX(21, "index"),
+  /** One segment of tombstones. */
+  TOMBSTONES(22, "tombstones");
 
   private final int code;
   private final String suffix;

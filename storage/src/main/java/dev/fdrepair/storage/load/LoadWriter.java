@@ -119,6 +119,7 @@ public final class LoadWriter implements AutoCloseable {
         SkippedRowCounter.countRows(
             duplicates.getSegments(),
             store.openLive(),
+            /* commitTime= */ 0,
             column,
             (key, loaded, stored) ->
                 IfNewerCondition.compareCells(key, loaded, stored, "the stored row") > 0));

@@ -11,7 +11,11 @@ import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.IfNewerCondition;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.SegmentListReader;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -50,6 +54,7 @@ public final class SkippedRowCounter implements AutoCloseable {
         countRows(
             load.rows().segments(),
             store.openVersion(version),
+            store.getEndTime(version),
             condition.column(),
             (_, loaded, stored) -> condition.isNewer(loaded, stored)));
   }
@@ -60,9 +65,11 @@ public final class SkippedRowCounter implements AutoCloseable {
     files.getCache().setReferences(Set::of);
   }
 
+  /** Every tombstone counts if {@code commitTime} is 0. */
   static long countRows(
       List<TableSegment> loadedSegments,
       TableSnapshot snapshot,
+      long commitTime,
       int column,
       RowCondition condition) {
     List<TableSegment> storedSegments = snapshot.getSegments();
@@ -80,6 +87,18 @@ public final class SkippedRowCounter implements AutoCloseable {
                   loadedCells.getValue(row),
                   stored.getColumn(column).getValue(matches.getTargetRow(pair)));
           skippedRowCount += isNewer ? 0 : 1;
+        }
+      }
+      TombstoneList tombstones = snapshot.getTombstones();
+      BitSet newRows = tombstones.isEmpty() ? new BitSet() : join.getUnmatchedRows();
+      for (int row = newRows.nextSetBit(0); row >= 0; row = newRows.nextSetBit(row + 1)) {
+        PrimaryKey key = loaded.segment().getKey(row);
+        Tombstone tombstone = tombstones.findTombstone(key);
+        if (tombstone != null
+            && tombstone.isInForce(commitTime)
+            && !condition.isNewer(
+                key::values, loadedCells.getValue(row), tombstone.getValue(column))) {
+          skippedRowCount++;
         }
       }
     }

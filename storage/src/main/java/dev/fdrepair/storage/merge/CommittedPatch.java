@@ -14,6 +14,7 @@ import dev.fdrepair.storage.row.CellEffect;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +62,8 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   }
 
   @Override
-  public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
+  public @Nullable MergedRow applyChanges(
+      PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
     if (row != null) {
       row.setFormatVersion(formatVersion);
       for (Patch.Entry entry : patch.findEntries(key)) {

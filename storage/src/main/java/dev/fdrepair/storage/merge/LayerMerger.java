@@ -19,7 +19,11 @@ import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.SegmentBuilder;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneWriter;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -48,6 +52,8 @@ public final class LayerMerger {
   private final Set<String> temporaryFileNames;
   private final DeltaBuilder deltaBuilder = new DeltaBuilder();
   private @Nullable MergedRowWriter rowWriter;
+  private TombstoneList tombstones;
+  private @Nullable TombstoneWriter tombstoneWriter;
 
   /** The segment whose cells {@link #deltaBuilder} has. */
   private @Nullable BaseSegment deltaTarget;
@@ -61,6 +67,7 @@ public final class LayerMerger {
     this.permit = permit;
     this.files = files;
     temporaryFileNames = new TreeSet<>(input.temporaryFileNames());
+    tombstones = input.tombstones();
     maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     inMemoryCapacity = maxHeapBytes / 2;
     for (TableSegment segment : input.segments()) {
@@ -93,8 +100,24 @@ public final class LayerMerger {
     if (rowWriter != null) {
       rowWriter.finish();
     }
+    if (tombstoneWriter != null) {
+      tombstones = tombstoneWriter.finish();
+    }
     return new SegmentList(
-        "", WriteStamp.NONE, List.copyOf(segments.values()), Set.copyOf(temporaryFileNames));
+        "",
+        WriteStamp.NONE,
+        List.copyOf(segments.values()),
+        tombstones,
+        Set.copyOf(temporaryFileNames));
+  }
+
+  /** Adds the only tombstone that the overlay leaves for {@code key}. */
+  void addTombstone(PrimaryKey key, Tombstone tombstone) {
+    if (tombstoneWriter == null) {
+      tombstoneWriter = TombstoneWriter.createTransient(files, tombstones, temporaryFileNames::add);
+    }
+    permit.awaitGrowth(tombstoneWriter.estimateHeapBytes());
+    tombstoneWriter.addTombstone(key, tombstone);
   }
 
   /** Adds rows whose keys the table does not have. */

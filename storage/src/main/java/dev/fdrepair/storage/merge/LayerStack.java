@@ -7,6 +7,7 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -38,8 +39,9 @@ public record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMa
   public @Nullable MergedRow findRow(PrimaryKey key) {
     RowLocation baseRow = base.findRow(key);
     MergedRow row = baseRow == null ? null : MergedRow.forRead(baseRow);
+    var tombstone = new TombstoneSlot(base.tombstones(), key);
     for (LazyMerge merge : merges) {
-      row = merge.getOverlay().applyChanges(key, row);
+      row = merge.getOverlay().applyChanges(key, row, tombstone);
     }
     return row;
   }
@@ -48,8 +50,9 @@ public record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMa
   public @Nullable MergedRow findRowWithHistory(PrimaryKey key) {
     RowLocation baseRow = base.findRow(key);
     MergedRow row = baseRow == null ? null : MergedRow.forMerge(baseRow);
+    var tombstone = new TombstoneSlot(base.tombstones(), key);
     for (Overlay overlay : overlays()) {
-      MergedRow changed = overlay.applyChanges(key, row);
+      MergedRow changed = overlay.applyChanges(key, row, tombstone);
       RowLocation loaded = row == null && changed != null ? changed.getSource() : null;
       row = loaded == null ? changed : MergedRow.forMerge(loaded);
     }

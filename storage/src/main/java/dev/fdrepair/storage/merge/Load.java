@@ -10,6 +10,9 @@ import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
@@ -58,13 +61,14 @@ public record Load(
   }
 
   @Override
-  public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
+  public @Nullable MergedRow applyChanges(
+      PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
     RowLocation loaded = rows.findRow(key);
     if (loaded == null) {
       return row;
     }
     if (row == null) {
-      return MergedRow.forRead(loaded);
+      return isNewerThanTombstone(loaded, tombstone) ? MergedRow.forRead(loaded) : null;
     }
     var _ = updateRow(row, loaded, columns);
     return row;
@@ -83,10 +87,33 @@ public record Load(
           mergeMatches(merger, loaded, target, join.removeMatches(target));
         }
       }
-      BitSet matchedRows = join.getUnmatchedRows();
-      matchedRows.flip(0, loaded.getRowCount());
-      merger.addSegment(loaded.withDeletedRows(matchedRows));
+      BitSet rows = join.getUnmatchedRows();
+      removeDeletedKeys(loaded, rows, merger.getSegments().tombstones());
+      rows.flip(0, loaded.getRowCount());
+      merger.addSegment(loaded.withDeletedRows(rows));
     }
+  }
+
+  private void removeDeletedKeys(TableSegment loaded, BitSet newRows, TombstoneList tombstones) {
+    if (condition.isEmpty() || tombstones.isEmpty()) {
+      return;
+    }
+    for (int row = newRows.nextSetBit(0); row >= 0; row = newRows.nextSetBit(row + 1)) {
+      var slot = new TombstoneSlot(tombstones, loaded.segment().getKey(row));
+      newRows.set(row, isNewerThanTombstone(new RowLocation(loaded, row), slot));
+    }
+  }
+
+  /** Whether {@code loaded}, whose key has no row, may take effect. */
+  private boolean isNewerThanTombstone(RowLocation loaded, TombstoneSlot slot) {
+    if (condition.isEmpty()) {
+      return true;
+    }
+    int column = condition.get().column();
+    Tombstone tombstone = slot.findTombstone();
+    return tombstone == null
+        || !tombstone.isInForce(stamp().time())
+        || condition.get().isNewer(loaded.getValue(column), tombstone.getValue(column));
   }
 
   private void mergeMatches(

@@ -21,6 +21,9 @@ import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -130,8 +133,12 @@ public final class Memtable implements Overlay {
         isPacked);
   }
 
-  public void deleteRow(PrimaryKey key) {
-    setWrites(key, RowWrites.DELETED, false);
+  /** A delete whose {@code time} is 0 leaves no tombstone. */
+  public void deleteRow(PrimaryKey key, long time) {
+    setWrites(
+        key,
+        getWrites().getOrDefault(key, RowWrites.UNCHANGED).getWrites().withDelete(time),
+        /* isPacked= */ false);
   }
 
   /** Returns a copy for readers, which later writes do not affect and which is never flushed. */
@@ -182,12 +189,13 @@ public final class Memtable implements Overlay {
   }
 
   @Override
-  public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
+  public @Nullable MergedRow applyChanges(
+      PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
     MemtableRow writes = getWrites().get(key);
     if (writes != null && row != null) {
       row.setFormatVersion(formatVersion);
     }
-    return writes == null ? row : writes.getWrites().applyWrites(schema, key, row);
+    return writes == null ? row : writes.getWrites().applyWrites(schema, key, row, tombstone);
   }
 
   @Override
@@ -250,7 +258,12 @@ public final class Memtable implements Overlay {
   }
 
   private void mergeRow(LayerMerger merger, PrimaryKey key, @Nullable RowLocation location) {
-    MergedRow row = applyChanges(key, location == null ? null : MergedRow.forMerge(location));
+    var slot = new TombstoneSlot(TombstoneList.EMPTY, key);
+    MergedRow row = applyChanges(key, location == null ? null : MergedRow.forMerge(location), slot);
+    Tombstone tombstone = slot.findReplacement();
+    if (tombstone != null) {
+      merger.addTombstone(key, tombstone);
+    }
     if (location != null && (row == null || row.getSource() == null)) {
       merger.deleteRow(location);
     }

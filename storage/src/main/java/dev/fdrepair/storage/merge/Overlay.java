@@ -3,6 +3,7 @@ package dev.fdrepair.storage.merge;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,10 @@ public sealed interface Overlay permits Memtable, Load, CommittedPatch {
    * then.
    *
    * @param row the row before the changes, which this method may modify
+   * @param tombstone that of the layers below, which a delete replaces
    */
-  @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row);
+  @Nullable MergedRow applyChanges(
+      PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone);
 
   /** Applies the changes of all keys to the merger's segments. */
   void mergeInto(LayerMerger merger);

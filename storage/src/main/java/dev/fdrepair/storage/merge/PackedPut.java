@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A memtable row that has received a single put, at about one byte per cell beyond the values.
@@ -23,12 +24,14 @@ final class PackedPut implements MemtableRow {
   private static final int MAX_CELL_HEADER_BYTES = 10;
 
   private final boolean deletesOlderRow;
+  private final @Nullable RowDeletion deletion;
   private final WriteStamp stamp;
   private final byte[] bytes;
 
   /** {@code writes} must pass {@link #isSinglePut}. */
   PackedPut(RowWrites writes) {
     deletesOlderRow = writes.deletesOlderRow();
+    deletion = writes.deletion();
     stamp = writes.firstPut();
     bytes = encodeCells(writes.cells());
   }
@@ -53,12 +56,12 @@ final class PackedPut implements MemtableRow {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return new RowWrites(deletesOlderRow, stamp, cells);
+    return new RowWrites(deletesOlderRow, stamp, cells, deletion);
   }
 
   @Override
   public long estimateHeapBytes() {
-    return OVERHEAD_BYTES + bytes.length;
+    return OVERHEAD_BYTES + bytes.length + (deletion == null ? 0 : deletion.estimateHeapBytes());
   }
 
   private static CellWrites createWrites(Cell cell, WriteStamp stamp) {

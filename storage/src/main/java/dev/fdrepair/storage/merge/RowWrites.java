@@ -9,6 +9,7 @@ import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,11 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param deletesOlderRow whether a delete hides the row of the layers below
  * @param firstPut the first put after the last delete, or NONE if the delete came last
  * @param cells the writes after the last delete, in column order
+ * @param deletion the last delete that leaves a tombstone, if any
  */
-record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> cells)
+record RowWrites(
+    boolean deletesOlderRow,
+    WriteStamp firstPut,
+    List<CellWrites> cells,
+    @Nullable RowDeletion deletion)
     implements MemtableRow {
-  static final RowWrites UNCHANGED = new RowWrites(false, WriteStamp.NONE, List.of());
-  static final RowWrites DELETED = new RowWrites(true, WriteStamp.NONE, List.of());
+  static final RowWrites UNCHANGED = new RowWrites(false, WriteStamp.NONE, List.of(), null);
 
   static RowWrites decodeWrites(StoredRowDelta stored) {
     List<CellWrites> cells = stored.getCellsList().stream().map(CellWrites::decodeWrites).toList();
@@ -36,11 +41,16 @@ record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> 
     return new RowWrites(
         stored.getDeletesOlderRow(),
         new WriteStamp(stored.getFirstPutPosition(), firstPutTime),
-        cells);
+        cells,
+        stored.hasDeletion() ? RowDeletion.decodeDeletion(stored.getDeletion()) : null);
   }
 
   StoredRowDelta encodeWrites(PrimaryKey key) {
-    return StoredRowDelta.newBuilder()
+    StoredRowDelta.Builder stored = StoredRowDelta.newBuilder();
+    if (deletion != null) {
+      stored.setDeletion(deletion.encodeDeletion());
+    }
+    return stored
         .addAllKey(Lists.transform(key.values(), Messages::encodeValue))
         .setDeletesOlderRow(deletesOlderRow)
         .setFirstPutPosition(firstPut.position())
@@ -61,15 +71,34 @@ record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> 
       }
     }
     return new RowWrites(
-        deletesOlderRow, firstPut.position() == 0 ? stamp : firstPut, List.copyOf(newCells));
+        deletesOlderRow, hasPut() ? firstPut : stamp, List.copyOf(newCells), deletion);
+  }
+
+  /** A delete whose {@code time} is 0 leaves no tombstone. */
+  RowWrites withDelete(long time) {
+    boolean leavesTombstone = time != 0 && (hasPut() || !deletesOlderRow);
+    return new RowWrites(
+        true,
+        WriteStamp.NONE,
+        List.of(),
+        leavesTombstone ? RowDeletion.create(this, time) : deletion);
+  }
+
+  /** Whether a put follows the last delete. */
+  boolean hasPut() {
+    return firstPut.position() != 0;
   }
 
   /**
    * Returns the row after these writes, which is {@code row} itself unless it is inserted or
    * deleted.
    */
-  @Nullable MergedRow applyWrites(Schema schema, PrimaryKey key, @Nullable MergedRow row) {
-    if (firstPut.position() == 0) {
+  @Nullable MergedRow applyWrites(
+      Schema schema, PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
+    if (deletion != null) {
+      deletion.recordTombstone(schema, key, row, tombstone);
+    }
+    if (!hasPut()) {
       return null;
     }
     boolean insertsRow = row == null || deletesOlderRow;
@@ -102,7 +131,7 @@ record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> 
 
   @Override
   public long estimateHeapBytes() {
-    long byteCount = 0;
+    long byteCount = deletion == null ? 0 : deletion.estimateHeapBytes();
     for (CellWrites cell : cells) {
       byteCount += cell.estimateHeapBytes();
     }

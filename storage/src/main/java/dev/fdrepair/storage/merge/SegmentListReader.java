@@ -16,12 +16,15 @@ import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.proto.IndexReference;
 import dev.fdrepair.storage.proto.SegmentListEntry;
 import dev.fdrepair.storage.proto.SegmentListMetadata;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneSegment;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Opens list files without reading their rows. A segment or a delta that several lists share is
@@ -62,7 +65,8 @@ public final class SegmentListReader {
             : Optional.empty();
     var load =
         new Load(
-            new SegmentList(fileName, WriteStamp.NONE, segments),
+            new SegmentList(
+                fileName, WriteStamp.NONE, segments, readTombstones(metadata), Set.of()),
             columns,
             condition,
             file.getFormatVersion());
@@ -81,6 +85,13 @@ public final class SegmentListReader {
     segmentsByName.put(segment.base().getFileName(), segment.base());
     segment.deltas().forEach(delta -> deltas.put(delta.getReference(), delta));
     segment.indexFiles().forEach(index -> indexFiles.put(index.getReference(), index));
+  }
+
+  private TombstoneList readTombstones(SegmentListMetadata metadata) {
+    return new TombstoneList(
+        metadata.getTombstonesList().stream()
+            .map(reference -> TombstoneSegment.open(files, reference))
+            .toList());
   }
 
   private TableSegment readSegment(SegmentListEntry entry) {

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,11 @@ public final class MergedRow {
       }
     }
     return Arrays.<@Nullable Value>asList(values);
+  }
+
+  /** Returns the cells in column order, in a list whose elements the caller may replace. */
+  public List<@Nullable Value> getAllValues() {
+    return getValues(IntStream.range(0, columnCount).boxed().toList());
   }
 
   public HistoryRecord getHistory() {

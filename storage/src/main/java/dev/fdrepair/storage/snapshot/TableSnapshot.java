@@ -25,6 +25,7 @@ import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.row.RowCells;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.TombstoneList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -225,6 +226,11 @@ public final class TableSnapshot {
 
   public List<TableSegment> getSegments() {
     return rows.get().segments();
+  }
+
+  /** Returns the tombstones of all layers. It merges like {@link #getBatches}. */
+  public TombstoneList getTombstones() {
+    return rows.get().tombstones();
   }
 
   /** Returns an upper bound on {@link #getRowCount}, without merging an overlay. */

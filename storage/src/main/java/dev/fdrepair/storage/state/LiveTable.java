@@ -19,6 +19,8 @@ import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -65,7 +67,8 @@ public final class LiveTable {
   }
 
   public @Nullable MergedRow findRow(PrimaryKey key) {
-    return memtable.applyChanges(key, layers.findRow(key));
+    return memtable.applyChanges(
+        key, layers.findRow(key), new TombstoneSlot(TombstoneList.EMPTY, key));
   }
 
   public void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp, int formatVersion) {
@@ -82,8 +85,8 @@ public final class LiveTable {
     applyWrite(target -> target.putRow(key, cells, stamp, isPacked));
   }
 
-  public void deleteRow(PrimaryKey key) {
-    applyWrite(target -> target.deleteRow(key));
+  public void deleteRow(PrimaryKey key, long time) {
+    applyWrite(target -> target.deleteRow(key, time));
   }
 
   /** Leaves the memtable open, because sealing it for every scan would pile up overlays. */

@@ -5,8 +5,10 @@ import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.LazyMerge;
 import dev.fdrepair.storage.merge.Overlay;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,6 +23,9 @@ public final class TableState {
 
   /** The last state of each replaced table version that a reader may still have pinned. */
   public final NavigableMap<Long, LayerStack> retainedVersions = new TreeMap<>();
+
+  /** The logical times of the commits that ended retained versions. No manifest has them. */
+  public final Map<Long, Long> endTimesByVersion = new HashMap<>();
 
   public final NavigableMap<Long, OperationState> operations = new TreeMap<>();
   public final FinalLogs finalLogs = new FinalLogs(this);

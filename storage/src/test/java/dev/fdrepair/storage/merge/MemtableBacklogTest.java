@@ -52,7 +52,7 @@ class MemtableBacklogTest {
   @Test
   void packedRowKeepsEveryStampAndEdit() {
     RowWrites writes =
-        RowWrites.DELETED.withPut(createCells("a").subList(0, 5), new WriteStamp(7, START_TIME));
+        RowWrites.UNCHANGED.withDelete(1).withPut(createCells("a").subList(0, 5), new WriteStamp(7, START_TIME));
     for (String text : List.of("b", "b", "")) {
       writes =
           writes.withPut(
@@ -78,7 +78,7 @@ class MemtableBacklogTest {
                     new Cell(200, Value.of("y"))),
                 IntStream.range(300, 1_300).mapToObj(column -> new Cell(column, null)))
             .toList();
-    for (RowWrites earlier : List.of(RowWrites.UNCHANGED, RowWrites.DELETED)) {
+    for (RowWrites earlier : List.of(RowWrites.UNCHANGED, RowWrites.UNCHANGED.withDelete(0))) {
       RowWrites writes = earlier.withPut(cells, new WriteStamp(7, START_TIME));
 
       MemtableRow packed =

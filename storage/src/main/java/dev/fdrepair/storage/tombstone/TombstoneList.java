@@ -1,0 +1,42 @@
+package dev.fdrepair.storage.tombstone;
+
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.segment.Segment;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tombstones of a base. Immutable.
+ *
+ * @param segments the oldest first; a key's tombstone hides those in older segments
+ */
+public record TombstoneList(List<TombstoneSegment> segments) {
+  public static final TombstoneList EMPTY = new TombstoneList(List.of());
+
+  public boolean isEmpty() {
+    return segments.isEmpty();
+  }
+
+  /** Returns the latest tombstone of {@code key}, which may have expired. */
+  public @Nullable Tombstone findTombstone(PrimaryKey key) {
+    for (TombstoneSegment tombstones : segments.reversed()) {
+      int row = tombstones.segment().findRow(key);
+      if (row != Segment.NO_ROW) {
+        return tombstones.readTombstone(row);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the time of the latest delete, or 0. */
+  public long getLatestTime() {
+    return segments.stream().mapToLong(TombstoneSegment::latestTime).max().orElse(0);
+  }
+
+  public void collectFileNames(Set<String> names) {
+    segments.stream()
+        .filter(TombstoneSegment::isDurable)
+        .forEach(segment -> names.add(segment.fileName()));
+  }
+}

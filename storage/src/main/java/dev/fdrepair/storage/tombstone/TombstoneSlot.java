@@ -1,0 +1,34 @@
+package dev.fdrepair.storage.tombstone;
+
+import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest tombstone of one key, on the key's way up through a layer stack. Few reads need it, so
+ * it is computed on demand. Confined to one thread.
+ */
+public final class TombstoneSlot {
+  private final TombstoneList storedTombstones;
+  private final PrimaryKey key;
+  private @Nullable Supplier<Tombstone> replacement;
+
+  public TombstoneSlot(TombstoneList storedTombstones, PrimaryKey key) {
+    this.storedTombstones = storedTombstones;
+    this.key = key;
+  }
+
+  /** Records that an overlay has deleted the key's row. */
+  public void setTombstone(Supplier<Tombstone> tombstone) {
+    replacement = tombstone;
+  }
+
+  public @Nullable Tombstone findTombstone() {
+    return replacement == null ? storedTombstones.findTombstone(key) : replacement.get();
+  }
+
+  /** Returns the result of the last {@link #setTombstone}, if there was one. */
+  public @Nullable Tombstone findReplacement() {
+    return replacement == null ? null : replacement.get();
+  }
+}
