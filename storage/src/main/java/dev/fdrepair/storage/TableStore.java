@@ -40,7 +40,6 @@ import dev.fdrepair.storage.state.ManifestReader;
 import dev.fdrepair.storage.state.ManifestWriter;
 import dev.fdrepair.storage.state.OperationState;
 import dev.fdrepair.storage.state.TableState;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -548,11 +547,6 @@ public final class TableStore implements AutoCloseable {
    * for {@code key}. It reads files, so it belongs in a task.
    */
   public Iterator<RewriteLog> findLogsOfRow(List<Value> key, long firstOperationId) {
-    return findLogsOfRows(List.of(key), firstOperationId);
-  }
-
-  /** Like {@link #findLogsOfRow}, for any of {@code keys}. It includes all unarchived logs. */
-  public Iterator<RewriteLog> findLogsOfRows(Collection<List<Value>> keys, long firstOperationId) {
     LogArchive archive;
     long firstId;
     List<Long> unarchivedIds;
@@ -563,7 +557,7 @@ public final class TableStore implements AutoCloseable {
     }
     return Iterators.mergeSorted(
         List.of(
-            archive.findCandidates(keys.stream().map(this::createKey).toList(), firstId),
+            archive.findCandidates(List.of(createKey(key)), firstId),
             unarchivedIds.stream().flatMap(id -> findRewriteLog(id).stream()).iterator()),
         Comparator.comparingLong(RewriteLog::getOperationId));
   }

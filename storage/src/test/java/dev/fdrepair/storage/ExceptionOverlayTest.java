@@ -164,7 +164,6 @@ class ExceptionOverlayTest {
     UndoPatch patch =
         new ReviewPatches(
                 fixture.files,
-                fixture.store::findLogsOfRows,
                 List.of(log.getDecisionId(0)),
                 _ -> determinants)
             .writeRejection(fixture.store.openBeforePatch(rejectId), log, /* isDryRun= */ false);

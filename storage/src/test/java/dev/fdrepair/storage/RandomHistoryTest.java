@@ -317,7 +317,7 @@ class RandomHistoryTest {
     List<Integer> determinants = selectColumns();
     var patches =
         new ReviewPatches(
-            fixture.files, fixture.store::findLogsOfRows, decisionIds, _ -> determinants);
+            fixture.files, decisionIds, _ -> determinants);
     long reviewId = fixture.addMarker();
     TableSnapshot snapshot = fixture.store.openBeforePatch(reviewId);
     UndoPatch patch =

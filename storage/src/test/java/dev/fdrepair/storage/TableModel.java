@@ -213,6 +213,13 @@ final class TableModel {
       log.add(new LogEntry(rewrite, isSuperseded(rewrite, markerPosition)));
       List<ModelCell> row = rows.get(rewrite.key());
       if (row != null) {
+        for (CellRewrite other : rewrites) {
+          if (other.key().equals(rewrite.key())
+              && other.reason() == RewriteReason.UNDO
+              && (other == rewrite || rewrite.exception() != null)) {
+            orderBeforeLaterWrites(row, other, markerPosition, time);
+          }
+        }
         row.set(
             rewrite.column(),
             applyRewrite(
@@ -220,34 +227,60 @@ final class TableModel {
                 rewrite,
                 markerPosition,
                 time,
-                column -> isChangedAfterPatch(rewrite.key(), column, rewrites, markerPosition)));
+                column -> row.get(column).isChangedAfter(markerPosition)));
       }
     }
     return log;
   }
 
-  /** A write after the marker follows the restoration of its cell, if {@code rewrites} has one. */
-  private boolean isChangedAfterPatch(
-      List<Value> key, int column, List<CellRewrite> rewrites, long markerPosition) {
-    List<ModelCell> row = rows.get(key);
+  /** A write after the marker follows the {@code restoration} of its cell. */
+  private void orderBeforeLaterWrites(
+      List<ModelCell> row, CellRewrite restoration, long markerPosition, long time) {
+    int column = restoration.column();
     ModelCell cell = row.get(column);
     boolean isReinserted = row.get(schema.keyColumns().getFirst()).isChangedAfter(markerPosition);
-    return rewrites.stream()
-        .filter(rewrite ->
-            rewrite.key().equals(key)
-                && rewrite.column() == column
-                && rewrite.reason() == RewriteReason.UNDO
-                && cell.writePosition() > markerPosition)
-        .findFirst()
-        .map(rewrite ->
-            isReinserted
-                || updates.stream()
-                    .anyMatch(update ->
-                        update.position() > markerPosition
-                            && update.key().equals(key)
-                            && update.cell().column() == column
-                            && !Objects.equals(update.cell().value(), rewrite.newValue())))
-        .orElse(cell.isChangedAfter(markerPosition));
+    boolean isChange =
+        updates.stream()
+            .anyMatch(update ->
+                update.position() > markerPosition
+                    && update.key().equals(restoration.key())
+                    && update.cell().column() == column
+                    && !Objects.equals(update.cell().value(), restoration.newValue()));
+    if (isReinserted || isChange == cell.isChangedAfter(markerPosition)) {
+      return;
+    }
+    if (isChange) {
+      row.set(
+          column,
+          cell.withRewrite(restoration, markerPosition, time)
+              .withWrite(
+                  Value.ofNullable(cell.value()), CellOrigin.EDIT, cell.writePosition(), time));
+      endExceptions(row, column, cell.writePosition());
+      return;
+    }
+    CellHistory history = cell.history();
+    List<CellChange> changes = history.changes();
+    if (changes.size() > 1 && changes.get(1).origin().isMadeByPass()) {
+      history =
+          new CellHistory(
+                  history.insertOrigin(),
+                  history.insertTime(),
+                  changes.subList(1, changes.size()),
+                  history.isNew(),
+                  history.exception())
+              .withUndo(changes.getFirst().oldValue(), restoration.newValue(), time);
+    }
+    row.set(
+        column,
+        new ModelCell(
+            cell.value(),
+            cell.writePosition(),
+            markerPosition,
+            cell.changePosition(),
+            markerPosition,
+            history,
+            null,
+            List.of()));
   }
 
   private static ModelCell applyRewrite(

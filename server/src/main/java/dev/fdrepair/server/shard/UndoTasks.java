@@ -24,7 +24,6 @@ final class UndoTasks {
     var patches =
         new ReviewPatches(
             table.files(),
-            table.store()::findLogsOfRows,
             review.getDecisionIdsList(),
             ReviewMessages.decodeDeterminants(review.getDeterminantsMap())::getColumns);
     if (undo.hasReview() && review.getPass() == 0) {

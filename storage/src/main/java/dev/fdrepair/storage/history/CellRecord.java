@@ -132,6 +132,26 @@ final class CellRecord {
     }
   }
 
+  /** Replaces the last change, which wrote {@code restoredValue}, with the undo at {@code stamp}. */
+  void replaceEditWithUndo(@Nullable Value restoredValue, WriteStamp stamp) {
+    List<CellChange> changes = history.changes();
+    valuePositions = valuePositions.withoutEdit(stamp.position());
+    if (changes.size() > 1 && changes.get(1).origin().isMadeByPass()) {
+      history =
+          new CellHistory(
+              history.insertOrigin(),
+              history.insertTime(),
+              changes.subList(1, changes.size()),
+              history.isNew(),
+              history.exception());
+      undoRewrite(changes.getFirst().oldValue(), restoredValue, stamp);
+    } else { // The history has forgotten a long rewrite.
+      boolean restoresRewrite = valuePositions.replacedPositions().size() > 1;
+      valuePositions =
+          valuePositions.withUndo(stamp.position(), 1, restoresRewrite, changePosition);
+    }
+  }
+
   StoredCellHistory encodeCell(int column) {
     StoredCellHistory.Builder cell =
         StoredCellHistory.newBuilder()
@@ -202,4 +222,6 @@ final class CellRecord {
   private static StoredCellChange.Builder encodeOrigin(CellOrigin origin, long time) {
     return StoredCellChange.newBuilder().setOrigin(ORIGINS.indexOf(origin)).setTime(time);
   }
+
+
 }

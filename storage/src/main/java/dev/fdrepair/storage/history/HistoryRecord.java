@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.history;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +31,9 @@ public final class HistoryRecord {
 
   /** The first version with rewrite digests, whose marks account for the writes during a reject. */
   private static final int DIGEST_VERSION = 6;
+
+  /** Before this version, a write during an undo is compared with the pass's value. */
+  private static final int RESTORED_VALUE_VERSION = 7;
 
   /** A {@code StoredCellHistory} with its lists. */
   private static final long CELL_OVERHEAD_BYTES = 200;
@@ -219,7 +220,11 @@ public final class HistoryRecord {
               isNewValue ? position : positions.position(), followsRewrite, cell.changePosition);
       storeCell(column, cell, position);
     } else {
-      cell.valuePositions = isNewValue ? ValuePositions.ofWrite(position) : positions;
+      if (change.origin() == CellOrigin.EDIT && followsRewrite) {
+        cell.valuePositions = positions.withEditOfRewrite(position, cell.changePosition);
+      } else if (isNewValue) {
+        cell.valuePositions = ValuePositions.ofWrite(position);
+      }
       storeNewCell(column, cell, position);
       if (isNewValue) {
         endExceptions(column, position);
@@ -238,6 +243,41 @@ public final class HistoryRecord {
   }
 
   /**
+   * Records an undo whose cell was written between its marker and its commit, as if the writes had
+   * followed the commit: a write of the undone value becomes an edit, and one of {@code
+   * restoredValue} stops being one. It is idempotent.
+   *
+   * @param stamp the marker's position and the commit's time
+   */
+  public void recordOverwrittenUndo(
+      int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
+    if (formatVersion < RESTORED_VALUE_VERSION || insertPosition > stamp.position()) {
+      return;
+    }
+    CellRecord cell = decodeCell(column, value);
+    boolean isRecordedAsChange = cell.valuePositions.isChangedAfter(stamp.position());
+    boolean hasRestoredValue = Objects.equals(value, restoredValue);
+    boolean isChange = !hasRestoredValue || cell.replacedWritePosition > stamp.position();
+    if (isChange == isRecordedAsChange) {
+      return;
+    }
+    if (!isChange) {
+      cell.replaceEditWithUndo(restoredValue, stamp);
+      storeCell(column, cell, stamp.position());
+    } else if (hasRestoredValue) { // The last write was a repeated load.
+      cell.valuePositions = ValuePositions.ofWrite(findWritePosition(column));
+      storeCell(column, cell, stamp.position());
+    } else {
+      recordUndo(column, value, restoredValue, stamp);
+      recordChange(
+          column,
+          restoredValue,
+          new CellChange(CellOrigin.EDIT, stamp.time(), restoredValue, value),
+          findWritePosition(column));
+    }
+  }
+
+  /**
    * Makes the next pass examine a cell whose rewrite at {@code markerPosition} a write superseded.
    */
   public void recordSupersededRewrite(int column, long markerPosition) {
@@ -248,10 +288,10 @@ public final class HistoryRecord {
 
   /**
    * Sets or clears a mark. It lapses at once if a determinant was changed after {@code
-   * markerPosition}, according to {@code isChangedColumn}.
+   * markerPosition}.
    */
   public void setException(
-      int column, @Nullable ExceptionMark mark, long markerPosition, IntPredicate isChangedColumn) {
+      int column, @Nullable ExceptionMark mark, long markerPosition) {
     CellRecord cell = decodeCell(column, null);
     boolean hasLapsed =
         mark != null
@@ -259,7 +299,7 @@ public final class HistoryRecord {
                 .anyMatch(determinant ->
                     formatVersion <= LEGACY_EXCEPTION_VERSION
                         ? isWrittenAfter(determinant, markerPosition)
-                        : isChangedColumn.test(determinant));
+                        : isChangedAfter(determinant, markerPosition));
     ExceptionMark current = cell.history.exception();
     // An applied dry run repeats the mark of a reject, which may have changed columns by then.
     boolean isSetSinceMarker =
@@ -276,7 +316,7 @@ public final class HistoryRecord {
         if (formatVersion >= DIGEST_VERSION
             && other.getColumn() != column
             && other.getChangesCount() > 0
-            && isChangedColumn.test(other.getColumn())) {
+            && isChangedAfter(other.getColumn(), markerPosition)) {
           cell.history = cell.history.withChangedDeterminant(other.getColumn());
         }
       }
@@ -291,16 +331,8 @@ public final class HistoryRecord {
    */
   public boolean canMarkWrittenCell(int column, long markerPosition, boolean isRestored) {
     return formatVersion > LEGACY_EXCEPTION_VERSION
-        && ((isRestored && formatVersion >= DIGEST_VERSION)
+        && ((isRestored && formatVersion == DIGEST_VERSION)
             || !isChangedAfter(column, markerPosition));
-  }
-
-  /**
-   * Whether the row was reinserted after {@code position}, or a client or a load has replaced a
-   * value that was written after it. That write may have repeated the stored value.
-   */
-  public boolean hasIntermediateValue(int column, long position) {
-    return insertPosition > position || decodeCell(column, null).replacedWritePosition > position;
   }
 
   /** Applies a client's write of any value to the marks. See {@link #LEGACY_EXCEPTION_VERSION}. */
@@ -320,18 +352,9 @@ public final class HistoryRecord {
     return insertPosition > position || cell.valuePositions.isChangedAfter(position);
   }
 
-  /**
-   * Whether the cell's changes contradict {@link #isChangedAfter}. A history that was merged up to
-   * {@link #LEGACY_EXCEPTION_VERSION} has only a change position, which a repeated load and the end
-   * of the cell's exception advance too.
-   */
-  public boolean hasLegacyRepeatedWrite(int column, @Nullable Value value, long position) {
-    CellRecord cell = decodeCell(column, value);
-    return insertPosition <= position
-        && cell.changePosition > position
-        && cell.valuePositions.position() == cell.changePosition
-        && (cell.history.isRepeatedLoad()
-            || Iterables.all(cell.history.changes(), change -> change.origin().isMadeByPass()));
+  /** Whether anything has changed the cell since the insert, even if that has been undone. */
+  public boolean hasChanges(int column) {
+    return findCell(column) >= 0;
   }
 
   /**

@@ -43,6 +43,22 @@ record ValuePositions(long position, List<Long> replacedPositions, List<Long> un
     return position > markerPosition;
   }
 
+  /** Like {@link #ofWrite}, but keeps what {@link #withoutEdit} needs. */
+  ValuePositions withEditOfRewrite(long editPosition, long changePosition) {
+    List<Long> replaced = listReplacedPositions(changePosition);
+    replaced.add(position);
+    return new ValuePositions(editPosition, replaced, undoneBounds);
+  }
+
+  /** Reverts {@link #withEditOfRewrite}. Positions that were not kept become {@code maxPosition}. */
+  ValuePositions withoutEdit(long maxPosition) {
+    int count = replacedPositions.size();
+    return count < 2
+        ? new ValuePositions(maxPosition, List.of(maxPosition), List.of())
+        : new ValuePositions(
+            replacedPositions.getLast(), replacedPositions.subList(0, count - 1), undoneBounds);
+  }
+
   /**
    * Returns the positions after a pass's change, whose value counts from {@code newPosition}.
    *

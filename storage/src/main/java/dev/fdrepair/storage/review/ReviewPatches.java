@@ -1,6 +1,8 @@
 package dev.fdrepair.storage.review;
 
-import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.Explanation;
@@ -18,7 +20,6 @@ import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,24 +33,19 @@ public final class ReviewPatches {
   private static final String REJECT_PHRASE = "restored by reject";
   private static final Explanation NO_EXPLANATION = new Explanation("", List.of(), 0, List.of());
 
-  /** See {@link TableStore#findLogsOfRows}. */
-  public interface LogFinder {
-    Iterator<RewriteLog> findLogsOfRows(Collection<List<Value>> keys, long firstOperationId);
-  }
-
   private final TableFiles files;
-  private final LogFinder logFinder;
+  
   private final Set<Long> decisionIds;
   private final IntFunction<List<Integer>> determinants;
 
   /** {@code determinants} maps a column to the columns whose write ends an exception in it. */
   public ReviewPatches(
       TableFiles files,
-      LogFinder logFinder,
+      
       Collection<Long> decisionIds,
       IntFunction<List<Integer>> determinants) {
     this.files = files;
-    this.logFinder = logFinder;
+    
     this.decisionIds = Set.copyOf(decisionIds);
     this.determinants = determinants;
   }
@@ -63,23 +59,23 @@ public final class ReviewPatches {
    */
   public UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log, boolean isDryRun) {
     var sizeCheck = new RestoredRowCheck(files);
-    var legacyLogs = new LegacyLogReader(logFinder, snapshot, log, isDryRun);
-    List<Integer> entryIndexes = Ints.asList(findEntries(log));
-    int batchEnd = 0;
+    int[] entryIndexes = findEntries(log);
+    if (log.hasLegacyFormat()) {
+      // A reject gives a dry run's patch the current format, so no later one would check the rest.
+      (isDryRun ? IntStream.range(0, log.getEntryCount()) : IntStream.of(entryIndexes))
+          .forEach(index -> checkLegacyHistory(snapshot, log, index));
+    }
     long restoredCount = 0;
     long skippedCount = 0;
     try (var writer = new PatchWriter(files)) {
-      for (int i = 0; i < entryIndexes.size(); i++) {
-        if (i == batchEnd) {
-          batchEnd += legacyLogs.readBatch(entryIndexes.subList(i, entryIndexes.size()));
-        }
-        CellRewrite rewrite = log.getEntry(entryIndexes.get(i)).rewrite();
+      for (int index : entryIndexes) {
+        CellRewrite rewrite = log.getEntry(index).rewrite();
         MergedRow row = snapshot.findRowWithHistory(rewrite.key());
         long markerPosition = log.getMarkerPosition();
         if (row == null
-            || hasChangedDeterminant(row, rewrite, log, legacyLogs, isDryRun, new BitSet())) {
+            || hasChangedDeterminant(row, rewrite, log,  isDryRun, new BitSet())) {
           skippedCount++;
-        } else if (!isDryRun && isRestorable(row, rewrite, legacyLogs, markerPosition)) {
+        } else if (!isDryRun && isRestorable(row, rewrite,  markerPosition)) {
           sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
@@ -142,11 +138,32 @@ public final class ReviewPatches {
         .toArray();
   }
 
+  /**
+   * The release that wrote a legacy log recorded no positions of single changes. Its histories
+   * suffice only if the row is as the pass left it, or the cells that matter have no later write or
+   * change to order.
+   */
+  private void checkLegacyHistory(TableSnapshot snapshot, RewriteLog log, int entryIndex) {
+    CellRewrite rewrite = log.getEntry(entryIndex).rewrite();
+    MergedRow row = snapshot.findRowWithHistory(rewrite.key());
+    if (row == null || row.getHistory().getWritePosition() <= log.getMarkerPosition()) {
+      return;
+    }
+    if (row.isWrittenAfter(rewrite.column(), log.getMarkerPosition())
+        || determinants.apply(rewrite.column()).stream().anyMatch(row.getHistory()::hasChanges)) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the row with the key %s has changed since the pass, and the earlier release that ran the pass recorded too little history for a reject; use `undo` if the pass has committed, then repair again and reject the new pass's decision"
+              .formatted(
+                  Abbreviations.abbreviateText(
+                      rewrite.key().toString(), Abbreviations.MAX_LABEL_LENGTH)));
+    }
+  }
+
   private boolean hasChangedDeterminant(
       MergedRow row,
       CellRewrite rewrite,
       RewriteLog log,
-      LegacyLogReader legacyLogs,
       boolean isDryRun,
       BitSet visitedColumns) {
     visitedColumns.set(rewrite.column());
@@ -155,12 +172,8 @@ public final class ReviewPatches {
       boolean isChanged =
           correction.isPresent()
               ? isChangedSinceRewrite(
-                  row, correction.get(), log, legacyLogs, isDryRun, visitedColumns)
-              : isChangedSinceMarker(
-                  row,
-                  column,
-                  legacyLogs.getCellLog(rewrite.key(), row, column),
-                  log.getMarkerPosition());
+                  row, correction.get(), log,  isDryRun, visitedColumns)
+              : isChangedSinceMarker(row, column, log.getMarkerPosition());
       if (isChanged) {
         return true;
       }
@@ -168,12 +181,9 @@ public final class ReviewPatches {
     return false;
   }
 
-  private static boolean isChangedSinceMarker(
-      MergedRow row, int column, LegacyCellLog cellLog, long markerPosition) {
-    return (row.getHistory().isChangedAfter(column, markerPosition)
-            || row.getHistory().differsByRepeatedLoad(column, row.getValue(column), markerPosition)
-            || cellLog.isChangedByLaterPatch())
-        && !cellLog.hasOnlyRepeatedCorrection();
+  private static boolean isChangedSinceMarker(MergedRow row, int column, long markerPosition) {
+    return row.getHistory().isChangedAfter(column, markerPosition)
+        || row.getHistory().differsByRepeatedLoad(column, row.getValue(column), markerPosition);
   }
 
   /**
@@ -184,7 +194,6 @@ public final class ReviewPatches {
       MergedRow row,
       CellRewrite rewrite,
       RewriteLog log,
-      LegacyLogReader legacyLogs,
       boolean isDryRun,
       BitSet visitedColumns) {
     int column = rewrite.column();
@@ -192,11 +201,8 @@ public final class ReviewPatches {
     if (!Objects.equals(value, rewrite.oldValue()) && !Objects.equals(value, rewrite.newValue())) {
       return true;
     }
-    boolean isChanged =
-        (row.getHistory().isChangedAfter(column, log.getMarkerPosition())
-                && !row.getHistory().hasLegacyRepeatedWrite(column, value, log.getMarkerPosition()))
-            || legacyLogs.getCellLog(rewrite.key(), row, column).hasNewRewrite();
-    return isChanged && (isDryRun || !restoresCell(row, rewrite, log, legacyLogs, visitedColumns));
+    return row.getHistory().isChangedAfter(column, log.getMarkerPosition())
+        && (isDryRun || !restoresCell(row, rewrite, log,  visitedColumns));
   }
 
   private static Optional<CellRewrite> findRewrite(RewriteLog log, List<Value> key, int column) {
@@ -211,23 +217,20 @@ public final class ReviewPatches {
       MergedRow row,
       CellRewrite rewrite,
       RewriteLog log,
-      LegacyLogReader legacyLogs,
       BitSet visitedColumns) {
     return decisionIds.contains(rewrite.decisionId())
-        && isRestorable(row, rewrite, legacyLogs, log.getMarkerPosition())
+        && isRestorable(row, rewrite,  log.getMarkerPosition())
         && (visitedColumns.get(rewrite.column())
             || !hasChangedDeterminant(
-                row, rewrite, log, legacyLogs, /* isDryRun= */ false, visitedColumns));
+                row, rewrite, log,  /* isDryRun= */ false, visitedColumns));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */
   private static boolean isRestorable(
-      MergedRow row, CellRewrite rewrite, LegacyLogReader legacyLogs, long markerPosition) {
+      MergedRow row, CellRewrite rewrite, long markerPosition) {
     return TableSnapshot.isInEffect(row, rewrite)
         && (!row.isWrittenAfter(rewrite.column(), markerPosition)
-            || legacyLogs
-                .getCellLog(rewrite.key(), row, rewrite.column())
-                .isLastWrittenValue(rewrite.oldValue())
+            
             || (row.getHistory().isLastWriteRewritten(rewrite.column())
                 && row.getHistory()
                     .isRewriteOf(rewrite.column(), rewrite.oldValue(), markerPosition)));

@@ -31,9 +31,6 @@ public final class MergedRow {
   /** A {@link Cell}, its {@link Value} and the header of the value's array. */
   private static final long CELL_OVERHEAD_BYTES = 72;
 
-  /** Before this version, a reject compares a written determinant with the pass's value. */
-  private static final int RESTORED_VALUE_VERSION = 7;
-
   private final @Nullable RowLocation source;
   private final int columnCount;
 
@@ -210,8 +207,11 @@ public final class MergedRow {
    */
   public void rewriteCell(CellEffect effect, WriteStamp stamp, List<CellEffect> restorations) {
     int column = effect.column();
-    if (isWrittenAfter(column, stamp.position())
-        && !marksUnchangedCell(effect, stamp.position(), restorations)) {
+    restorations.forEach(restoration -> orderBeforeLaterWrites(restoration, stamp));
+    if (effect.isUndo()) {
+      orderBeforeLaterWrites(effect, stamp);
+    }
+    if (isWrittenAfter(column, stamp.position()) && !marksUnchangedCell(effect, stamp.position())) {
       getHistory().recordSupersededRewrite(column, stamp.position());
       return;
     }
@@ -225,12 +225,7 @@ public final class MergedRow {
       writeCell(cell, CellOrigin.REWRITE, stamp);
     }
     if (effect.exception() != null || effect.clearsException()) {
-      getHistory()
-          .setException(
-              column,
-              effect.exception(),
-              stamp.position(),
-              other -> isChangedAfterReject(other, stamp.position(), restorations));
+      getHistory().setException(column, effect.exception(), stamp.position());
     }
   }
 
@@ -243,27 +238,17 @@ public final class MergedRow {
     changedByteCount += CELL_OVERHEAD_BYTES + cell.getByteCount();
   }
 
-  private boolean marksUnchangedCell(
-      CellEffect effect, long markerPosition, List<CellEffect> restorations) {
+  private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {
     return effect.exception() != null
         && Objects.equals(getValue(effect.column()), effect.newValue())
-        && getHistory().canMarkWrittenCell(effect.column(), markerPosition, effect.isUndo())
-        && (formatVersion < RESTORED_VALUE_VERSION
-            || !isChangedAfterReject(effect.column(), markerPosition, restorations));
+        && getHistory().canMarkWrittenCell(effect.column(), markerPosition, effect.isUndo());
   }
 
-  /** A reject is ordered at its marker, so a later write replaces the value that it restores. */
-  private boolean isChangedAfterReject(
-      int column, long markerPosition, List<CellEffect> restorations) {
-    if (formatVersion >= RESTORED_VALUE_VERSION && isWrittenAfter(column, markerPosition)) {
-      for (CellEffect restoration : restorations) {
-        if (restoration.column() == column) {
-          return !Objects.equals(getValue(column), restoration.newValue())
-              || getHistory().hasIntermediateValue(column, markerPosition);
-        }
-      }
+  private void orderBeforeLaterWrites(CellEffect restoration, WriteStamp stamp) {
+    int column = restoration.column();
+    if (recordsChanges && isWrittenAfter(column, stamp.position())) {
+      getHistory().recordOverwrittenUndo(column, getValue(column), restoration.newValue(), stamp);
     }
-    return getHistory().isChangedAfter(column, markerPosition);
   }
 
   private void restoreCell(Cell cell, WriteStamp stamp) {

@@ -189,7 +189,7 @@ class HistoryRecordTest {
   }
 
   private static void markCity(HistoryRecord history) {
-    history.setException(CITY, MARK, 2, column -> history.isChangedAfter(column, 2));
+    history.setException(CITY, MARK, 2);
   }
 
   private static HistoryRecord decodeVersion1(long writePosition, int rewriteCount) {

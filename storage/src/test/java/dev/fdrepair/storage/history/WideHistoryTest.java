@@ -30,8 +30,8 @@ class WideHistoryTest {
     var original = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
     overwriteCells(original, columnCount, 2);
     overwriteCells(original, columnCount, 3);
-    original.setException(70, new ExceptionMark(7, List.of(5)), 4, _ -> false);
-    original.setException(80, new ExceptionMark(8, List.of(90)), 4, _ -> false);
+    original.setException(70, new ExceptionMark(7, List.of(5)), 4);
+    original.setException(80, new ExceptionMark(8, List.of(90)), 4);
     var history = new HistoryRecord(original.encodeHistory());
 
     overwriteCells(history, 10, 5);

@@ -1,10 +1,9 @@
 package dev.fdrepair.storage.review;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterators;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
@@ -23,7 +22,6 @@ import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.patch.Patch;
 import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.proto.StoredRowHistory;
-import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
@@ -33,7 +31,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rejects a pass in a row whose history was compacted without value and rewrite positions. */
+/**
+ * Rejects a pass in a row that has changed since. A history that was compacted without value and
+ * rewrite positions cannot order those changes, so that reject is refused.
+ */
 class LegacyHistoryRejectTest {
   private static final int ZIP = 1;
   private static final int CITY = 2;
@@ -41,23 +42,21 @@ class LegacyHistoryRejectTest {
 
   private final StoreFixture fixture = new StoreFixture();
 
-  @ParameterizedTest
-  @ValueSource(ints = {5, 600})
-  void endOfTheDeterminantsExceptionIsNoChange(int zipLength) {
-    String zip = "9".repeat(zipLength);
-    RewriteLog log = loadAndRepairRow(zip);
-    long rejectId = fixture.addMarker();
-    fixture.store.stagePatch(rejectId, writeRejection(log).fileName());
-    fixture.commitOperation(rejectId);
+  @Test
+  void unchangedRowIsRestored() {
+    RewriteLog log = loadAndRepairRow("99999");
 
-    fixture.store.putRow(
-        KEY,
-        List.of(new Cell(ZIP, Value.of(zip))),
-        ++fixture.position,
-        1,
-        HistoryRecord.LEGACY_EXCEPTION_VERSION);
+    assertThat(writeRejection(log).restoredCellCount()).isEqualTo(2);
+  }
 
-    assertThat(writeRejection(log).skippedCellCount()).isZero();
+  @Test
+  void writeThatRepeatsAnUnchangedDeterminantIsNoObstacle() {
+    fixture.loadRows(List.of(List.of("1", "02134", "Bostn")));
+    RewriteLog log = runPass(CITY, "Boston");
+
+    fixture.putCell("1", ZIP, "02134");
+
+    assertThat(writeRejection(log).restoredCellCount()).isOne();
   }
 
   @Test
@@ -66,9 +65,9 @@ class LegacyHistoryRejectTest {
 
     fixture.loadRows(List.of(List.of("1", "99999", "Boston")));
 
-    assertThat(writeRejection(log).skippedCellCount()).isOne();
+    assertCounts(log, 0, 1);
     fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
-    assertThat(writeRejection(log).skippedCellCount()).isZero();
+    assertCounts(log, 0, 0);
   }
 
   @ParameterizedTest
@@ -78,7 +77,7 @@ class LegacyHistoryRejectTest {
 
     fixture.putCell("1", ZIP, zip);
 
-    assertThat(writeRejection(log).restoredCellCount()).isZero();
+    assertCounts(log, 0, zip.equals("99999") ? 1 : 2);
   }
 
   @ParameterizedTest
@@ -88,7 +87,7 @@ class LegacyHistoryRejectTest {
     RewriteLog secondLog = loadAndRepairRow("9".repeat(zipLength));
 
     assertCounts(firstLog, 2, 0);
-    assertCounts(secondLog, 2, 0);
+    assertThat(writeRejection(secondLog).restoredCellCount()).isEqualTo(2);
   }
 
   @Test
@@ -142,7 +141,7 @@ class LegacyHistoryRejectTest {
 
     fixture.stagePatch(fixture.addMarker(), ZIP, "10001");
 
-    assertCounts(log, 1, 0);
+    assertThat(writeRejection(log).restoredCellCount()).isOne();
   }
 
   @Test
@@ -175,7 +174,7 @@ class LegacyHistoryRejectTest {
   void twiceRepeatedCorrectionOfAnotherPassIsNoChange() {
     RewriteLog log = repairCityBetweenFeeds("02134");
 
-    expectWrongLegacySkipCount(log, 0);
+    assertCounts(log, 0, 0);
   }
 
   @Test
@@ -185,7 +184,7 @@ class LegacyHistoryRejectTest {
     var _ = fixture.runPass(ZIP, "02134");
     fixture.loadRows(List.of(List.of("1", "99999", "Bostn")));
 
-    expectWrongLegacySkipCount(log, 1);
+    assertCounts(log, 0, 1);
   }
 
   @Test
@@ -196,23 +195,17 @@ class LegacyHistoryRejectTest {
     var _ = fixture.runUndo(log.getOperationId());
     fixture.stagePatch(fixture.addMarker(), ZIP, "02134");
 
-    expectWrongLegacySkipCount(log, 0);
+    assertCounts(log, 0, 0);
   }
 
-  private void expectWrongLegacySkipCount(RewriteLog log, long expectedCount) {
-    assertThat(writeCurrentRejection(log).skippedCellCount()).isEqualTo(expectedCount);
-    UndoPatch patch = writeRejection(log);
-    String description = "skipped cells with the legacy history";
-    expectFailure(
-        description,
-        () -> assertThat(patch.skippedCellCount()).as(description).isEqualTo(expectedCount));
-  }
-
-  /** Checks the complete history first, as a control. */
+  /** The counts are those with the complete history. */
   private void assertCounts(RewriteLog log, long restoredCount, long skippedCount) {
-    assertThat(List.of(writeCurrentRejection(log), writeRejection(log)))
+    assertThat(writePatch(fixture.store.openLive(), log))
         .extracting(UndoPatch::restoredCellCount, UndoPatch::skippedCellCount)
-        .containsOnly(tuple(restoredCount, skippedCount));
+        .containsExactly(restoredCount, skippedCount);
+    assertThatThrownBy(() -> writeRejection(log))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.FAILED_PRECONDITION)
+        .hasMessageContaining("`undo`");
   }
 
   private RewriteLog repairCityBetweenFeeds(String zip) {
@@ -260,17 +253,7 @@ class LegacyHistoryRejectTest {
   }
 
   private UndoPatch writeRejection(RewriteLog log) {
-    return writePatch(
-        createLegacySnapshot(),
-        createLegacyLog(log),
-        (keys, firstId) ->
-            Iterators.transform(
-                fixture.store.findLogsOfRows(keys, firstId),
-                LegacyHistoryRejectTest::createLegacyLog));
-  }
-
-  private UndoPatch writeCurrentRejection(RewriteLog log) {
-    return writePatch(fixture.store.openLive(), log, fixture.store::findLogsOfRows);
+    return writePatch(createLegacySnapshot(), createLegacyLog(log));
   }
 
   private static RewriteLog createLegacyLog(RewriteLog log) {
@@ -287,10 +270,10 @@ class LegacyHistoryRejectTest {
   }
 
   private UndoPatch writePatch(
-      TableSnapshot snapshot, RewriteLog log, ReviewPatches.LogFinder logFinder) {
+      TableSnapshot snapshot, RewriteLog log) {
     return new ReviewPatches(
             fixture.files,
-            logFinder,
+            
             IntStream.range(0, log.getEntryCount()).mapToObj(log::getDecisionId).toList(),
             column -> column == CITY ? List.of(ZIP) : List.of())
         .writeRejection(snapshot, log, /* isDryRun= */ false);
