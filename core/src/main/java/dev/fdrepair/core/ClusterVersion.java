@@ -62,6 +62,29 @@ public enum ClusterVersion {
     return isAtLeast(V5);
   }
 
+  /**
+   * Whether a history has the positions of single changes, and only a change ends an exception.
+   * Otherwise each client's write does, and a mark records no changed columns.
+   */
+  public boolean hasValuePositions() {
+    return isAtLeast(V5);
+  }
+
+  /** Whether histories have rewrite digests, and marks account for the writes during a reject. */
+  public boolean hasRewriteDigests() {
+    return isAtLeast(V6);
+  }
+
+  /** Whether a write during an undo is compared with the value that the undo restores. */
+  public boolean ordersUndoBeforeWrites() {
+    return isAtLeast(V7);
+  }
+
+  /** Whether a delete leaves a tombstone. */
+  public boolean hasTombstones() {
+    return isAtLeast(V8);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }

@@ -105,9 +105,16 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
   }
 
   /** The result has the current format version, because later commands may add current fields. */
-  private static Catalog parseCatalog(ByteString manifest) {
+  static Catalog parseCatalog(ByteString manifest) {
     CatalogState state = Messages.parseMessage(CatalogState.parser(), manifest);
     FormatVersion.CATALOG.checkReadable(state.getFormatVersion(), "the controller's checkpoint");
-    return new Catalog(state.toBuilder().setFormatVersion(Catalog.FORMAT_VERSION).build());
+    CatalogState.Builder migrated = state.toBuilder().setFormatVersion(Catalog.FORMAT_VERSION);
+    if (state.getFormatVersion() < Catalog.FORMAT_VERSION) {
+      state
+          .getTablesMap()
+          .forEach(
+              (name, table) -> migrated.putTables(name, new PassHistory(table).releaseOldSnapshots()));
+    }
+    return new Catalog(migrated.build());
   }
 }

@@ -241,6 +241,17 @@ public record PassHistory(TableRecord table) {
     return changed.build();
   }
 
+  /** Applies the retention to a checkpoint, in which an earlier release may have listed too much. */
+  TableRecord releaseOldSnapshots() {
+    TableRecord.Builder changed = table.toBuilder();
+    releaseOldSnapshots(
+        changed,
+        Pass.State.COMMITTED,
+        RETAINED_COMMITTED_PASSES,
+        /* countsReviewsSeparately= */ true);
+    return changed.build();
+  }
+
   TableRecord recordCompletion(int number, PassStatistics statistics, long timeMillis) {
     return replacePass(
         endPass(number, timeMillis).clearCountsPending().mergeStatistics(statistics));
@@ -301,6 +312,13 @@ public record PassHistory(TableRecord table) {
       Pass.State state,
       int maxRetainedCount,
       boolean countsReviewsSeparately) {
+    // Until the first repair that has a data version, a release may have run under which reviews
+    // counted against every pass, and the shards may have released those snapshots.
+    int firstVersionedIndex =
+        (int)
+            table.getPassesList().stream()
+                .takeWhile(pass -> pass.getStatistics().getDataVersion() == 0)
+                .count();
     int laterCount = 0;
     int laterChangeCount = 0;
     int laterReviewCount = 0;
@@ -312,7 +330,7 @@ public record PassHistory(TableRecord table) {
       }
       boolean isChange = hasChangedCells(pass);
       boolean isReview = countsReviewsSeparately && pass.getReviewedDecisionIdsCount() > 0;
-      int age = (isChange ? laterChangeCount : laterCount) + (isReview ? laterReviewCount : 0);
+      int age = (isChange ? laterChangeCount : laterCount) + (isReview || index < firstVersionedIndex ? laterReviewCount : 0);
       if (age >= maxRetainedCount) {
         table.setPasses(index, pass.toBuilder().setSnapshotRetained(false));
       }

@@ -10,6 +10,7 @@ import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,29 @@ class CatalogReplayTest {
 
     assertThat(fixture.getHistory().getPass(1).getSnapshotRetained()).isEqualTo(isRetained);
     assertThat(fixture.getCatalog().state().getFormatVersion()).isEqualTo(Catalog.FORMAT_VERSION);
+  }
+
+  /** 45a04ebf replayed the rejects of 06095eaa without releasing what the shards had released. */
+  @ParameterizedTest
+  @CsvSource({"0, 4, true", "0, 5, false", "5, 5, true"})
+  void checkpointListsNoSnapshotThatTheReleaseOfItsPassReleased(
+      int dataVersion, int reviewCount, boolean isRetained) {
+    fixture.createTableWithRules();
+    fixture.endOperation(fixture.startRepair(), Outcome.COMMITTED);
+    for (int id = 1; id <= reviewCount; id++) {
+      var review = Review.newBuilder().setPass(1).addDecisionIds(id);
+      fixture.endOperation(
+          fixture.startPass(StartPassRequest.newBuilder().setReview(review)), Outcome.COMMITTED);
+    }
+    TableRecord.Builder table = fixture.getHistory().table().toBuilder();
+    table.getPassesBuilder(0).getStatisticsBuilder().setDataVersion(dataVersion);
+    CatalogState.Builder checkpoint =
+        fixture.getCatalog().state().toBuilder().setFormatVersion(3).putTables(TABLE, table.build());
+
+    Catalog catalog = ControllerStateMachine.parseCatalog(checkpoint.build().toByteString());
+
+    assertThat(new PassHistory(catalog.getTable(TABLE)).getPass(1).getSnapshotRetained())
+        .isEqualTo(isRetained);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.history;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -23,18 +24,6 @@ import org.jspecify.annotations.Nullable;
  * they change are decoded. Mutable, and confined to one thread.
  */
 public final class HistoryRecord {
-  /**
-   * Up to this {@code STORAGE_FILE} version, each client's write and each load's change of a cell
-   * or its determinant ends an exception, and a mark records no changed columns.
-   */
-  public static final int LEGACY_EXCEPTION_VERSION = 4;
-
-  /** The first version with rewrite digests, whose marks account for the writes during a reject. */
-  private static final int DIGEST_VERSION = 6;
-
-  /** Before this version, a write during an undo is compared with the pass's value. */
-  private static final int RESTORED_VALUE_VERSION = 7;
-
   /** A {@code StoredCellHistory} with its lists. */
   private static final long CELL_OVERHEAD_BYTES = 200;
 
@@ -60,7 +49,7 @@ public final class HistoryRecord {
   private CellHistory insertion;
   private long writePosition;
   private long changePosition;
-  private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
+  private ClusterVersion version = ClusterVersion.LATEST;
 
   /** Creates the history of a row that has just been inserted. */
   public HistoryRecord(CellOrigin origin, WriteStamp stamp) {
@@ -117,10 +106,10 @@ public final class HistoryRecord {
   }
 
   /**
-   * Makes the following changes end exceptions as they do in {@code STORAGE_FILE} {@code version}.
+   * Makes the following changes end exceptions as they do in {@code STORAGE_FILE} {@code formatVersion}.
    */
-  public void setFormatVersion(int version) {
-    formatVersion = version;
+  public void setFormatVersion(int formatVersion) {
+    version = FormatVersion.STORAGE_FILE.findClusterVersion(formatVersion);
   }
 
   public long estimateHeapBytes() {
@@ -251,7 +240,7 @@ public final class HistoryRecord {
    */
   public void recordOverwrittenUndo(
       int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
-    if (formatVersion < RESTORED_VALUE_VERSION || insertPosition > stamp.position()) {
+    if (!version.ordersUndoBeforeWrites() || insertPosition > stamp.position()) {
       return;
     }
     CellRecord cell = decodeCell(column, value);
@@ -297,13 +286,13 @@ public final class HistoryRecord {
         mark != null
             && mark.determinantColumns().stream()
                 .anyMatch(determinant ->
-                    formatVersion <= LEGACY_EXCEPTION_VERSION
+                    !version.hasValuePositions()
                         ? isWrittenAfter(determinant, markerPosition)
                         : isChangedAfter(determinant, markerPosition));
     ExceptionMark current = cell.history.exception();
     // An applied dry run repeats the mark of a reject, which may have changed columns by then.
     boolean isSetSinceMarker =
-        formatVersion >= DIGEST_VERSION
+        version.hasRewriteDigests()
             && mark != null
             && current != null
             && current.id() == mark.id()
@@ -313,7 +302,7 @@ public final class HistoryRecord {
     } else if (!isSetSinceMarker && !Objects.equals(mark, current)) {
       cell.history = cell.history.withException(mark);
       for (StoredCellHistory other : cells) {
-        if (formatVersion >= DIGEST_VERSION
+        if (version.hasRewriteDigests()
             && other.getColumn() != column
             && other.getChangesCount() > 0
             && isChangedAfter(other.getColumn(), markerPosition)) {
@@ -330,14 +319,14 @@ public final class HistoryRecord {
    * reject.
    */
   public boolean canMarkWrittenCell(int column, long markerPosition, boolean isRestored) {
-    return formatVersion > LEGACY_EXCEPTION_VERSION
-        && ((isRestored && formatVersion == DIGEST_VERSION)
+    return version.hasValuePositions()
+        && ((isRestored && version.hasRewriteDigests() && !version.ordersUndoBeforeWrites())
             || !isChangedAfter(column, markerPosition));
   }
 
-  /** Applies a client's write of any value to the marks. See {@link #LEGACY_EXCEPTION_VERSION}. */
+  /** Applies a client's write of any value to the marks. See {@link  ClusterVersion#hasValuePositions}. */
   public void endLegacyExceptions(int column, long position) {
-    if (formatVersion <= LEGACY_EXCEPTION_VERSION) {
+    if (!version.hasValuePositions()) {
       endExceptions(column, position);
     }
   }
@@ -399,13 +388,13 @@ public final class HistoryRecord {
   }
 
   private boolean isRepeatedLoad(CellHistory history) {
-    if (formatVersion >= DIGEST_VERSION) {
+    if (version.hasRewriteDigests()) {
       return history.isRepeatedLoad();
     }
     var withoutDigest =
         new CellHistory(
             history.insertOrigin(), history.insertTime(), history.changes(), history.isNew(), null);
-    return formatVersion > LEGACY_EXCEPTION_VERSION && withoutDigest.isRepeatedLoad();
+    return version.hasValuePositions() && withoutDigest.isRepeatedLoad();
   }
 
   /** A history forgets a long value, so any long value counts as that one. */
@@ -423,7 +412,7 @@ public final class HistoryRecord {
       ExceptionMark mark = cell.history.exception();
       if (stored.getColumn() == column || stored.getExceptionDeterminantsList().contains(column)) {
         cell.history = cell.history.withException(null);
-      } else if (formatVersion > LEGACY_EXCEPTION_VERSION) {
+      } else if (version.hasValuePositions()) {
         cell.history = cell.history.withChangedDeterminant(column);
       }
       if (!Objects.equals(mark, cell.history.exception())) {

@@ -1,9 +1,9 @@
 package dev.fdrepair.storage.log;
 
 import com.google.common.base.Suppliers;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.ReadScope;
-import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.patch.DecisionBlocks;
 import dev.fdrepair.storage.patch.Patch;
 import dev.fdrepair.storage.patch.PatchFormat;
@@ -80,7 +80,7 @@ public final class RewriteLog {
 
   /** Whether a release that stored no positions of rewrites may have merged this log's patch. */
   public boolean hasLegacyFormat() {
-    return patch.formatVersion() <= HistoryRecord.LEGACY_EXCEPTION_VERSION;
+    return !FormatVersion.STORAGE_FILE.findClusterVersion(patch.formatVersion()).hasValuePositions();
   }
 
   public Patch getPatch() {

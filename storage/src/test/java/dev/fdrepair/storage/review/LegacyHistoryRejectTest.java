@@ -3,7 +3,9 @@ package dev.fdrepair.storage.review;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
@@ -14,7 +16,6 @@ import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.directory.Messages;
-import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.log.UndoPatch;
@@ -264,7 +265,7 @@ class LegacyHistoryRejectTest {
             patch.fileName(),
             patch.segments(),
             patch.decisionBlocks(),
-            HistoryRecord.LEGACY_EXCEPTION_VERSION),
+            FormatVersion.STORAGE_FILE.getNumber(ClusterVersion.V4)),
         log.getMarkerPosition(),
         log::getSupersededEntries);
   }

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The shards have released a snapshot that the catalog lists, as a checkpoint of 45a04ebf can. */
+/** The shards have released a snapshot that the catalog lists, as they can while a report is written. */
 class ReleasedSnapshotTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Method<StepRequest, OperationCounts> RUN_STEP =
@@ -72,15 +71,5 @@ class ReleasedSnapshotTest {
         /* showsCommands= */ true);
 
     assertThat(file).content().contains("unchanged cells are shown as they are now");
-  }
-
-  @Test
-  void passIsListedWithoutASnapshot() {
-    expectFailure(
-        "snapshot_retained",
-        () ->
-            assertThat(fixture.passes.getPass(TABLE, 1).getSnapshotRetained())
-                .as("snapshot_retained")
-                .isFalse());
   }
 }

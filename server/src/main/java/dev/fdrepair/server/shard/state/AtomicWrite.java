@@ -41,7 +41,9 @@ final class AtomicWrite {
     int storageVersion = FormatVersion.STORAGE_FILE.getNumber(commandVersion);
     for (DecodedMutation mutation : mutations) {
       if (mutation.kind() == Kind.DELETE) {
-        table.store().deleteRow(mutation.key());
+        table
+            .store()
+            .deleteRow(mutation.key(), commandVersion.hasTombstones() ? command.getTimeMillis() : 0);
       } else {
         table
             .store()
