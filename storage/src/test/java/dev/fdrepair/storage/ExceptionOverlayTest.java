@@ -162,10 +162,7 @@ class ExceptionOverlayTest {
     RewriteLog log = fixture.store.findRewriteLog(fixture.runPass(CITY, "Boston")).orElseThrow();
     long rejectId = fixture.addMarker();
     UndoPatch patch =
-        new ReviewPatches(
-                fixture.files,
-                List.of(log.getDecisionId(0)),
-                _ -> determinants)
+        new ReviewPatches(fixture.files, List.of(log.getDecisionId(0)), _ -> determinants)
             .writeRejection(fixture.store.openBeforePatch(rejectId), log, /* isDryRun= */ false);
     fixture.store.stagePatch(rejectId, patch.fileName());
     return rejectId;

@@ -105,7 +105,8 @@ class MappingReleaseTest {
   }
 
   private void replaceAllFiles() {
-    IntStream.range(0, 60).forEach(id -> fixture.store.deleteRow(StoreFixture.createKey("k" + id), 1));
+    IntStream.range(0, 60)
+        .forEach(id -> fixture.store.deleteRow(StoreFixture.createKey("k" + id), 1));
     fixture.scheduler.runTasks();
     fixture.loadRows(createRows("later"));
     fixture.scheduler.runTasks();

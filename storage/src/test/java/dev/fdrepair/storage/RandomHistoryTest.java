@@ -315,9 +315,7 @@ class RandomHistoryTest {
             .filter(_ -> random.nextBoolean())
             .toList();
     List<Integer> determinants = selectColumns();
-    var patches =
-        new ReviewPatches(
-            fixture.files, decisionIds, _ -> determinants);
+    var patches = new ReviewPatches(fixture.files, decisionIds, _ -> determinants);
     long reviewId = fixture.addMarker();
     TableSnapshot snapshot = fixture.store.openBeforePatch(reviewId);
     UndoPatch patch =

@@ -216,7 +216,7 @@ final class TableModel {
         for (CellRewrite other : rewrites) {
           if (other.key().equals(rewrite.key())
               && other.reason() == RewriteReason.UNDO
-              && (other == rewrite || rewrite.exception() != null)) {
+              && (other.equals(rewrite) || rewrite.exception() != null)) {
             orderBeforeLaterWrites(row, other, markerPosition, time);
           }
         }

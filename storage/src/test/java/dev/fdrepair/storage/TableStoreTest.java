@@ -62,7 +62,8 @@ class TableStoreTest {
   @Test
   void rewriteSkipsARowThatWasDeletedCompactedAndInsertedAgain() {
     long passId = stageCityPatch();
-    IntStream.range(0, 20).forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
+    IntStream.range(0, 20)
+        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
     fixture.scheduler.runTasks();
     fixture.putCell("1", ZIP, "60601");
     fixture.commitOperation(passId);

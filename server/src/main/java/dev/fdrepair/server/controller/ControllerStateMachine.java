@@ -112,8 +112,8 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
     if (state.getFormatVersion() < Catalog.FORMAT_VERSION) {
       state
           .getTablesMap()
-          .forEach(
-              (name, table) -> migrated.putTables(name, new PassHistory(table).releaseOldSnapshots()));
+          .forEach((name, table) ->
+              migrated.putTables(name, new PassHistory(table).releaseOldSnapshots()));
     }
     return new Catalog(migrated.build());
   }

@@ -241,7 +241,9 @@ public record PassHistory(TableRecord table) {
     return changed.build();
   }
 
-  /** Applies the retention to a checkpoint, in which an earlier release may have listed too much. */
+  /**
+   * Applies the retention to a checkpoint, in which an earlier release may have listed too much.
+   */
   TableRecord releaseOldSnapshots() {
     TableRecord.Builder changed = table.toBuilder();
     releaseOldSnapshots(
@@ -330,7 +332,9 @@ public record PassHistory(TableRecord table) {
       }
       boolean isChange = hasChangedCells(pass);
       boolean isReview = countsReviewsSeparately && pass.getReviewedDecisionIdsCount() > 0;
-      int age = (isChange ? laterChangeCount : laterCount) + (isReview || index < firstVersionedIndex ? laterReviewCount : 0);
+      int age =
+          (isChange ? laterChangeCount : laterCount)
+              + (isReview || index < firstVersionedIndex ? laterReviewCount : 0);
       if (age >= maxRetainedCount) {
         table.setPasses(index, pass.toBuilder().setSnapshotRetained(false));
       }

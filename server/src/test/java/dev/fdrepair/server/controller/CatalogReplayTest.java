@@ -52,7 +52,9 @@ class CatalogReplayTest {
     TableRecord.Builder table = fixture.getHistory().table().toBuilder();
     table.getPassesBuilder(0).getStatisticsBuilder().setDataVersion(dataVersion);
     CatalogState.Builder checkpoint =
-        fixture.getCatalog().state().toBuilder().setFormatVersion(3).putTables(TABLE, table.build());
+        fixture.getCatalog().state().toBuilder()
+            .setFormatVersion(3)
+            .putTables(TABLE, table.build());
 
     Catalog catalog = ControllerStateMachine.parseCatalog(checkpoint.build().toByteString());
 

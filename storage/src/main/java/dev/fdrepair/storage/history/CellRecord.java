@@ -132,7 +132,9 @@ final class CellRecord {
     }
   }
 
-  /** Replaces the last change, which wrote {@code restoredValue}, with the undo at {@code stamp}. */
+  /**
+   * Replaces the last change, which wrote {@code restoredValue}, with the undo at {@code stamp}.
+   */
   void replaceEditWithUndo(@Nullable Value restoredValue, WriteStamp stamp) {
     List<CellChange> changes = history.changes();
     valuePositions = valuePositions.withoutEdit(stamp.position());
@@ -222,6 +224,4 @@ final class CellRecord {
   private static StoredCellChange.Builder encodeOrigin(CellOrigin origin, long time) {
     return StoredCellChange.newBuilder().setOrigin(ORIGINS.indexOf(origin)).setTime(time);
   }
-
-
 }

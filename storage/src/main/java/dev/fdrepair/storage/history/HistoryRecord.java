@@ -106,7 +106,8 @@ public final class HistoryRecord {
   }
 
   /**
-   * Makes the following changes end exceptions as they do in {@code STORAGE_FILE} {@code formatVersion}.
+   * Makes the following changes end exceptions as they do in {@code STORAGE_FILE} {@code
+   * formatVersion}.
    */
   public void setFormatVersion(int formatVersion) {
     version = FormatVersion.STORAGE_FILE.findClusterVersion(formatVersion);
@@ -279,8 +280,7 @@ public final class HistoryRecord {
    * Sets or clears a mark. It lapses at once if a determinant was changed after {@code
    * markerPosition}.
    */
-  public void setException(
-      int column, @Nullable ExceptionMark mark, long markerPosition) {
+  public void setException(int column, @Nullable ExceptionMark mark, long markerPosition) {
     CellRecord cell = decodeCell(column, null);
     boolean hasLapsed =
         mark != null
@@ -324,7 +324,10 @@ public final class HistoryRecord {
             || !isChangedAfter(column, markerPosition));
   }
 
-  /** Applies a client's write of any value to the marks. See {@link  ClusterVersion#hasValuePositions}. */
+  /**
+   * Applies a client's write of any value to the marks. See {@link
+   * ClusterVersion#hasValuePositions}.
+   */
   public void endLegacyExceptions(int column, long position) {
     if (!version.hasValuePositions()) {
       endExceptions(column, position);

@@ -50,7 +50,9 @@ record ValuePositions(long position, List<Long> replacedPositions, List<Long> un
     return new ValuePositions(editPosition, replaced, undoneBounds);
   }
 
-  /** Reverts {@link #withEditOfRewrite}. Positions that were not kept become {@code maxPosition}. */
+  /**
+   * Reverts {@link #withEditOfRewrite}. Positions that were not kept become {@code maxPosition}.
+   */
   ValuePositions withoutEdit(long maxPosition) {
     int count = replacedPositions.size();
     return count < 2

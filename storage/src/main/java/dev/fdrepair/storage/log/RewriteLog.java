@@ -80,7 +80,9 @@ public final class RewriteLog {
 
   /** Whether a release that stored no positions of rewrites may have merged this log's patch. */
   public boolean hasLegacyFormat() {
-    return !FormatVersion.STORAGE_FILE.findClusterVersion(patch.formatVersion()).hasValuePositions();
+    return !FormatVersion.STORAGE_FILE
+        .findClusterVersion(patch.formatVersion())
+        .hasValuePositions();
   }
 
   public Patch getPatch() {

@@ -34,18 +34,16 @@ public final class ReviewPatches {
   private static final Explanation NO_EXPLANATION = new Explanation("", List.of(), 0, List.of());
 
   private final TableFiles files;
-  
+
   private final Set<Long> decisionIds;
   private final IntFunction<List<Integer>> determinants;
 
   /** {@code determinants} maps a column to the columns whose write ends an exception in it. */
   public ReviewPatches(
-      TableFiles files,
-      
-      Collection<Long> decisionIds,
-      IntFunction<List<Integer>> determinants) {
+      TableFiles files, Collection<Long> decisionIds, IntFunction<List<Integer>> determinants) {
+
     this.files = files;
-    
+
     this.decisionIds = Set.copyOf(decisionIds);
     this.determinants = determinants;
   }
@@ -72,10 +70,9 @@ public final class ReviewPatches {
         CellRewrite rewrite = log.getEntry(index).rewrite();
         MergedRow row = snapshot.findRowWithHistory(rewrite.key());
         long markerPosition = log.getMarkerPosition();
-        if (row == null
-            || hasChangedDeterminant(row, rewrite, log,  isDryRun, new BitSet())) {
+        if (row == null || hasChangedDeterminant(row, rewrite, log, isDryRun, new BitSet())) {
           skippedCount++;
-        } else if (!isDryRun && isRestorable(row, rewrite,  markerPosition)) {
+        } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
           sizeCheck.recordRestoration(row, rewrite);
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
@@ -161,18 +158,13 @@ public final class ReviewPatches {
   }
 
   private boolean hasChangedDeterminant(
-      MergedRow row,
-      CellRewrite rewrite,
-      RewriteLog log,
-      boolean isDryRun,
-      BitSet visitedColumns) {
+      MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
     visitedColumns.set(rewrite.column());
     for (int column : determinants.apply(rewrite.column())) {
       Optional<CellRewrite> correction = findRewrite(log, rewrite.key(), column);
       boolean isChanged =
           correction.isPresent()
-              ? isChangedSinceRewrite(
-                  row, correction.get(), log,  isDryRun, visitedColumns)
+              ? isChangedSinceRewrite(row, correction.get(), log, isDryRun, visitedColumns)
               : isChangedSinceMarker(row, column, log.getMarkerPosition());
       if (isChanged) {
         return true;
@@ -191,18 +183,14 @@ public final class ReviewPatches {
    * with no other. A determinant that the same reject restores has not changed.
    */
   private boolean isChangedSinceRewrite(
-      MergedRow row,
-      CellRewrite rewrite,
-      RewriteLog log,
-      boolean isDryRun,
-      BitSet visitedColumns) {
+      MergedRow row, CellRewrite rewrite, RewriteLog log, boolean isDryRun, BitSet visitedColumns) {
     int column = rewrite.column();
     Value value = row.getValue(column);
     if (!Objects.equals(value, rewrite.oldValue()) && !Objects.equals(value, rewrite.newValue())) {
       return true;
     }
     return row.getHistory().isChangedAfter(column, log.getMarkerPosition())
-        && (isDryRun || !restoresCell(row, rewrite, log,  visitedColumns));
+        && (isDryRun || !restoresCell(row, rewrite, log, visitedColumns));
   }
 
   private static Optional<CellRewrite> findRewrite(RewriteLog log, List<Value> key, int column) {
@@ -214,23 +202,17 @@ public final class ReviewPatches {
 
   /** {@code visitedColumns} ends the recursion under cyclic rules. */
   private boolean restoresCell(
-      MergedRow row,
-      CellRewrite rewrite,
-      RewriteLog log,
-      BitSet visitedColumns) {
+      MergedRow row, CellRewrite rewrite, RewriteLog log, BitSet visitedColumns) {
     return decisionIds.contains(rewrite.decisionId())
-        && isRestorable(row, rewrite,  log.getMarkerPosition())
+        && isRestorable(row, rewrite, log.getMarkerPosition())
         && (visitedColumns.get(rewrite.column())
-            || !hasChangedDeterminant(
-                row, rewrite, log,  /* isDryRun= */ false, visitedColumns));
+            || !hasChangedDeterminant(row, rewrite, log, /* isDryRun= */ false, visitedColumns));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */
-  private static boolean isRestorable(
-      MergedRow row, CellRewrite rewrite, long markerPosition) {
+  private static boolean isRestorable(MergedRow row, CellRewrite rewrite, long markerPosition) {
     return TableSnapshot.isInEffect(row, rewrite)
         && (!row.isWrittenAfter(rewrite.column(), markerPosition)
-            
             || (row.getHistory().isLastWriteRewritten(rewrite.column())
                 && row.getHistory()
                     .isRewriteOf(rewrite.column(), rewrite.oldValue(), markerPosition)));

@@ -9,8 +9,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sequence values that a row had when it was deleted. A delete does not know the column by which
- * later loads are ordered, so it keeps every cell that has an order, and no other text. Immutable.
+ * The sequence values that a row had when it was deleted. A delete does not know the column by
+ * which later loads are ordered, so it keeps every cell that has an order, and no other text.
+ * Immutable.
  */
 public record Tombstone(StoredTombstone stored) {
   /** How long after the delete, in logical time, a tombstone applies to the commit of a load. */

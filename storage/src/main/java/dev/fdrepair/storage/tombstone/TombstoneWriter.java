@@ -20,7 +20,9 @@ import java.util.function.Supplier;
  * logarithmic until they are full. Confined to one thread.
  */
 public final class TombstoneWriter {
-  /** A later load's commit time can precede a stored time by the difference of two nodes' clocks. */
+  /**
+   * A later load's commit time can precede a stored time by the difference of two nodes' clocks.
+   */
   private static final Duration EXPIRY_MARGIN = Duration.ofDays(1);
 
   private static final int MAX_IN_MEMORY_BYTES = 1 << 20;

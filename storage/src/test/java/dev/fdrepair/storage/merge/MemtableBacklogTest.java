@@ -52,7 +52,9 @@ class MemtableBacklogTest {
   @Test
   void packedRowKeepsEveryStampAndEdit() {
     RowWrites writes =
-        RowWrites.UNCHANGED.withDelete(1).withPut(createCells("a").subList(0, 5), new WriteStamp(7, START_TIME));
+        RowWrites.UNCHANGED
+            .withDelete(1)
+            .withPut(createCells("a").subList(0, 5), new WriteStamp(7, START_TIME));
     for (String text : List.of("b", "b", "")) {
       writes =
           writes.withPut(

@@ -32,7 +32,8 @@ class ConcurrentWriteTest {
   private static final List<Cell> WRITES =
       Stream.of(ZIP, CITY)
           .flatMap(column ->
-              Stream.of("loaded", "repaired", "other").map(text -> new Cell(column, Value.of(text))))
+              Stream.of("loaded", "repaired", "other")
+                  .map(text -> new Cell(column, Value.of(text))))
           .toList();
 
   /** An empty list of columns stands for an undo. */

@@ -270,11 +270,9 @@ class LegacyHistoryRejectTest {
         log::getSupersededEntries);
   }
 
-  private UndoPatch writePatch(
-      TableSnapshot snapshot, RewriteLog log) {
+  private UndoPatch writePatch(TableSnapshot snapshot, RewriteLog log) {
     return new ReviewPatches(
             fixture.files,
-            
             IntStream.range(0, log.getEntryCount()).mapToObj(log::getDecisionId).toList(),
             column -> column == CITY ? List.of(ZIP) : List.of())
         .writeRejection(snapshot, log, /* isDryRun= */ false);

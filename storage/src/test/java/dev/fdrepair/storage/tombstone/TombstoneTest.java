@@ -29,7 +29,14 @@ class TombstoneTest {
       new LoadOptions(fixture.allColumns, DuplicatePolicy.ERROR, OptionalInt.of(1));
 
   @ParameterizedTest
-  @CsvSource({"none,9,0", "none,10,0", "none,11,40", "restart,10,0", "compaction,10,0", "compaction,11,40"})
+  @CsvSource({
+    "none,9,0",
+    "none,10,0",
+    "none,11,40",
+    "restart,10,0",
+    "compaction,10,0",
+    "compaction,11,40"
+  })
   void onlyANewerRowIsInsertedAgain(String event, int sequenceValue, int expectedRowCount) {
     loadRows(10);
     deleteRows();
@@ -142,8 +149,8 @@ class TombstoneTest {
 
   private void assertRowCount(int expectedRowCount) {
     assertThat(IntStream.range(0, ROW_COUNT))
-        .filteredOn(id ->
-            fixture.store.getRow(StoreFixture.createKey(id.toString()), List.of()) != null)
+        .filteredOn(
+            id -> fixture.store.getRow(StoreFixture.createKey(id.toString()), List.of()) != null)
         .hasSize(expectedRowCount);
     assertThat(fixture.scanLiveRows()).hasSize(expectedRowCount);
   }

@@ -22,7 +22,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The shards have released a snapshot that the catalog lists, as they can while a report is written. */
+/**
+ * The shards have released a snapshot that the catalog lists, as they can while a report is
+ * written.
+ */
 class ReleasedSnapshotTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Method<StepRequest, OperationCounts> RUN_STEP =

@@ -43,7 +43,8 @@ final class AtomicWrite {
       if (mutation.kind() == Kind.DELETE) {
         table
             .store()
-            .deleteRow(mutation.key(), commandVersion.hasTombstones() ? command.getTimeMillis() : 0);
+            .deleteRow(
+                mutation.key(), commandVersion.hasTombstones() ? command.getTimeMillis() : 0);
       } else {
         table
             .store()
