@@ -227,6 +227,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`cluster start` sometimes reported a log record instead of a node's error](bugs/log-record-hides-exit-reason.md)
 - [`log` wrote cells that are not UTF-8 without a message](bugs/log-writes-invalid-utf8.md)
 - [A pass on many long cells aborted on memory, or ended nodes](bugs/long-cells-abort-pass.md)
+- [A shared key overwrote addresses, and a chain of correct keys was erased](bugs/shared-key-and-erased-chains.md)
 - [A row with typos along a chain of rules was erased](bugs/long-chain-erases-row.md)
 - [One history of over 24 prices among short ones aborted a pass](bugs/long-history-among-short-ones-aborts.md)
 - [Long merges or undos could stop the writes to other tables](bugs/long-merges-starve-compactions.md)

@@ -160,6 +160,48 @@ class EntityInvariantTest {
     assertThat(table.getRows()).startsWith(expected).endsWith(expected);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void entitiesThatShareAKeyKeepTheirDependents(long seed) {
+    var random = new SplittableRandom(seed);
+    String rule = seed % 2 == 0 ? "phone -> street, zip" : "phone -> street";
+    var table = new VersionedTable("phone street zip city", rule, "zip -> city");
+    List<String> towns = IntStream.range(0, 200).mapToObj(_ -> drawIdentifiers(random, 2)).toList();
+    for (int customer = 0; customer < (seed < 6 ? 400 : 8); customer++) {
+      String line = drawIdentifiers(random, 2) + " " + towns.get(random.nextInt(towns.size()));
+      table.addRows(random.nextInt(1, 4), _ -> line);
+    }
+    for (int phone = 0; phone < (seed < 6 ? PAIR_COUNT : 1); phone++) {
+      String key = drawIdentifiers(random, 1);
+      for (int customer = 0; customer < 3 + phone % 5; customer++) {
+        String line = key + " " + drawIdentifiers(random, 1) + " " + towns.get(random.nextInt(200));
+        table.addRows(random.nextInt(1, 3), _ -> line);
+      }
+    }
+    List<String> expected = dropColumns(table.getRows(), 1);
+
+    table.runPass();
+
+    assertThat(dropColumns(table.getRows(), 1)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void severalTyposOfOneValueAreNoSharedKey(long seed) {
+    var random = new SplittableRandom(seed);
+    var table = new VersionedTable("phone street", "phone -> street");
+    for (int customer = 0; customer < 400; customer++) {
+      String line = drawIdentifiers(random, 2);
+      table.addRows(random.nextInt(1, 4), _ -> line);
+    }
+    String line = drawIdentifiers(random, 1) + " 40718293651";
+    table.addRows(line + "0", line + "0", line + "1", line + "2");
+
+    table.runPass();
+
+    assertThat(table.getRows()).endsWith(line + "0", line + "0", line + "0", line + "0");
+  }
+
   /** Adds recordings of two rows each, and a last one with the rest. */
   private static void addRecordings(
       VersionedTable table, SplittableRandom random, String artist, int rowCount) {

@@ -7,6 +7,7 @@ import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntPredicate;
 
@@ -33,7 +34,8 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     boolean spreadsNull =
         !dispute.getRule().isApproximate()
             && (input == RuleIndex.NONE
-                || (prefersSpreading(column, valueCount, input, nulls.support().rowCount())
+                || (isOnlyViolation(group, column)
+                    && prefersSpreading(column, valueCount, input, nulls.support().rowCount())
                     && !Iterables.any(
                         dispute.getSides(),
                         side -> side.value() != null && side.support().isPinned())));
@@ -74,6 +76,12 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
         .filter(filter::test)
         .min(Comparator.comparingDouble(harms::getWeight))
         .orElse(RuleIndex.NONE);
+  }
+
+  /** If another column is violated too, the detached row may not belong to {@code group}. */
+  private boolean isOnlyViolation(Group group, int column) {
+    return Arrays.stream(rules.getDependents(group.getDeterminant()))
+        .noneMatch(other -> other != column && group.getSummary().isViolated(other));
   }
 
   private boolean prefersSpreading(int column, long valueCount, int input, long nullCount) {

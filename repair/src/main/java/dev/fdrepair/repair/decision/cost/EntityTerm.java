@@ -38,7 +38,7 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
       while (end < repairs.size() && continuesBlock(first, repairs.get(end))) {
         end++;
       }
-      if (end - start > 1 && replacesEntity(first)) {
+      if (end - start > 1 && replacesEntity(rules, first)) {
         cost += computeBlockCost(claim.candidate(), start, end);
       }
     }
@@ -55,7 +55,7 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
    * A change of the dependents by an edit or a load is that of one entity; {@link HistoryTerm}
    * judges it.
    */
-  private boolean replacesEntity(CellRepair first) {
+  static boolean replacesEntity(RuleIndex rules, CellRepair first) {
     return first.reason() == RewriteReason.VOTE
         && first.conflict().dispute() != null
         && rules.getRule(first.conflict()).referenceTable() == null
