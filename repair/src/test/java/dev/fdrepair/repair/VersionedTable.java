@@ -33,6 +33,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table with write history, on which tests interleave edits, loads and passes. A row is a line of
@@ -79,6 +80,19 @@ public final class VersionedTable {
   @CanIgnoreReturnValue
   public VersionedTable addRows(int count, IntFunction<String> lineFunction) {
     return addRows(IntStream.range(0, count).mapToObj(lineFunction).toArray(String[]::new));
+  }
+
+  /** Adds {@code count} rows with {@code cells}, which may contain spaces and are never NULL. */
+  @CanIgnoreReturnValue
+  VersionedTable addRowsWithCells(int count, String... cells) {
+    for (int index = 0; index < count; index++) {
+      rows.add(
+          Stream.concat(Stream.of(Integer.toString(rows.size())), Stream.of(cells))
+              .map(Value::of)
+              .toArray(Value[]::new));
+      histories.add(RowHistory.ofInsert(CellOrigin.LOAD, time));
+    }
+    return this;
   }
 
   /** Inserts a row after all earlier writes. */

@@ -21,6 +21,7 @@ import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.decision.DecisionEngine;
+import dev.fdrepair.repair.decision.statistics.LatestValueDomains;
 import dev.fdrepair.repair.recency.TimestampCheck;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.PatchRewrites;
@@ -125,6 +126,7 @@ public final class RepairPass {
 
   private RepairResult computeResult(Consumer<RepairResult> resultListener) {
     TimestampCheck.checkColumns(table, exchange);
+    LatestValueDomains.sampleColumns(table, exchange);
     counter.screenSnapshot();
     context.phaseListener().accept(Phase.COUNT);
     Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);

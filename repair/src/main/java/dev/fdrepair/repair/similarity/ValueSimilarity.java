@@ -35,6 +35,10 @@ public final class ValueSimilarity {
 
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE]\\+?\\d{1,2})?");
 
+  /** Text in mixed case that has neither padding nor other punctuation than names have. */
+  private static final Pattern NAME =
+      Pattern.compile("(?=.*\\p{Ll})(?=.*\\p{Lu})[\\p{L}\\d](?:[-'.,&/]?+ ?+[\\p{L}\\d&]++)*+");
+
   private ValueSimilarity() {}
 
   /** Returns an estimate of the information that the values share, or 0 if they are dissimilar. */
@@ -55,6 +59,17 @@ public final class ValueSimilarity {
     return measureSharedInformation(left, right) > 0
         || isLossyCopy(left, right)
         || isLossyCopy(right, left);
+  }
+
+  /**
+   * Whether {@code value} has the letters of {@code other}, and neither padding nor one case
+   * throughout: St. Louis and St Louis, or McAllen and Mcallen.
+   */
+  public static boolean isOtherSpellingOfName(Value value, Value other) {
+    if (!Arrays.equals(normalizeBytes(value.getBytes()), normalizeBytes(other.getBytes()))) {
+      return false;
+    }
+    return NAME.matcher(value.toString()).matches();
   }
 
   public static boolean isPrefix(Value prefix, Value value) {
@@ -219,10 +234,12 @@ public final class ValueSimilarity {
     return !CharMatcher.ascii().matchesAllOf(source)
         && (text.equals(
                 CharMatcher.ascii().retainFrom(Normalizer.normalize(source, Normalizer.Form.NFD)))
-            || text.equals(CharMatcher.ascii().negate().replaceFrom(source, '?')));
+            || text.equals(CharMatcher.ascii().retainFrom(source))
+            || text.equals(CharMatcher.ascii().negate().replaceFrom(source, '?'))
+            || Corruptions.isMisdecoded(copy, original));
   }
 
-  private static boolean isRounded(Value copy, Value original) {
+  static boolean isRounded(Value copy, Value original) {
     BigDecimal number = parseNumber(copy);
     BigDecimal precise = number == null ? null : parseNumber(original);
     return number != null

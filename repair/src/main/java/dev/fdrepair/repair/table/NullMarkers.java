@@ -1,8 +1,10 @@
 package dev.fdrepair.repair.table;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +13,42 @@ import org.jspecify.annotations.Nullable;
 public final class NullMarkers {
   private static final ImmutableSet<Value> MARKERS =
       Stream.of(
-              "", " ", "\\N", "NULL", "null", "Null", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>",
+              "", "\\N", "NaT", "NULL", "null", "Null", "N/A", "n/a", "#N/A", "NaN", "nan", "<NA>",
               "?", "UNKNOWN", "Unknown", "unknown")
           .map(Value::of)
           .collect(ImmutableSet.toImmutableSet());
+
+  /** Values that are data in some columns, in lower case and without punctuation. */
+  private static final ImmutableSet<String> AMBIGUOUS_WORDS =
+      ImmutableSet.of(
+          "",
+          "na",
+          "nan",
+          "nat",
+          "nil",
+          "none",
+          "null",
+          "undefined",
+          "unknown",
+          "missing",
+          "blank",
+          "empty",
+          "tbd",
+          "nodata",
+          "notset",
+          "unspecified",
+          "notavailable",
+          "notapplicable",
+          "notprovided",
+          "objectobject");
+
+  private static final ImmutableSet<String> PERSONAL_NAMES =
+      ImmutableSet.of("Na", "Nan", "Nat", "Nil", "Null");
+  private static final CharMatcher WORD_PUNCTUATION =
+      CharMatcher.anyOf(" -_./\\?()[]<>\u2013\u2014");
+  private static final int MAX_WORD_LENGTH = 16;
+  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#[A-Z][A-Z/0]++[!?]");
+  private static final Pattern BLANK = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]++");
 
   private static final Value SURNAME_MARKER = Value.of("Null");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
@@ -54,6 +88,7 @@ public final class NullMarkers {
   public static boolean isMarker(WorkingTable table, int column, @Nullable Value value) {
     return value != null
         && ((isBuiltInMarker(value) && !table.isRealKey(column, value))
+            || table.getDomain(column).isUnusedNullWord(value)
             || table.isIgnored(column, value));
   }
 
@@ -62,8 +97,45 @@ public final class NullMarkers {
    * still be a real value.
    */
   public static boolean isBuiltInMarker(Value value) {
-    return (value.getLength() <= MAX_MARKER_LENGTH && MARKERS.contains(value))
+    Value trimmed = trimPadding(value);
+    byte[] bytes = trimmed.getBytes();
+    return (bytes.length <= MAX_MARKER_LENGTH && MARKERS.contains(trimmed))
+        || (bytes[0] == '#' && SPREADSHEET_ERROR.matcher(trimmed.toString()).matches())
+        || (bytes[0] < 0 && BLANK.matcher(trimmed.toString()).matches())
         || isDefaultNumber(value);
+  }
+
+  /** Whether {@code value} is a marker in some columns. */
+  static boolean resemblesMarker(Value value) {
+    return isBuiltInMarker(value) || isAmbiguousNullWord(value);
+  }
+
+  /** Whether {@code value} is a word such as None or NA, or only punctuation such as a dash. */
+  static boolean isAmbiguousNullWord(Value value) {
+    Value trimmed = trimPadding(value);
+    if (trimmed.getLength() > MAX_WORD_LENGTH) {
+      return false;
+    }
+    String text = trimmed.toString();
+    return AMBIGUOUS_WORDS.contains(Ascii.toLowerCase(WORD_PUNCTUATION.removeFrom(text)))
+        && !PERSONAL_NAMES.contains(text);
+  }
+
+  private static Value trimPadding(Value value) {
+    byte[] bytes = value.getBytes();
+    int start = 0;
+    int end = bytes.length;
+    while (start < end && isPadding(bytes[start])) {
+      start++;
+    }
+    while (start < end && isPadding(bytes[end - 1])) {
+      end--;
+    }
+    return end - start == bytes.length ? value : Value.wrap(Arrays.copyOfRange(bytes, start, end));
+  }
+
+  private static boolean isPadding(byte character) {
+    return character >= 0 && character <= ' ';
   }
 
   /**
@@ -80,13 +152,23 @@ public final class NullMarkers {
    */
   public static boolean isMissingValue(@Nullable Value value) {
     if (value == null || !isDefaultNumber(value)) {
-      return value == null || (isBuiltInMarker(value) && !value.equals(SURNAME_MARKER));
+      return value == null
+          || (isBuiltInMarker(value) && !trimPadding(value).equals(SURNAME_MARKER));
     }
     String text = value.toString();
     return DIGITS.matchesAllOf(text)
         ? text.startsWith("0") || text.length() >= MIN_MISSING_INTEGER_DIGIT_COUNT
         : DIGITS.countIn(text) >= MIN_MISSING_FIELD_DIGIT_COUNT
             && FIELD_SEPARATOR.matcher(text).find();
+  }
+
+  /** Like {@link #isMissingValue(Value)}, and includes what cannot be data in {@code column}. */
+  public static boolean isMissingValue(WorkingTable table, int column, @Nullable Value value) {
+    ValueDomain domain = table.getDomain(column);
+    return value == null
+        || isMissingValue(value)
+        || domain.isUnusedNullWord(value)
+        || domain.lacksNumber(value);
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

@@ -25,6 +25,7 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,8 @@ public final class WorkingTable {
   private final Map<Integer, Integer> mixedTimeColumnsByDependent = new HashMap<>();
   private final Map<Integer, Predicate<Value>> unorderedCellsByColumn = new HashMap<>();
   private final MessageWriter valueWriter = new MessageWriter();
+
+  private final ValueDomain[] domains;
 
   private Set<Condition> realKeys = Set.of();
   private Set<Condition> isolatedKeys = Set.of();
@@ -103,6 +106,8 @@ public final class WorkingTable {
     this.snapshot = new Snapshot(batches);
     exceptedCells = Suppliers.memoize(() -> ExceptedCells.findCells(snapshot));
     this.touchedCells = touchedCells;
+    domains = new ValueDomain[schema.getColumnCount()];
+    Arrays.fill(domains, ValueDomain.UNKNOWN);
 
     this.ignoredValues = Set.copyOf(ruleSet.ignoredValues());
   }
@@ -350,7 +355,7 @@ public final class WorkingTable {
         yield editTimeMillis == 0 ? Recency.NONE : Recency.fromEditTime(editTimeMillis);
       }
       case PreferLatest(_, int timestampColumn) ->
-          NullMarkers.isMissingValue(value)
+          NullMarkers.isMissingValue(this, preference.column(), value)
               ? Recency.NONE
               : getLatestRecency(timestampColumn, snapshot.getValue(row, timestampColumn));
     };
@@ -395,6 +400,15 @@ public final class WorkingTable {
   /** Sets the {@link Recency} of each number in the live rows' {@code prefer latest} columns. */
   public void setLatestOrder(ToLongFunction<BigDecimal> order) {
     latestOrder = order;
+  }
+
+  /** A column keeps its first domain, so that all phases of a pass find the same missing values. */
+  public void setDomainIfUnknown(int column, ValueDomain domain) {
+    domains[column] = domains[column] == ValueDomain.UNKNOWN ? domain : domains[column];
+  }
+
+  public ValueDomain getDomain(int column) {
+    return domains[column];
   }
 
   /** Sets the keys that resemble a default, but that this pass takes as ids with a history. */

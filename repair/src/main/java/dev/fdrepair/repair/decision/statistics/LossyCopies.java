@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision.statistics;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.similarity.Corruptions;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
 public final class LossyCopies {
   /** A shape that is this many times as frequent as another is a correction of that one. */
   private static final double MIN_CORRECTION_SHARE_RATIO = 100;
+
+  /** Decides a tie between equally usual shapes, but no vote of 2:1. */
+  private static final double LOST_INFORMATION_EVIDENCE = 1;
 
   private final TableSample sample;
   private final List<Supplier<SourceFormats>> formats;
@@ -30,6 +34,34 @@ public final class LossyCopies {
                         sourceMasks.get(),
                         sources.values().size())))
             .toList();
+  }
+
+  /**
+   * Whether software has made {@code value} from {@code original}. That needs no history and no
+   * source, because no error does the reverse.
+   */
+  public boolean isCorruptedCopy(int column, Value value, Value original) {
+    return (Corruptions.lacksLeadingZeros(value, original)
+            && sample.getModel(column).isZeroPaddedCode(original))
+        || Corruptions.isRoundedToExponent(value, original)
+        || Corruptions.isMisdecoded(value, original);
+  }
+
+  /**
+   * Returns the evidence that {@code value} was made from {@code original} and not the reverse, or
+   * 0 unless it has less information and no more usual shape. One more final character is a typo.
+   */
+  public double getCopyEvidence(int column, Value value, Value original) {
+    if (!ValueSimilarity.isLossyCopy(value, original)
+        || (value.getLength() + 1 == original.getLength()
+            && ValueSimilarity.isPrefix(value, original))) {
+      return 0;
+    }
+    ValueModel values = sample.getModel(column);
+    return Math.max(
+        0,
+        LOST_INFORMATION_EVIDENCE
+            + StrictMath.log(values.getShapeShare(original) / values.getShapeShare(value)));
   }
 
   /**

@@ -1,0 +1,299 @@
+package dev.fdrepair.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.table.CellOrigin;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the form of a value shows: an uncommon shape, a missing value or a corrupted copy. */
+class ValueFormInvariantTest {
+  private static final List<String> PREFIXES =
+      List.of(
+          "Ash Oak Elm Mill Spring Green Fair Wood Stone River Clear Brook North West Maple Cedar Pine Lake Red Glen"
+              .split(" "));
+  private static final List<String> SUFFIXES =
+      List.of("field ton ville wood dale ford port burg view land".split(" "));
+  private static final int BACKGROUND_GROUP_COUNT = 200;
+  private static final String PREFER_LATEST = "prefer latest day for label";
+  private static final List<RepairOptions> POLICIES =
+      List.of(
+          new RepairOptions(RepairPolicy.GUARDED, 1, 1),
+          new RepairOptions(RepairPolicy.MERGE, 1, 1));
+
+  private static final Map<String, IntFunction<String>> COLUMNS =
+      Map.of(
+          "city", ValueFormInvariantTest::createCity,
+          "street", index -> (index + 1) + " " + createCity(index) + " St",
+          "zip", index -> "%05d".formatted(1000 + 487 * index),
+          "phone", index -> "617-555-%04d".formatted(index * 37),
+          "country", index -> "" + (char) ('A' + index % 13) + (char) ('B' + index % 7),
+          "plan", index -> List.of("None", "Basic", "Gold").get(index % 3),
+          "sign", index -> index % 2 == 0 ? "+" : "-",
+          "quantity", index -> Integer.toString(index * index % 997));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          city   | Winston-Salem     | Oakton        | 2
+          city   | Coeur d'Alene     | Oakton        | 2
+          city   | Lake in the Hills | Oakton        | 2
+          city   | São Paulo         | Oakton        | 2
+          city   | 29 Palms          | Oakton        | 2
+          city   | McAllen           | Mcallen       | 2
+          city   | O'Fallon          | Ofallon       | 2
+          city   | Winston-Salem     | Winston       | 2
+          city   | St. Louis         | Stlouis       | 2
+          city   | Y                 | Oakton        | 2
+          street | One Market Plaza  | 7 Oakton St   | 2
+          street | P.O. Box 12       | 7 Oakton St   | 2
+          zip    | K1A 0B1           | 60601         | 3
+          zip    | 02130-1234        | 60601         | 3
+          phone  | +44 20 7946 0958  | 617-555-0100  | 3
+          """)
+  void majorityInAnUncommonShapeWins(
+      String column, String majority, String minority, int minRowCount) {
+    for (int[] counts : new int[][] {{minRowCount, 1}, {5, 1}, {16, 5}, {12, 1}}) {
+      VersionedTable table = createTable(column, "");
+      List<Integer> rows = addGroup(table, majority, counts[0], minority, counts[1]);
+
+      table.runPass();
+
+      assertThat(listLabels(table, rows)).as("%s:%s", counts[0], counts[1]).containsOnly(majority);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "city, 60601, Oakton",
+    "zip, Oakton, 60601",
+    "city, Oak#ton, Oakton",
+    "city, None, Oakton",
+    "street, None, 7 Oakton St"
+  })
+  void smallMajorityThatCannotBeDataLoses(String column, String majority, String minority) {
+    VersionedTable table = createTable(column, "");
+    List<Integer> rows = addGroup(table, majority, 3, minority, 1);
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly(minority);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EDIT, 1", "LOAD, 3"})
+  void writeOfAnUncommonShapeIsKept(CellOrigin origin, int rowCount) {
+    VersionedTable table = createTable("city", "");
+    List<Integer> rows = addGroup(table, "Oakton", 4, "", 0);
+    table.runPass();
+    rows.subList(0, rowCount).forEach(row -> table.writeCells(origin, row, "label=Winston-Salem"));
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly("Winston-Salem");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"city", "street", "zip", "phone"})
+  void newestValueLosesIfItIsMissing(String column) {
+    List<String> markers =
+        new ArrayList<>(
+            List.of(
+                " ".repeat(10),
+                "\t",
+                "\u00a0\u00a0",
+                "None",
+                "NONE",
+                "NA",
+                "NaT",
+                "nil",
+                "n.a.",
+                "N/A     ",
+                "(null)",
+                "undefined",
+                "-",
+                "--",
+                "#REF!",
+                "#DIV/0!",
+                "#NAME?",
+                "Not Available"));
+    if (column.equals("zip") || column.equals("phone")) {
+      markers.addAll(List.of("unbekannt", "k.A.", "sin datos"));
+    }
+    String expected = getColumn(column).apply(7);
+    for (RepairOptions options : POLICIES) {
+      VersionedTable table = createTable(column, PREFER_LATEST);
+      List<Integer> rows = new ArrayList<>();
+      for (String marker : markers) {
+        rows.addAll(addHistory(table, expected, 3, marker, 1));
+        rows.addAll(addHistory(table, expected, 1, marker, 1));
+      }
+
+      table.runPass(options);
+
+      assertThat(listLabels(table, rows)).containsOnly(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "country, NA",
+    "plan, None",
+    "sign, -",
+    "city, Nat",
+    "city, Winston-Salem",
+    "street, One Market Plaza",
+    "zip, K1A 0B1"
+  })
+  void newestValueWinsIfItIsDataInItsColumn(String column, String newest) {
+    for (RepairOptions options : POLICIES) {
+      VersionedTable table = createTable(column, PREFER_LATEST);
+      List<Integer> rows = addHistory(table, getColumn(column).apply(2), 3, newest, 1);
+
+      table.runPass(options);
+
+      assertThat(listLabels(table, rows)).containsOnly(newest);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 1", "12, 1", "400, 1"})
+  void valueWithoutItsLeadingZeroLoses(int copyCount, int originalCount) {
+    VersionedTable table = createTable("zip", "");
+    List.of("1085", "1301", "6103").forEach(zip -> addGroup(table, zip, 2, "", 0));
+    List<Integer> rows = addGroup(table, "2130", copyCount, "02130", originalCount);
+    rows.addAll(addGroup(table, "02130", originalCount, "2130", Math.min(12, copyCount)));
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly("02130");
+  }
+
+  @Test
+  void paddedNumberLosesInAColumnOfQuantities() {
+    VersionedTable table = createTable("quantity", "");
+    List<Integer> rows = addGroup(table, "7", 3, "007", 1);
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly("7");
+  }
+
+  @Test
+  void loadedOriginalReplacesItsAcceptedCopy() {
+    VersionedTable table = createTable("zip", "");
+    List<Integer> rows = addGroup(table, "2130", 8, "", 0);
+    table.runPass();
+    table.writeCells(CellOrigin.LOAD, rows.getFirst(), "label=02130");
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly("02130");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"windows-1252", "ISO-8859-1", "US-ASCII", "IBM437", "x-MacRoman", "windows-1251"})
+  void misdecodedTextLoses(String charsetName) {
+    Charset charset = Charset.forName(charsetName);
+    for (String original : List.of("München", "Łódź", "Москва", "北京")) {
+      String copy = new String(original.getBytes(UTF_8), charset);
+      VersionedTable table = createTable("city", "");
+      List.of("Zürich", "Köln", "Düren")
+          .forEach(city -> addGroup(table, new String(city.getBytes(UTF_8), charset), 2, "", 0));
+      List<Integer> rows = addGroup(table, copy, 1, original, 1);
+      rows.addAll(addGroup(table, copy, 9, original, 1));
+      rows.addAll(addGroup(table, new String(copy.getBytes(UTF_8), charset), 2, original, 1));
+      rows.addAll(addGroup(table, original.replaceAll("[^ -~]", "?"), 4, original, 1));
+
+      table.runPass();
+
+      assertThat(listLabels(table, rows)).containsOnly(original);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"upper case", "accents", "truncation"})
+  void lossyCopyLosesATieAlthoughOtherCellsHaveItsDefect(String defect) {
+    VersionedTable table = createTable("city", "");
+    List.of("SALEM", "DOVER", "TROY").forEach(city -> addGroup(table, city, 2, "", 0));
+    for (int index = 0; index < 12; index++) {
+      String original = createCity(index * 11) + "bühl";
+      String copy =
+          switch (defect) {
+            case "upper case" -> original.toUpperCase(Locale.ROOT);
+            case "accents" -> original.replace('ü', 'u');
+            default -> original.substring(0, original.length() - 3);
+          };
+      addGroup(table, copy, 1, original, 1);
+    }
+
+    table.runPass();
+
+    assertThat(
+            listLabels(
+                table,
+                IntStream.range(table.getRowCount() - 24, table.getRowCount()).boxed().toList()))
+        .allMatch(label -> label.endsWith("bühl"));
+  }
+
+  private static VersionedTable createTable(String column, String directive) {
+    var table = new VersionedTable("item label day", "item -> label", directive);
+    for (int index = 0; index < BACKGROUND_GROUP_COUNT; index++) {
+      addGroup(table, getColumn(column).apply(index), 4, "", 0);
+    }
+    return table;
+  }
+
+  /** Adds the rows of a new key. They have one day, which would otherwise be a source column. */
+  @CanIgnoreReturnValue
+  private static List<Integer> addGroup(
+      VersionedTable table, String label, int count, String other, int otherCount) {
+    return addRows(table, label, count, other, otherCount, "2026-01-05");
+  }
+
+  private static List<Integer> addHistory(
+      VersionedTable table, String older, int olderCount, String newer, int newerCount) {
+    return addRows(table, older, olderCount, newer, newerCount, "2026-02-01");
+  }
+
+  private static List<Integer> addRows(
+      VersionedTable table,
+      String label,
+      int count,
+      String other,
+      int otherCount,
+      String otherDay) {
+    int firstRow = table.getRowCount();
+    table.addRowsWithCells(count, "I" + firstRow, label, "2026-01-05");
+    table.addRowsWithCells(otherCount, "I" + firstRow, other, otherDay);
+    return new ArrayList<>(IntStream.range(firstRow, table.getRowCount()).boxed().toList());
+  }
+
+  private static List<String> listLabels(VersionedTable table, List<Integer> rows) {
+    return rows.stream().map(row -> table.getCell(row, "label")).toList();
+  }
+
+  private static IntFunction<String> getColumn(String name) {
+    return Objects.requireNonNull(COLUMNS.get(name));
+  }
+
+  private static String createCity(int index) {
+    return PREFIXES.get(index / SUFFIXES.size()) + SUFFIXES.get(index % SUFFIXES.size());
+  }
+}
