@@ -1,19 +1,22 @@
 package dev.fdrepair.distribution;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ListValue;
+import com.google.protobuf.Value;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.server.NodeProcess;
+import dev.fdrepair.server.raft.log.FrameFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Copies one state of a data directory over another. */
 @Timeout(120)
 class MixedDirectoryProcessTest {
-  private static final String NO_REFUSAL = "Expecting code to raise a throwable";
 
   @TempDir Path directory;
   @TempDir Path backupDirectory;
@@ -38,13 +40,13 @@ class MixedDirectoryProcessTest {
     cluster = LocalCluster.create(directory, 1, OptionalInt.empty());
     dataDirectory = cluster.getNode(0).getDataDirectory();
     runNode();
-    copyTopLevelFiles(dataDirectory, backupDirectory);
+    copyFiles(dataDirectory, backupDirectory);
     runNode();
   }
 
   @Test
   void backupOverALaterStateIsRefusedAtEveryStart() throws IOException {
-    copyTopLevelFiles(backupDirectory, dataDirectory);
+    copyFiles(backupDirectory, dataDirectory);
 
     assertRefusal();
     assertRefusal();
@@ -59,15 +61,16 @@ class MixedDirectoryProcessTest {
 
   @Test
   void backupThatWasCopiedOverAnEarlierBackupStarts() throws IOException {
-    copyTopLevelFiles(dataDirectory, backupDirectory);
-    copyTopLevelFiles(backupDirectory, dataDirectory);
+    copyFiles(dataDirectory, backupDirectory);
+    copyFiles(backupDirectory, dataDirectory);
 
     assertThatCode(this::runNode).doesNotThrowAnyException();
   }
 
-  @Test
-  void corruptHistoryDoesNotPreventAStart() throws IOException {
-    Files.writeString(dataDirectory.resolve("start-history"), "corrupt");
+  @ParameterizedTest
+  @ValueSource(strings = {"shard-map", "timeline-*"})
+  void corruptHistoryDoesNotPreventAStart(String fileGlob) throws IOException {
+    Files.writeString(findFile(dataDirectory, fileGlob), "corrupt");
 
     assertThatCode(this::runNode).doesNotThrowAnyException();
     assertThatCode(this::runNode).doesNotThrowAnyException();
@@ -77,107 +80,57 @@ class MixedDirectoryProcessTest {
   void backupOverAReplacedDiskIsRefused() throws IOException {
     clearDataDirectory();
     runNode();
-    copyTopLevelFiles(backupDirectory, dataDirectory);
+    copyFiles(backupDirectory, dataDirectory);
 
     assertRefusal();
-  }
-
-  @Test
-  void backupThatWasRefreshedAfterADiskReplacementStarts() throws IOException {
-    copyTopLevelFiles(dataDirectory, backupDirectory);
-    clearDataDirectory();
-    runNode();
-    copyTopLevelFiles(dataDirectory, backupDirectory);
-    copyTopLevelFiles(backupDirectory, dataDirectory);
-
-    assertThatCode(this::runNode).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void mixOfTwoHistoriesOfOneBackupIsRefused(
       boolean isSecondHistoryCopiedLast, @TempDir Path firstHistoryDirectory) throws IOException {
-    copyTopLevelFiles(dataDirectory, firstHistoryDirectory);
-    Files.delete(findMarkerFile(dataDirectory));
-    copyTopLevelFiles(backupDirectory, dataDirectory);
+    copyFiles(dataDirectory, firstHistoryDirectory);
+    clearDataDirectory();
+    copyFiles(backupDirectory, dataDirectory);
     runNode();
     if (isSecondHistoryCopiedLast) {
-      copyTopLevelFiles(dataDirectory, firstHistoryDirectory);
+      copyFiles(dataDirectory, firstHistoryDirectory);
     }
-    copyTopLevelFiles(firstHistoryDirectory, dataDirectory);
-
-    assertRefusal();
-  }
-
-  /** A directory at the path of the history makes its write fail, as a full disk does. */
-  @Test
-  void startIsRecordedOnceTheHistoryIsWritable() throws IOException, InterruptedException {
-    copyTopLevelFiles(dataDirectory, backupDirectory);
-    Path markerFile = findMarkerFile(dataDirectory);
-    Path historyFile = dataDirectory.resolve("start-history");
-    Files.delete(historyFile);
-    Files.createDirectory(historyFile);
-
-    try (var _ = NodeProcess.start(cluster.getDirectory(), 0, dataDirectory, false)) {
-      assertThat(markerFile).exists();
-      Files.delete(historyFile);
-      while (Files.exists(markerFile)) {
-        Thread.sleep(10);
-      }
-    }
-    copyTopLevelFiles(backupDirectory, dataDirectory);
-
-    assertRefusal();
-  }
-
-  @Test
-  void backupOverAReplacedDiskWhoseClockWasResetIsRefused() throws IOException {
-    clearDataDirectory();
-    runNode();
-    Files.move(findMarkerFile(dataDirectory), dataDirectory.resolve("started-1"));
-    copyTopLevelFiles(backupDirectory, dataDirectory);
-
-    expectFailure(NO_REFUSAL, this::assertRefusal);
-  }
-
-  @Test
-  void backupOverALaterStateOfAnEarlierReleaseIsRefused() throws IOException {
-    for (Path stateDirectory : List.of(backupDirectory, dataDirectory)) {
-      Files.delete(findMarkerFile(stateDirectory));
-      Files.delete(stateDirectory.resolve("start-history"));
-      Files.delete(stateDirectory.resolve("start-history.copy"));
-      writeEarlierFormatVersion(stateDirectory);
-    }
-    copyTopLevelFiles(backupDirectory, dataDirectory);
-
-    expectFailure(NO_REFUSAL, this::assertRefusal);
-  }
-
-  @Test
-  void backupWithACorruptHistoryOverALaterStateIsRefused() throws IOException {
-    Files.writeString(backupDirectory.resolve("start-history"), "corrupt");
-    copyTopLevelFiles(backupDirectory, dataDirectory);
+    copyFiles(firstHistoryDirectory, dataDirectory);
 
     assertRefusal();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"start-history", "start-history.copy", "start-history*"})
-  void refreshedBackupWithACorruptHistoryStarts(String fileGlob) throws IOException {
-    copyTopLevelFiles(dataDirectory, backupDirectory);
-    try (var files = Files.newDirectoryStream(backupDirectory, fileGlob)) {
-      for (Path file : files) {
-        Files.writeString(file, "corrupt");
-      }
-    }
-    copyTopLevelFiles(backupDirectory, dataDirectory);
+  @ValueSource(longs = {1, 3})
+  void format7IsRefusedOnlyWithAMarkerAfterItsHistory(long otherMarker) throws IOException {
+    Files.delete(findMarkerFile(dataDirectory));
+    writeEarlierFormatVersion(dataDirectory);
+    new FrameFile(new FileSystemDisk(), dataDirectory.resolve("start-history"))
+        .writeMessage(
+            ListValue.newBuilder().addValues(Value.newBuilder().setNumberValue(2)).build());
+    Files.createFile(dataDirectory.resolve("started-2"));
+    Files.createFile(dataDirectory.resolve("started-" + otherMarker));
 
-    assertThatCode(this::runNode).doesNotThrowAnyException();
+    if (otherMarker > 2) {
+      assertRefusal();
+    } else {
+      runNode();
+      assertThat(dataDirectory).isDirectoryNotContaining("glob:**/start*");
+    }
+  }
+
+  @Test
+  void backupWithACorruptHistoryOverALaterStateIsRefused() throws IOException {
+    Files.writeString(backupDirectory.resolve("shard-map"), "corrupt");
+    copyFiles(backupDirectory, dataDirectory);
+
+    assertRefusal();
   }
 
   @Test
   void temporaryMarkerOfACrashedStartIsDeleted() throws IOException {
-    Path temporaryFile = Files.createFile(dataDirectory.resolve("started-1.tmp"));
+    Path temporaryFile = Files.createFile(dataDirectory.resolve("timeline-1.tmp"));
 
     runNode();
 
@@ -185,20 +138,10 @@ class MixedDirectoryProcessTest {
   }
 
   @Test
-  void backupOverARunThatCouldNeverWriteItsMarkerIsRefused() throws IOException {
-    copyTopLevelFiles(dataDirectory, backupDirectory);
-    Files.delete(dataDirectory.resolve("start-history"));
-    Files.createDirectory(dataDirectory.resolve("start-history"));
-    runNode();
-    copyTopLevelFiles(backupDirectory, dataDirectory);
-
-    expectFailure(NO_REFUSAL, this::assertRefusal);
-  }
-
-  @Test
   void upgradeAfterARollbackInPlaceStartsOnceTheMarkerIsDeleted() throws IOException {
     writeEarlierFormatVersion(dataDirectory);
-    assertThatThrownBy(this::runNode).hasMessageContaining("delete the files started-*");
+    assertThatThrownBy(this::runNode)
+        .hasMessageContaining("delete the files started-* and timeline-*");
 
     Files.delete(findMarkerFile(dataDirectory));
 
@@ -217,24 +160,34 @@ class MixedDirectoryProcessTest {
   }
 
   private void runNode() {
-    NodeProcess.start(cluster.getDirectory(), 0, dataDirectory, false).close();
+    try (var process = NodeProcess.start(cluster.getDirectory(), 0, dataDirectory, false)) {
+      while (!process.getClient().getAdminClient().getClusterStatus().getReady()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+      }
+    }
   }
 
   private static void writeEarlierFormatVersion(Path stateDirectory) throws IOException {
     Path identityFile = stateDirectory.resolve("identity");
-    Files.writeString(identityFile, Files.readString(identityFile).replaceFirst("\\d+", "6"));
+    Files.writeString(identityFile, Files.readString(identityFile).replaceFirst("\\d+", "7"));
   }
 
   private static Path findMarkerFile(Path stateDirectory) throws IOException {
-    try (var markerFiles = Files.newDirectoryStream(stateDirectory, "started-*")) {
-      return markerFiles.iterator().next();
+    return findFile(stateDirectory, "timeline-*");
+  }
+
+  private static Path findFile(Path stateDirectory, String fileGlob) throws IOException {
+    try (var files = Files.newDirectoryStream(stateDirectory, fileGlob)) {
+      return files.iterator().next();
     }
   }
 
-  private static void copyTopLevelFiles(Path source, Path target) throws IOException {
-    try (Stream<Path> files = Files.list(source)) {
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        Files.copy(file, target.resolve(source.relativize(file)), REPLACE_EXISTING);
+        Path copy = target.resolve(source.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy, REPLACE_EXISTING);
       }
     }
   }

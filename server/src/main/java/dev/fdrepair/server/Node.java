@@ -85,6 +85,7 @@ public final class Node implements AutoCloseable {
   private final RaftService raft;
   private final ShardHost shards;
   private final WorkerService workers;
+  private final MembershipService membership;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
@@ -122,13 +123,17 @@ public final class Node implements AutoCloseable {
             options.dataDirectory());
     this.controller =
         new Controller(environment, clocks.getClock(), controllerClient.getShardMap());
+    var shardMapView =
+        new ShardMapView(
+            environment, transport, controllerClient, options.dataDirectory(), options.getNodeId());
     this.raft =
         new RaftService(
             environment,
             directTransport,
             options.raft(),
             new WitnessPlanner(controllerClient::getShardMap, options.getNodeId()),
-            new ShardMapView(environment.scheduler(), transport, controllerClient));
+            shardMapView);
+    this.membership = new MembershipService(environment, transport, raft, controller, shardMapView);
     this.shards =
         new ShardHost(
             environment,
@@ -163,6 +168,7 @@ public final class Node implements AutoCloseable {
     node.registerControllerServices(dispatcher);
     node.registerShardServices(dispatcher);
     node.startReplicas(dispatcher);
+    node.membership.recordLocalStart();
     new HeartbeatSender(
             environment.scheduler(),
             node.transport,
@@ -196,7 +202,7 @@ public final class Node implements AutoCloseable {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
-    return diskCheck.apply(
+    NodeStatus status =
         NodeStatus.newBuilder()
             .setId(options.getNodeId())
             .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
@@ -205,7 +211,8 @@ public final class Node implements AutoCloseable {
             .setDataDirectory(options.dataDirectory().toString())
             .setConnectionCount(transport.getConnectionCount())
             .addAllReplicas(replicas)
-            .build());
+            .build();
+    return diskCheck.apply(membership.applyStartState(status));
   }
 
   /**
@@ -251,13 +258,7 @@ public final class Node implements AutoCloseable {
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
-    new MembershipService(environment, transport, raft, controller, controllerClient)
-        .start(
-            dispatcher,
-            options.getNodeId(),
-            options.dataDirectory(),
-            options.rebuildDelay(),
-            replacementError::complete);
+    membership.start(dispatcher, options.rebuildDelay(), replacementError::complete);
     controller.addLeaderTask(
         "pass-archive", new PassArchiver(controller, options.recentPassCount())::archivePasses);
     var indexes =
@@ -327,6 +328,7 @@ public final class Node implements AutoCloseable {
         .setTerm(status.term())
         .setActive(status.state() == ReplicaState.ACTIVE)
         .setDetail(status.detail())
+        .setNeedsOperator(status.needsOperator())
         .build();
   }
 

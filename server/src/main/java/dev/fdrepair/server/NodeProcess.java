@@ -141,8 +141,7 @@ public final class NodeProcess implements AutoCloseable {
     identity.startSaving(environment.scheduler());
     Node node = Node.start(environment, transport, dispatcher, options, rowHashSecret);
     resources.register(node::close);
-    new StartCounter(environment.disk(), options.dataDirectory())
-        .recordStart(environment.scheduler());
+
     identity.setControllerClient(node.getControllerClient());
     node.startDiskProbe();
     replacementError = node.getReplacementError();

@@ -2,7 +2,9 @@ package dev.fdrepair.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
@@ -42,6 +44,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Long enough for hundreds of nodes on one machine, or for a node to fetch its replicas. */
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A new replica reports a blocker until its leader has reached it. */
+  private static final Duration BLOCKER_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -189,12 +194,14 @@ public final class LocalCluster implements AutoCloseable {
 
   private ClusterStatus awaitReady(Consumer<String> progressListener) {
     var status = new AtomicReference<>(ClusterStatus.getDefaultInstance());
+    Stopwatch blockedTime = Stopwatch.createStarted();
     try (var client = Clients.connect(directory)) {
       BooleanSupplier isReady =
           () -> {
             getNodes().forEach(LocalNode::checkRunning);
             ClusterStatus current = client.getAdminClient().getClusterStatus();
             status.set(current);
+            checkBlockers(current, blockedTime);
             long upNodeCount = current.getNodesList().stream().filter(this::isUp).count();
             progressListener.accept(
                 "%d of %d nodes are up, and %d shards have no leader"
@@ -210,6 +217,18 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     return requireNonNull(status.get());
+  }
+
+  /** Throws FAILED_PRECONDITION once the cluster has needed an operator for some time. */
+  private static void checkBlockers(ClusterStatus status, Stopwatch blockedTime) {
+    List<String> blockers = ClusterStatuses.listBlockers(status);
+    if (blockers.isEmpty()) {
+      blockedTime.reset().start();
+    } else if (blockedTime.elapsed().compareTo(BLOCKER_TIMEOUT) > 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the cluster cannot become ready: " + String.join("\n", blockers));
+    }
   }
 
   /** Shortly after a restart, the controller still reports the node's previous process. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.result;
 
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.cluster.LocalNode;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's status as {@code cluster status} shows it. */
@@ -42,6 +44,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         status.getControllerLeader() < 0 ? null : status.getControllerLeader(),
         status.getShardCount(),
         status.getLeaderlessShardsList(),
+        ClusterStatuses.listBlockers(status),
         status.getNodesList().stream().map(this::toNodeJson).toList());
   }
 
@@ -61,10 +64,9 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
           node.sqlUrl());
     }
     List<String> lines = new ArrayList<>(List.of(summarizeStatus()));
+    ClusterStatuses.listBlockers(status).forEach(blocker -> lines.add("  " + blocker));
     status.getNodesList().stream()
-        .flatMap(node ->
-            listInactiveReplicas(node).stream()
-                .map(replica -> "  node " + node.getId() + ", " + replica))
+        .flatMap(ClusterView::describeWaits)
         .limit(MAX_LISTED_REPLICAS)
         .forEach(lines::add);
     List<Integer> fullNodes =
@@ -115,7 +117,8 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         node.getZone(),
         node.getReplicasCount(),
         node.getReplicasList().stream().filter(ReplicaStatus::getLeader).count(),
-        listInactiveReplicas(node));
+        listInactiveReplicas(node),
+        Strings.emptyToNull(node.getDetail()));
   }
 
   private @Nullable String findDataDirectory(NodeStatus node) {
@@ -133,15 +136,30 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         .formatted(role.getUserName(), HostAndPort.fromParts(address.host(), address.getSqlPort()));
   }
 
+  /** Describes what the node and its replicas wait for, except for an operator. */
+  private static Stream<String> describeWaits(NodeStatus node) {
+    String prefix = "  node " + node.getId();
+    Stream<String> replicaLines =
+        node.getReplicasList().stream()
+            .filter(replica -> !replica.getActive() && !replica.getNeedsOperator())
+            .map(replica -> prefix + ", " + describeReplica(replica));
+    return node.getDetail().isEmpty()
+        ? replicaLines
+        : Stream.concat(Stream.of(prefix + ": " + node.getDetail()), replicaLines);
+  }
+
+  private static String describeReplica(ReplicaStatus replica) {
+    return (replica.getGroup() == ShardMap.CONTROLLER_GROUP
+            ? "controller"
+            : "shard " + replica.getGroup())
+        + ": "
+        + replica.getDetail();
+  }
+
   private static List<String> listInactiveReplicas(NodeStatus node) {
     return node.getReplicasList().stream()
         .filter(replica -> !replica.getActive())
-        .map(replica ->
-            (replica.getGroup() == ShardMap.CONTROLLER_GROUP
-                    ? "controller"
-                    : "shard " + replica.getGroup())
-                + ": "
-                + replica.getDetail())
+        .map(ClusterView::describeReplica)
         .toList();
   }
 
@@ -150,6 +168,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
       @Nullable Integer controllerLeader,
       int shards,
       List<Integer> leaderlessShards,
+      List<String> blockers,
       List<NodeJson> nodes) {}
 
   record NodeJson(
@@ -162,5 +181,6 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
       String zone,
       long replicas,
       long leaders,
-      List<String> inactiveReplicas) {}
+      List<String> inactiveReplicas,
+      @Nullable String detail) {}
 }

@@ -6,8 +6,11 @@ import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Derives a cluster's status from what each node reports about itself. */
@@ -50,6 +53,31 @@ public final class ClusterStatuses {
                 && cluster.getNodesList().stream()
                     .allMatch(node -> node.getState() == NodeStatus.State.UP))
         .build();
+  }
+
+  /**
+   * Returns each cause that needs an operator, with the groups whose replicas it keeps inactive.
+   */
+  public static List<String> listBlockers(ClusterStatus status) {
+    Map<String, SortedSet<Integer>> groupsByCause = new LinkedHashMap<>();
+    status.getNodesList().stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .filter(ReplicaStatus::getNeedsOperator)
+        .forEach(replica ->
+            groupsByCause
+                .computeIfAbsent(replica.getDetail(), _ -> new TreeSet<>())
+                .add(replica.getGroup()));
+    return groupsByCause.entrySet().stream()
+        .map(entry -> describeGroups(entry.getValue()) + ": " + entry.getKey())
+        .toList();
+  }
+
+  private static String describeGroups(SortedSet<Integer> groups) {
+    SortedSet<Integer> shards = groups.tailSet(0);
+    if (!groups.contains(ShardMap.CONTROLLER_GROUP)) {
+      return "shards " + shards;
+    }
+    return shards.isEmpty() ? "the controller" : "the controller and shards " + shards;
   }
 
   /**

@@ -125,8 +125,11 @@ public final class ControllerClient {
     }
   }
 
-  /** The leader's map replaces one that was cached before the read, whatever their epochs. */
-  private synchronized void adoptLeaderMap(ShardMap cachedMap, ShardMapChanges changes) {
+  /**
+   * Caches {@code changes}, the result of a linearizable read. They replace {@code cachedMap},
+   * which was cached before that read began, whatever its history.
+   */
+  public synchronized void adoptLeaderMap(ShardMap cachedMap, ShardMapChanges changes) {
     if (shardMap.equals(cachedMap)) {
       replaceShardMap(changes);
     } else {
@@ -134,9 +137,10 @@ public final class ControllerClient {
     }
   }
 
-  /** Caches the map with {@code changes}, and redirects the transport, if their epoch is newer. */
+  /** Caches the map with {@code changes}, and redirects the transport, if it is a successor. */
   public synchronized void updateShardMap(ShardMapChanges changes) {
-    if (changes.getEpoch() > shardMap.getEpoch()) {
+    if (changes.getEpoch() > shardMap.getEpoch()
+        && Timelines.includesHistory(changes, shardMap.getChanges())) {
       replaceShardMap(changes);
     }
   }

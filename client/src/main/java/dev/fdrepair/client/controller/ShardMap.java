@@ -122,6 +122,11 @@ public final class ShardMap {
     return change == null ? 0 : getReplacementCount(change);
   }
 
+  /** Returns the number of the node's last recorded start, or 0 if it has none. */
+  public int getStartNumber(int nodeId) {
+    return nodeId < changes.getStartNumbersCount() ? changes.getStartNumbers(nodeId) : 0;
+  }
+
   /** Returns the node's current address, and those from which recorded moves lead to it. */
   public List<NodeAddress> getAddressHistory(int nodeId) {
     NodeAddress address = getAddress(nodeId);

@@ -103,8 +103,8 @@ public record Catalog(CatalogState state) {
       case REQUEST_COMMIT -> OperationTransitions.requestCommit(base, command.getRequestCommit());
       case DECIDE -> OperationTransitions.decideOperation(base, command.getDecide());
       case CLOSE -> OperationTransitions.closeOperation(base, command.getClose());
-      case SET_PLACEMENT -> PlacementTransitions.setPlacement(base, command.getSetPlacement());
-      case SET_ADDRESS -> PlacementTransitions.setAddress(base, command.getSetAddress());
+      case CHANGE_SHARD_MAP -> ShardMapTransitions.applyCommand(base, command.getChangeShardMap());
+      case SET_PLACEMENT, SET_ADDRESS -> ShardMapTransitions.applyLegacyCommand(base, command);
       case ACTION_NOT_SET ->
           throw new IllegalStateException("unknown controller command at position " + position);
     };

@@ -3,7 +3,6 @@ package dev.fdrepair.server.controller;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
-import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
@@ -53,7 +52,7 @@ public final class HeartbeatSender {
   private final Duration idleInterval;
 
   // One check or heartbeat is in progress at a time, and it owns these fields.
-  private List<ReplicaStatus> reportedReplicas = List.of();
+  private NodeStatus reportedStatus = NodeStatus.getDefaultInstance();
   private Optional<Integer> leader = Optional.empty();
   private long nextHeartbeatNanos;
 
@@ -90,7 +89,10 @@ public final class HeartbeatSender {
 
   private void checkStatus() {
     NodeStatus status = statusSupplier.get();
-    boolean hasChanged = leader.isPresent() && !status.getReplicasList().equals(reportedReplicas);
+    boolean hasChanged =
+        leader.isPresent()
+            && (status.getState() != reportedStatus.getState()
+                || !status.getReplicasList().equals(reportedStatus.getReplicasList()));
     boolean isDue = hasChanged || scheduler.getNanoTime() - nextHeartbeatNanos >= 0;
     Futures.onCompletion(
         isDue ? sendHeartbeat(status) : CompletableFuture.allOf(),
@@ -146,7 +148,7 @@ public final class HeartbeatSender {
       Futures.logFailure("Refreshing the shard map", controller.refreshShardMap());
     }
     leader = newLeader;
-    reportedReplicas = status.getReplicasList();
+    reportedStatus = status;
     Duration interval = newLeader.isPresent() ? idleInterval : retryInterval;
     nextHeartbeatNanos = scheduler.getNanoTime() + interval.toNanos();
   }

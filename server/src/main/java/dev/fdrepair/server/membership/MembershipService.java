@@ -20,11 +20,10 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
-import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
-import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.NodeStart;
+import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import dev.fdrepair.server.raft.RaftService;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -40,45 +39,59 @@ public final class MembershipService {
   private static final Method<ShardMapChanges, Empty> SAVE_SHARD_MAP =
       Method.of("membership.saveShardMap", Role.NODE, ShardMapChanges.parser(), Empty.parser());
 
-  private final Environment environment;
   private final Transport transport;
   private final RaftService raft;
   private final Controller controller;
   private final ControllerClient controllerClient;
+
+  private final ShardMapFile shardMapFile;
+  private final ShardMapWriter writer;
+  private final StartRecorder startRecorder;
+  private final int localNodeId;
 
   public MembershipService(
       Environment environment,
       Transport transport,
       RaftService raft,
       Controller controller,
-      ControllerClient controllerClient) {
-    this.environment = environment;
+      ShardMapView view) {
     this.transport = transport;
     this.raft = raft;
     this.controller = controller;
-    this.controllerClient = controllerClient;
+    this.controllerClient = view.getControllerClient();
+    this.shardMapFile = view.getFile();
+    this.localNodeId = view.getLocalNode();
+    this.writer = new ShardMapWriter(controller, environment.random());
+    this.startRecorder =
+        new StartRecorder(
+            environment.scheduler(), controllerClient, raft, view, shardMapFile, localNodeId);
   }
 
   /**
    * Must be called before the Raft groups are registered. {@code replacementListener} receives an
-   * error once another process has replaced this one.
+   * error once another process has replaced this one. Throws it if the stored map shows that.
    */
   public void start(
       Dispatcher dispatcher,
-      int nodeId,
-      Path dataDirectory,
       Duration rebuildDelay,
       Consumer<FdRepairException> replacementListener) {
     var addressChecks =
         new AddressChecks(
             controllerClient,
-            nodeId,
-            controllerClient.getShardMap().getConfiguredAddress(nodeId).toString());
+            localNodeId,
+            controllerClient.getShardMap().getConfiguredAddress(localNodeId).toString());
     dispatcher.setCallerCheck(addressChecks::checkCaller);
-    var shardMapFile =
-        new ShardMapFile(
-            environment, controllerClient, addressChecks, dataDirectory, replacementListener);
-    shardMapFile.start();
+    addressChecks.checkNotReplaced();
+    shardMapFile.startSaving(() -> {
+      try {
+        addressChecks.checkNotReplaced();
+      } catch (FdRepairException failure) {
+        replacementListener.accept(failure);
+      }
+    });
+    dispatcher.register(ShardMapView.CONFIRM_SHARD_MAP, _ -> writer.readMapOnOwnTimeline());
+    dispatcher.register(StartRecorder.RECORD_START, this::recordStart);
+
     dispatcher.register(
         SAVE_SHARD_MAP,
         changes -> shardMapFile.saveChanges(changes).thenApply(_ -> Empty.getDefaultInstance()));
@@ -91,7 +104,8 @@ public final class MembershipService {
             controllerClient.callLeader(ControllerMethods.READ_SHARD_MAP, request, STATUS_TIMEOUT));
     controller.addLeaderTask(
         "rebuild-replicas",
-        leadership -> new ReplicaRebuilder(raft, controller, leadership, rebuildDelay).run());
+        leadership ->
+            new ReplicaRebuilder(raft, controller, writer, leadership, rebuildDelay).run());
     dispatcher.register(MembershipClient.REPLACE_NODE, this::replaceNode);
     dispatcher.register(
         MembershipClient.GET_REBUILD_PROGRESS,
@@ -102,13 +116,39 @@ public final class MembershipService {
                 .thenApply(this::getRebuildProgress));
   }
 
+  /** Must be called after the Raft groups are registered. */
+  public void recordLocalStart() {
+    startRecorder.start();
+  }
+
+  /** Returns {@code status}, but not UP unless the controller has recorded this start. */
+  public NodeStatus applyStartState(NodeStatus status) {
+    return startRecorder.applyState(status);
+  }
+
+  /** If the controller's members lose their disks, only the survivors' files show that. */
+  private CompletableFuture<ShardMapChanges> recordStart(NodeStart start) {
+    checkNodeId(start.getNodeId());
+    return writer
+        .executeCommand(ShardMapCommand.newBuilder().setRecordStart(start))
+        .thenCompose(changes ->
+            Futures.collectResults(
+                    controller.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP).stream()
+                        .map(member ->
+                            transport
+                                .call(member, SAVE_SHARD_MAP, changes, STATUS_TIMEOUT)
+                                .handle((_, failure) -> failure == null))
+                        .toList())
+                .thenApply(_ -> changes));
+  }
+
   private CompletableFuture<Empty> replaceNode(AddressChange change) {
     return controller
         .readCatalog()
         .thenRun(() -> checkAddress(change))
         .thenCompose(_ -> isRunning(change.getNodeId()))
         .thenCompose(isRunning -> recordAddress(change, isRunning))
-        .thenAccept(catalog -> controllerClient.updateShardMap(catalog.state().getShardMap()))
+        .thenAccept(controllerClient::updateShardMap)
         .thenCompose(_ -> saveShardMapOnMajority());
   }
 
@@ -148,7 +188,8 @@ public final class MembershipService {
         .handle((_, failure) -> failure == null);
   }
 
-  private CompletableFuture<Catalog> recordAddress(AddressChange change, boolean isRunning) {
+  private CompletableFuture<ShardMapChanges> recordAddress(
+      AddressChange change, boolean isRunning) {
     NodeAddress currentAddress = controller.getShardMap().getAddress(change.getNodeId());
     if (!isRunning) {
       controller.getLeadership().getLiveness().markDown(change.getNodeId());
@@ -159,7 +200,7 @@ public final class MembershipService {
               .formatted(change.getNodeId(), currentAddress));
     }
     if (currentAddress.equals(NodeAddress.parse(change.getAddress()))) {
-      return controller.readCatalog();
+      return controller.readCatalog().thenApply(catalog -> catalog.state().getShardMap());
     }
     if (controller.getShardMap().getRecordedReplacementCount(change.getNodeId())
         >= change.getReplacementCount()) {
@@ -168,8 +209,8 @@ public final class MembershipService {
           "another request has moved node %d to %s since this one began"
               .formatted(change.getNodeId(), currentAddress));
     }
-    return controller.executeCommand(
-        CatalogCommand.newBuilder().setSetAddress(addFormerAddresses(change, currentAddress)));
+    return writer.executeCommand(
+        ShardMapCommand.newBuilder().setSetAddress(addFormerAddresses(change, currentAddress)));
   }
 
   private AddressChange addFormerAddresses(AddressChange change, NodeAddress currentAddress) {

@@ -8,7 +8,7 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
-import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftService;
@@ -32,6 +32,7 @@ final class ReplicaRebuilder {
 
   private final RaftService raft;
   private final Controller controller;
+  private final ShardMapWriter writer;
   private final Leadership leadership;
   private final Duration rebuildDelay;
   private final ShardMap initialMap;
@@ -45,7 +46,12 @@ final class ReplicaRebuilder {
   }
 
   ReplicaRebuilder(
-      RaftService raft, Controller controller, Leadership leadership, Duration rebuildDelay) {
+      RaftService raft,
+      Controller controller,
+      ShardMapWriter writer,
+      Leadership leadership,
+      Duration rebuildDelay) {
+    this.writer = writer;
     this.raft = raft;
     this.controller = controller;
     this.leadership = leadership;
@@ -76,9 +82,9 @@ final class ReplicaRebuilder {
 
   private void recordPlacement(int group, Placement placement) {
     LOGGER.info("Moving {} to nodes {}", new GroupId(group), placement.getNodes());
-    CatalogCommand.Builder command =
-        CatalogCommand.newBuilder().setSetPlacement(Placements.toMessage(group, placement));
-    leadership.getCancellation().await(controller.executeCommand(command));
+    ShardMapCommand.Builder command =
+        ShardMapCommand.newBuilder().setSetPlacement(Placements.toMessage(group, placement));
+    leadership.getCancellation().await(writer.executeCommand(command));
   }
 
   private void announcePlacement(int group) {

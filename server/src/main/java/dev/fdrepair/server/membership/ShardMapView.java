@@ -1,29 +1,38 @@
 package dev.fdrepair.server.membership;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.Placement;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Gives the local replicas the node's shard map, and confirms it on demand. Thread-safe. */
 public final class ShardMapView implements MembershipView {
+  /** See {@link ShardMapWriter#readMapOnOwnTimeline}. */
+  static final Method<Empty, ShardMapChanges> CONFIRM_SHARD_MAP =
+      Method.of("membership.confirmShardMap", Role.NODE, Empty.parser(), ShardMapChanges.parser());
+
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_RETRY_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL_PER_NODE = Duration.ofMillis(5);
@@ -31,23 +40,50 @@ public final class ShardMapView implements MembershipView {
   private final Scheduler scheduler;
   private final Transport transport;
   private final ControllerClient controller;
+  private final ShardMapFile file;
+  private final int localNode;
   private final Duration retryInterval;
-  private final CompletableFuture<Void> confirmation = new CompletableFuture<>();
+  private final CompletableFuture<Void> leaderConfirmation = new CompletableFuture<>();
+
+  /** Completes with {@link #leaderConfirmation}, or once all nodes have responded. */
+  private final CompletableFuture<Void> confirmation = leaderConfirmation.copy();
 
   /** Completes with {@link #confirmation}, or once most nodes have responded. */
   private final CompletableFuture<Void> majorityConfirmation = confirmation.copy();
 
-  private final AtomicBoolean isAskingLeader = new AtomicBoolean();
   private final AtomicBoolean isAskingAllNodes = new AtomicBoolean();
 
-  public ShardMapView(Scheduler scheduler, Transport transport, ControllerClient controller) {
-    this.scheduler = scheduler;
+  /** The number of this start, once the controller's leader has supplied the previous one. */
+  private volatile int startNumber;
+
+  /** Reads the map in {@code dataDirectory}. Throws INVALID_INPUT if that mixes two states. */
+  public ShardMapView(
+      Environment environment,
+      Transport transport,
+      ControllerClient controller,
+      Path dataDirectory,
+      int localNode) {
+    this.file = new ShardMapFile(environment, controller, dataDirectory);
+    this.localNode = localNode;
+    this.scheduler = environment.scheduler();
     this.transport = transport;
     this.controller = controller;
     this.retryInterval =
         Comparators.max(
             MIN_RETRY_INTERVAL,
             RETRY_INTERVAL_PER_NODE.multipliedBy(controller.getShardMap().getNodeCount()));
+  }
+
+  ControllerClient getControllerClient() {
+    return controller;
+  }
+
+  ShardMapFile getFile() {
+    return file;
+  }
+
+  int getLocalNode() {
+    return localNode;
   }
 
   @Override
@@ -67,16 +103,76 @@ public final class ShardMapView implements MembershipView {
     if (shardMap.getReplicas(group.value()).size() == shardMap.getNodeCount()) {
       return CompletableFuture.allOf();
     }
-    if (!isAskingLeader.getAndSet(true)) {
-      fetchShardMap(
-          () -> controller.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP),
-          ControllerMethods.READ_SHARD_MAP,
-          () -> confirmation.complete(null));
-    }
+
     if (group.equals(GroupId.CONTROLLER) && !isAskingAllNodes.getAndSet(true)) {
       askAllNodes(shardMap.getNodeCount(), shardMap.getReplicas(group.value()).size());
     }
     return group.equals(GroupId.CONTROLLER) && !isMostlyEmpty ? majorityConfirmation : confirmation;
+  }
+
+  @Override
+  public int getRecordedStartNumber(int node) {
+    return controller.getShardMap().getStartNumber(node);
+  }
+
+  @Override
+  public int getLocalStartNumber() {
+    return Math.max(startNumber, getRecordedStartNumber(localNode));
+  }
+
+  @Override
+  public ByteString encodeHistory() {
+    return Timelines.extractHistory(file.getHistory()).toByteString();
+  }
+
+  @Override
+  public boolean hasDivergedFrom(ByteString encodedHistory) {
+    return Timelines.haveDiverged(
+        file.getHistory(), Messages.parseMessage(ShardMapChanges.parser(), encodedHistory));
+  }
+
+  @Override
+  public boolean isHistoryAbandoned() {
+    return file.isAbandoned();
+  }
+
+  /**
+   * Asks the controller's leader until it responds. Afterwards it is known whether the history is
+   * abandoned, and this start has its number. Called once.
+   */
+  CompletableFuture<Void> confirmWithLeader() {
+    askLeader();
+    return leaderConfirmation;
+  }
+
+  private void askLeader() {
+    ShardMap cachedMap = controller.getShardMap();
+    ShardMapChanges history = file.getSavedChanges();
+    // No map may name the leader, if every node restarted before it had saved a move.
+    Stream<Integer> candidates =
+        Stream.concat(
+            cachedMap.getReplicas(ShardMap.CONTROLLER_GROUP).stream(), Stream.of(localNode));
+    Futures.onCompletion(
+        Futures.findFirstResult(
+            candidates
+                .distinct()
+                .map(node ->
+                    transport.call(
+                        node, CONFIRM_SHARD_MAP, Empty.getDefaultInstance(), CALL_TIMEOUT))
+                .toList()),
+        (changes, _) -> {
+          if (changes.isPresent()) {
+            file.compareWithLeader(history, changes.get());
+            controller.adoptLeaderMap(cachedMap, changes.get());
+          }
+          if (changes.isPresent()
+              && Timelines.includesHistory(controller.getShardMap().getChanges(), changes.get())) {
+            startNumber = getRecordedStartNumber(localNode) + 1;
+            leaderConfirmation.complete(null);
+          } else {
+            scheduler.schedule(retryInterval, this::askLeader);
+          }
+        });
   }
 
   private void askAllNodes(int nodeCount, int memberCount) {
@@ -92,30 +188,23 @@ public final class ShardMapView implements MembershipView {
             confirmation.complete(null);
           }
         };
-    IntStream.range(0, nodeCount)
-        .forEach(node ->
-            fetchShardMap(() -> List.of(node), ControllerMethods.GET_SHARD_MAP, responseListener));
+    IntStream.range(0, nodeCount).forEach(node -> fetchShardMap(node, responseListener));
   }
 
-  /** Calls {@code method} on {@code nodes} until one of them responds or the map is confirmed. */
-  private void fetchShardMap(
-      Supplier<List<Integer>> nodes,
-      Method<Empty, ShardMapChanges> method,
-      Runnable responseListener) {
+  /** Asks {@code node} until it responds or the map is confirmed. */
+  private void fetchShardMap(int node, Runnable responseListener) {
     if (confirmation.isDone()) {
       return;
     }
     Futures.onCompletion(
-        Futures.findFirstResult(
-            nodes.get().stream()
-                .map(node -> transport.call(node, method, Empty.getDefaultInstance(), CALL_TIMEOUT))
-                .toList()),
-        (changes, _) -> {
-          if (changes.isPresent()) {
-            controller.updateShardMap(changes.get());
+        transport.call(
+            node, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), CALL_TIMEOUT),
+        (changes, failure) -> {
+          if (failure == null) {
+            controller.updateShardMap(changes);
             responseListener.run();
           } else {
-            scheduler.schedule(retryInterval, () -> fetchShardMap(nodes, method, responseListener));
+            scheduler.schedule(retryInterval, () -> fetchShardMap(node, responseListener));
           }
         });
   }

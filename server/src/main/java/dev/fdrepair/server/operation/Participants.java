@@ -2,6 +2,7 @@ package dev.fdrepair.server.operation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -40,6 +41,9 @@ public final class Participants {
     OperationAttempt.Builder attempt = OperationAttempt.newBuilder();
     if (operation.hasReview()) {
       attempt.setReview(operation.getReview().toBuilder().clearRemovedStatistics());
+    }
+    if (operation.getKind() != OperationKind.DROP) {
+      attempt.setBaseVersion(operation.getTable().getVersion());
     }
     return attempt
         .setTableId(operation.getTable().getTableId())

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,5 +24,39 @@ public interface MembershipView {
 
   default Optional<Placement> findPlacement(GroupId group) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the number that every replica of {@code node} had at the node's last recorded start.
+   */
+  default int getRecordedStartNumber(int node) {
+    return 0;
+  }
+
+  /** Returns the start number that a local replica stores once it has caught up. */
+  default int getLocalStartNumber() {
+    return 0;
+  }
+
+  /** Returns the history of the local data directory, for {@link #hasDivergedFrom} on a peer. */
+  default ByteString encodeHistory() {
+    return ByteString.EMPTY;
+  }
+
+  /** Whether the local history and a peer's are different continuations of one backup. */
+  default boolean hasDivergedFrom(ByteString encodedHistory) {
+    return false;
+  }
+
+  /** Whether the controller's history lacks that of the local data directory. This is final. */
+  default boolean isHistoryAbandoned() {
+    return false;
+  }
+
+  /** Returns the cause and the remedy for a node on which {@link #isHistoryAbandoned} is true. */
+  static String describeAbandonedHistory(int node) {
+    return ("the data directory of node %d is from a history that a restore has abandoned;"
+            + " restart the node with an empty directory, or with its part of the restored backup")
+        .formatted(node);
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.files.FileService;
@@ -148,6 +149,16 @@ public final class RaftService {
         .handle((_, failure) ->
             failure == null
                 && isReached(responses.stream().map(CompletableFuture::resultNow).toList()));
+  }
+
+  /**
+   * Makes each replica that has caught up store {@link MembershipView#getLocalStartNumber}. Yields
+   * whether all local replicas have it.
+   */
+  public CompletableFuture<Boolean> storeStartNumber() {
+    return Futures.collectResults(
+            hostsByGroup.values().stream().map(GroupHost::storeStartNumber).toList())
+        .thenApply(results -> !results.contains(false));
   }
 
   /** Closes the replicas. The transport should stay open until the result completes. */

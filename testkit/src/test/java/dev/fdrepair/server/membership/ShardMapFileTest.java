@@ -48,8 +48,8 @@ class ShardMapFileTest {
           .writeMessage(changes.build());
       var controller =
           new ControllerClient(process.getEnvironment(), process.getTransport(), config);
-      var checks = new AddressChecks(controller, 0, config.getNode(0).address().toString());
-      new ShardMapFile(process.getEnvironment(), controller, checks, DIRECTORY, _ -> {}).start();
+      var _ = new ShardMapFile(process.getEnvironment(), controller, DIRECTORY);
+
       return controller.getShardMap();
     }
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.server.membership.TimelineMarkers;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -56,8 +58,12 @@ class IdentityFileTest {
 
   private static void restartWithFormatVersion(ClusterFixture fixture, int version) {
     fixture.cluster.getProcess(0).kill();
+    Disk disk = fixture.cluster.getDisk(0).mount();
+    new TimelineMarkers(disk, IDENTITY_FILE.getParent())
+        .listFileNames()
+        .forEach(name -> disk.deleteRecursively(IDENTITY_FILE.resolveSibling(name)));
     String identity = "format " + version + " cluster simulated node 0\n";
-    fixture.cluster.getDisk(0).mount().writeFileAtomically(IDENTITY_FILE, identity.getBytes(UTF_8));
+    disk.writeFileAtomically(IDENTITY_FILE, identity.getBytes(UTF_8));
     fixture.cluster.startNode(0);
   }
 

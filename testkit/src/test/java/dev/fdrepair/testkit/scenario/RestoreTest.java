@@ -67,7 +67,8 @@ class RestoreTest {
     Table table = fixture.client.openTable(TABLE);
     fixture.cluster.getProcess(3).kill();
     fixture.simulation.runFor(Duration.ofSeconds(90));
-    while (fixture.client.getControllerClient().getShardMap().getEpoch() == 0) {
+    while (fixture.client.getControllerClient().getShardMap().getChanges().getPlacementsCount()
+        == 0) {
       var _ =
           fixture
               .client

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.raft.fence;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.server.raft.ReplicaId;
 import dev.fdrepair.server.raft.group.GroupContext;
 import dev.fdrepair.server.raft.group.Peers;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A fence that all of its holders still have replaces the report of the fenced node. A report
  * does not count if another one shows that it may come from a replaced process.
+ *
+ * <p>The argument needs one intact voter in every majority. If the start numbers show that there is
+ * none, no log is complete, so the replica neither votes nor campaigns.
  */
 public final class StaleDiskGuard {
   /** How long {@link RaftOptions#trustDisk} waits for the members that are still reachable. */
@@ -47,10 +53,21 @@ public final class StaleDiskGuard {
 
   private boolean isAwaitingShardMap;
 
+  /** The nodes that have refused their last probe, because their history has diverged. */
+  private final Set<Integer> divergedNodes = new TreeSet<>();
+
+  private final DataLoss dataLoss;
+
+  /** The term in which the replica has resumed. A leader of it has won after the reports. */
+  private int resumeTerm = Integer.MAX_VALUE;
+
+  private boolean usesFence;
+
   public StaleDiskGuard(GroupContext context, Peers peers, ReplicaId owner, Report localReport) {
     this.context = context;
     this.peers = peers;
     this.owner = owner;
+    this.dataLoss = new DataLoss(context.membership(), peers, reportsByNode);
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
     this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
@@ -66,8 +83,10 @@ public final class StaleDiskGuard {
         report -> {
           reportsByNode.put(node, report);
           requestedReplacementCounts.put(node, replacementCount);
+          divergedNodes.remove(node);
           listener.run();
-        });
+        },
+        () -> divergedNodes.add(node));
   }
 
   /**
@@ -111,6 +130,7 @@ public final class StaleDiskGuard {
               if (failure == null && canReplaceMissingReport(fence)) {
                 reportsByNode.put(fence.getFencedNode(), fence.getOwnerReport());
                 requestedReplacementCounts.remove(fence.getFencedNode());
+                usesFence = true;
                 listener.run();
               }
             });
@@ -214,7 +234,7 @@ public final class StaleDiskGuard {
 
   /** Whether the replica may start to exchange Raft messages. */
   public boolean canResume() {
-    return getMissingNodes().isEmpty() || isDiskTrusted();
+    return getMissingNodes().isEmpty() || (isDiskTrusted() && divergedNodes.isEmpty());
   }
 
   private boolean isDiskTrusted() {
@@ -225,7 +245,7 @@ public final class StaleDiskGuard {
    * Returns a term in which {@code replica} has not voted, and no leader has counted its entries. A
    * replica that has yet to join can take the current term, which spares the group an election.
    */
-  public int getResumeTerm(ReplicaId replica) {
+  public int chooseResumeTerm(ReplicaId replica) {
     Collection<Report> reports = reportsByNode.values();
     int highestTerm = reports.stream().mapToInt(Report::getTerm).max().orElseThrow();
     Member member = replica.toMessage();
@@ -238,12 +258,56 @@ public final class StaleDiskGuard {
             .anyMatch(report ->
                 report.getCurrentMembersList().contains(member)
                     || report.getPossibleMembersList().contains(member));
-    return hasLeader && !isListed ? highestTerm : highestTerm + 1;
+    resumeTerm = hasLeader && !isListed ? highestTerm : highestTerm + 1;
+    return resumeTerm;
   }
 
-  /** Whether a log that ends at {@code logEnd} has every entry that may have been committed. */
+  /**
+   * Whether a log that ends at {@code logEnd} has every entry that may have been committed. If most
+   * voters have lost data, only a leader of the resume term or a later one proves that.
+   */
   public boolean isCompleteLog(EntryId logEnd) {
     return reportsByNode.values().stream()
-        .allMatch(report -> EntryIds.ORDER.compare(logEnd, report.getLogEnd()) >= 0);
+            .allMatch(report -> EntryIds.ORDER.compare(logEnd, report.getLogEnd()) >= 0)
+        && (logEnd.getTerm() >= resumeTerm || dataLoss.findLostMajority().isEmpty());
+  }
+
+  /** Returns the number that the replica stores once it has caught up. */
+  public int getStartNumber() {
+    return Math.max(
+        context.membership().getLocalStartNumber(),
+        dataLoss.getRecordedStartNumber(context.localNode()));
+  }
+
+  /**
+   * Whether the local log is provably an old copy that the other voters can replace. It may then
+   * continue differently from theirs, as after a restore of an earlier snapshot of all disks.
+   */
+  public boolean shouldDiscardLog() {
+    int localNode = context.localNode();
+    return requireNonNull(reportsByNode.get(localNode)).getStartNumber() > 0
+        && dataLoss.hasLostData(localNode)
+        && !usesFence
+        && getMissingNodes().isEmpty()
+        && dataLoss.findLostMajority().isEmpty();
+  }
+
+  /** Describes why the replica cannot become active unless an operator acts, if that is so. */
+  public Optional<String> describeBlocker() {
+    List<Integer> missingDivergedNodes =
+        divergedNodes.stream().filter(getMissingNodes()::contains).toList();
+    if (!missingDivergedNodes.isEmpty()) {
+      return Optional.of(
+          ("the data directories of node %d and of nodes %s are from different histories, which continue one backup;"
+                  + " restore the same backup on all nodes, or empty the directory that is from another history")
+              .formatted(context.localNode(), missingDivergedNodes));
+    }
+    List<Integer> lostNodes = dataLoss.findLostMajority();
+    return lostNodes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("most replicas have lost data, because the data directories of nodes %s are empty or old copies;"
+                    + " restart those nodes with the directories that they last wrote, or restore the same backup on all nodes")
+                .formatted(lostNodes));
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.raft.group;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.log.FrameFile;
 import dev.fdrepair.server.raft.proto.MemberList;
@@ -110,9 +112,19 @@ public final class Peers {
 
   /**
    * Like {@link #probeNode}, and the report has the local node's fence if {@code node} holds one.
+   * Runs {@code divergenceListener} if the data directory of {@code node} has a diverged history.
    */
-  public void probeNodeForFence(int node, Consumer<Report> listener) {
-    handleReport(sendProbe(node, createProbe(placement).setRequestsFence(true)), listener);
+  public void probeNodeForFence(int node, Consumer<Report> listener, Runnable divergenceListener) {
+    CompletableFuture<Report> response =
+        sendProbe(node, createProbe(placement).setRequestsFence(true));
+    handleReport(response, listener);
+    Futures.onCompletion(
+        response,
+        (_, failure) -> {
+          if (failure != null && failure.getCode() == ErrorCode.FAILED_PRECONDITION) {
+            context.executor().execute(divergenceListener);
+          }
+        });
   }
 
   private void handleReport(CompletableFuture<Report> response, Consumer<Report> listener) {
@@ -161,6 +173,7 @@ public final class Peers {
     return Probe.newBuilder()
         .setGroup(context.group().value())
         .setSenderNode(context.localNode())
+        .setHistory(context.membership().encodeHistory())
         .addAllPlacement(offeredPlacement.toMessages());
   }
 

@@ -92,6 +92,8 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   public interface Listener {
     void onStatusChange();
 
+    void onCatchUp();
+
     /** The files of the leader's {@code snapshot} do not fit on the disk. */
     void onOversizedSnapshot(RaftInstance<?> receiver, Snapshot snapshot);
 
@@ -269,13 +271,20 @@ public final class RaftInstance<R> implements MessageSender.Owner {
             && isActive()
             && (isLeader() || receiver.getDiskFailure().isEmpty());
     String activity = isActive() ? "verifying its files" : "catching up with the other replicas";
-    return new GroupStatus(
-        isActive ? ReplicaState.ACTIVE : ReplicaState.CATCHING_UP,
-        node.state().term(),
-        leader == null ? OptionalInt.empty() : OptionalInt.of(Endpoint.getReplica(leader).node()),
-        isLeader(),
-        voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
-        isActive ? "" : receiver.getDiskFailure().or(() -> blockingFence).orElse(activity));
+    var status =
+        new GroupStatus(
+            isActive ? ReplicaState.ACTIVE : ReplicaState.CATCHING_UP,
+            node.state().term(),
+            leader == null
+                ? OptionalInt.empty()
+                : OptionalInt.of(Endpoint.getReplica(leader).node()),
+            isLeader(),
+            voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
+            isActive ? "" : receiver.getDiskFailure().or(() -> blockingFence).orElse(activity),
+            /* needsOperator= */ false);
+    return isCaughtUp || leader != null
+        ? status
+        : guard.describeBlocker().map(status::withBlocker).orElse(status);
   }
 
   @Override
@@ -343,6 +352,15 @@ public final class RaftInstance<R> implements MessageSender.Owner {
     notifyStatusChange();
   }
 
+  /** Stores the node's start number, unless the log may be incomplete. */
+  public void storeStartNumber() {
+    int startNumber = guard.getStartNumber();
+    if (isCaughtUp && !executor.isStopped() && log.getMetadata().getStartNumber() < startNumber) {
+      log.flush();
+      log.writeStartNumber(startNumber);
+    }
+  }
+
   /** Replaces the snapshot with one that has the state machine's newest checkpoint. */
   public void refreshSnapshot() {
     if (node.state().lastApplied() == log.getSnapshot().getPosition()) {
@@ -403,6 +421,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   private void checkCatchUp() {
     if (!isCaughtUp && guard.isCompleteLog(log.getLogEnd())) {
       isCaughtUp = true;
+      executor.submit(listener::onCatchUp);
       notifyStatusChange();
     }
   }

@@ -5,6 +5,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.raft.GroupStatus;
+import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.ReplicaId;
 import dev.fdrepair.server.raft.ReplicaState;
@@ -24,8 +25,9 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,6 +101,17 @@ public final class GroupHost<R> {
    * It gets one from the calling thread if the disk may block the executor.
    */
   public CompletableFuture<Report> receiveProbe(Probe probe) {
+    if (context.membership().isHistoryAbandoned()) {
+      // The group continues as if this node had an empty disk.
+      return CompletableFuture.completedFuture(
+          Report.newBuilder().addAllPlacement(context.initialPlacement().toMessages()).build());
+    }
+    if (context.membership().hasDivergedFrom(probe.getHistory())) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the data directories of nodes %d and %d have diverged histories"
+              .formatted(probe.getSenderNode(), context.localNode()));
+    }
     Replica<R> current = replica;
     if (probe.getRequestsFence()
         && !isClosed
@@ -108,6 +121,15 @@ public final class GroupHost<R> {
       return CompletableFuture.completedFuture(completeReport(report, probe));
     }
     return CompletableFuture.supplyAsync(() -> answerProbe(probe), context.executor());
+  }
+
+  /** Yields whether the local replica, if there is one, has stored the node's start number. */
+  public CompletableFuture<Boolean> storeStartNumber() {
+    if (replica == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> replica == null || replica.getLifecycle().storeStartNumber(), context.executor());
   }
 
   public CompletableFuture<?> shutDown() {
@@ -165,7 +187,7 @@ public final class GroupHost<R> {
           .findFenceOrDropTicket(context.group(), probe.getSenderNode())
           .ifPresent(report::setFence);
     }
-    return addReplacementCounts(peers.mergeRemovalReport(report))
+    return addNodeRecords(peers.mergeRemovalReport(report))
         .addAllPlacement(peers.getPlacement().toMessages())
         .build();
   }
@@ -183,12 +205,17 @@ public final class GroupHost<R> {
     }
   }
 
-  private Report.Builder addReplacementCounts(Report.Builder report) {
-    return report.putAllReplacementCounts(
-        Stream.concat(peers.getPlacement().getNodes().stream(), report.getVoterNodesList().stream())
-            .distinct()
-            .filter(node -> context.membership().getReplacementCount(node) > 0)
-            .collect(Collectors.toMap(node -> node, context.membership()::getReplacementCount)));
+  private Report.Builder addNodeRecords(Report.Builder report) {
+    MembershipView membership = context.membership();
+    Set<Integer> nodes = new TreeSet<>(peers.getPlacement().getNodes());
+    nodes.addAll(report.getVoterNodesList());
+    for (int node : nodes) {
+      report.putRecordedStartNumbers(node, membership.getRecordedStartNumber(node));
+      if (membership.getReplacementCount(node) > 0) {
+        report.putReplacementCounts(node, membership.getReplacementCount(node));
+      }
+    }
+    return report;
   }
 
   private Report.Builder createLocalReport(int requestingNode) {
@@ -273,7 +300,9 @@ public final class GroupHost<R> {
           if (isCurrent(target)) {
             scheduleMaintenance(target);
             target.getLifecycle().runMaintenance();
-            checkPlacement(target);
+            if (!context.membership().isHistoryAbandoned()) {
+              checkPlacement(target);
+            }
           }
         });
   }

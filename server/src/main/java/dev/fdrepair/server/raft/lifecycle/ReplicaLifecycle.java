@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.GroupStatus;
+import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.raft.fence.StaleDiskGuard;
 import dev.fdrepair.server.raft.group.GroupContext;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * CATCHING_UP       to ACTIVE            the replica is a voter with a complete log and verified files
  * any               to FAILED            a disk error, a corrupt file or a state machine exception
  * FAILED            to AWAITING_REPORTS  after a delay that doubles with each failure
- * any               to CLOSED            a shutdown, or the removal from the group
+ * any               to CLOSED            a shutdown, the removal from the group, or an abandoned history
  * </pre>
  *
  * <p>A replica is <em>damaged</em> if its log is corrupt, or names a file that no peer can supply.
@@ -174,9 +175,12 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
 
   /** Does the periodic work of the current phase. */
   void runMaintenance() {
-    if (phase instanceof Running<R>(var instance)) {
+    if (context.membership().isHistoryAbandoned()) {
+      abandonReplica();
+    } else if (phase instanceof Running<R>(var instance)) {
       runOrFail(() -> {
         instance.runMaintenance();
+        instance.storeStartNumber();
         if (verification.isDone()) {
           fileMaintenance.collectGarbage(instance, Objects.requireNonNull(log));
         }
@@ -187,6 +191,14 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     } else if (isDamaged) {
       checkIfPeersHaveAllCommits();
     }
+  }
+
+  /** Returns whether the replica has caught up, and has stored the node's start number. */
+  boolean storeStartNumber() {
+    runOrFail(() -> findInstance().ifPresent(RaftInstance::storeStartNumber));
+    return findInstance().filter(RaftInstance::isCaughtUp).isPresent()
+        && Objects.requireNonNull(log).getMetadata().getStartNumber()
+            >= context.membership().getLocalStartNumber();
   }
 
   /** Fails the replica if its log names a corrupt file. Any other file may still be incomplete. */
@@ -233,6 +245,11 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
         }
       });
     }
+  }
+
+  @Override
+  public void onCatchUp() {
+    runOrFail(() -> findInstance().ifPresent(RaftInstance::storeStartNumber));
   }
 
   @Override
@@ -310,7 +327,9 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     parts.files().prepareDirectory();
     if (canDiscardLog) {
       LOGGER.warn("{} discards its damaged state and copies the leader's", context.group());
-      LogStore.discard(context.disk(), parts.directory());
+      // A peer has every commit of this replica, so it has lost none.
+      LogStore.discard(
+          context.disk(), parts.directory(), context.membership().getLocalStartNumber());
     }
     MemberList initialMembers = EntryCodec.encodeInitialMembers(context.initialPlacement());
     log = new LogStore(context.disk(), parts.directory(), parts.files(), initialMembers);
@@ -397,26 +416,53 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (!(phase instanceof AwaitingReports<R>(var openLog, var guard))) {
       return;
     }
-    if (!guard.confirmPlacement(this::checkReports)) {
-      publishStoppedStatus(
-          ReplicaState.AWAITING_REPORTS,
+    boolean isPlacementConfirmed = guard.confirmPlacement(this::checkReports);
+    if (context.membership().isHistoryAbandoned()) {
+      abandonReplica();
+    } else if (!isPlacementConfirmed) {
+      publishWait(
+          guard,
           guard.hasMostlyEmptyReports()
               ? "most replicas are empty; waiting for the controller, or for all nodes to start"
               : "all replicas have restarted; waiting for the controller, which needs more nodes to show that these disks are not old copies; start the absent nodes, even those without replicas, or restart the controller's nodes with --trust-disk");
-    } else if (guard.canResume()) {
-      runOrFail(() -> startInstance(openLog, guard));
-    } else {
+    } else if (!guard.canResume()) {
       guard.requestFenceConfirmation(this::checkReports);
-      publishStoppedStatus(
-          ReplicaState.AWAITING_REPORTS,
+      publishWait(
+          guard,
           "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or restart this node with --trust-disk"
               .formatted(guard.getMissingNodes()));
+    } else if (guard.shouldDiscardLog()) {
+      runOrFail(this::discardOldCopy);
+    } else {
+      runOrFail(() -> startInstance(openLog, guard));
     }
+  }
+
+  private void publishWait(StaleDiskGuard guard, String detail) {
+    GroupStatus status =
+        GroupStatus.ofStopped(ReplicaState.AWAITING_REPORTS, parts.peers().getPlacement(), detail);
+    statusListener.accept(guard.describeBlocker().map(status::withBlocker).orElse(status));
+  }
+
+  /** The files stay, so only those that have changed are copied. */
+  private void discardOldCopy() {
+    LOGGER.warn("{} is an old copy; replacing its log with the leader's", context.group());
+    stop(new Stopped<>());
+    LogStore.discard(context.disk(), parts.directory(), /* startNumber= */ 0);
+    openLog();
+  }
+
+  /** Changes no file, because the operator may need the abandoned history. */
+  private void abandonReplica() {
+    close();
+    statusListener.accept(
+        GroupStatus.ofStopped(ReplicaState.CLOSED, parts.peers().getPlacement(), "")
+            .withBlocker(MembershipView.describeAbandonedHistory(context.localNode())));
   }
 
   private void startInstance(LogStore openLog, StaleDiskGuard guard) {
     openLog.flush();
-    openLog.writeTerm(guard.getResumeTerm(parts.id()), null);
+    openLog.writeTerm(guard.chooseResumeTerm(parts.id()), null);
     var instance = new RaftInstance<>(parts, openLog, guard, this);
     phase = new Running<>(instance);
     instance.start();

@@ -93,10 +93,13 @@ public final class LogStore implements RaftStore, AutoCloseable {
     sealedName = createSealedName();
   }
 
-  /** Makes the store in {@code directory} open as an empty one. Its files become garbage. */
-  public static void discard(Disk disk, Path directory) {
+  /**
+   * Makes the store in {@code directory} open as an empty one that has {@code startNumber}. Its
+   * files become garbage.
+   */
+  public static void discard(Disk disk, Path directory, int startNumber) {
     new FrameFile(disk, directory.resolve(METADATA_FILE))
-        .writeMessage(LogMetadata.getDefaultInstance());
+        .writeMessage(LogMetadata.newBuilder().setStartNumber(startNumber).build());
   }
 
   public LogMetadata getMetadata() {
@@ -141,6 +144,7 @@ public final class LogStore implements RaftStore, AutoCloseable {
     Report.Builder report =
         Report.newBuilder()
             .setTerm(metadata.getTerm())
+            .setStartNumber(metadata.getStartNumber())
             .setMemberListPosition(lists.getFirst().getPosition())
             .setLastMemberList(lists.getLast())
             .addAllMemberLists(lists)
@@ -201,6 +205,10 @@ public final class LogStore implements RaftStore, AutoCloseable {
       newMetadata.setVotedFor(Endpoint.getReplica(votedFor).toMessage());
     }
     writeMetadata(newMetadata.build());
+  }
+
+  public void writeStartNumber(int startNumber) {
+    writeMetadata(metadata.toBuilder().setStartNumber(startNumber).build());
   }
 
   /** Durably replaces the stored fences, unless they equal {@code fences}. */

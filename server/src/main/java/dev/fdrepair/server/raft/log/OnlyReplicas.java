@@ -40,7 +40,7 @@ public final class OnlyReplicas {
                 .formatted(directory));
       }
       disk.createDirectories(directory);
-      LogStore.discard(disk, directory);
+      LogStore.discard(disk, directory, /* startNumber= */ 0);
     }
   }
 }

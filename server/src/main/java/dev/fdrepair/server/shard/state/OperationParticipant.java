@@ -125,6 +125,14 @@ public final class OperationParticipant {
           operation,
           "cannot begin while operation " + getLatestId() + " is open");
     }
+    if (store.getVersion() < operation.getBaseVersion()) {
+      return reject(
+          ErrorCode.FAILED_PRECONDITION,
+          operation,
+          "needs table version %d, but a shard has only version %d, so most of its replicas are old copies; restart their nodes with the directories that they last wrote, or restore a backup"
+              .formatted(operation.getBaseVersion(), store.getVersion()));
+    }
+
     latest = OperationProgress.newBuilder().setOperation(operation).setPhase(Phase.OPEN).build();
     if (hasOwnPatch(operation)) {
       store.addMarker(operation.getOperationId(), position);

@@ -1,0 +1,90 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.controller.Timelines;
+import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.client.controller.proto.ReplicaPlacement;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.NodeStart;
+import dev.fdrepair.server.controller.proto.ShardMapCommand;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The commands that change the shard map. */
+final class ShardMapTransitions {
+  private ShardMapTransitions() {}
+
+  static Catalog applyCommand(Catalog catalog, ShardMapCommand command) {
+    ShardMapChanges current = catalog.state().getShardMap();
+    ShardMapChanges changed =
+        switch (command.getActionCase()) {
+          case SET_PLACEMENT -> setPlacement(current, command.getSetPlacement());
+          case SET_ADDRESS -> setAddress(current, command.getSetAddress());
+          case RECORD_START -> recordStart(current, command.getRecordStart());
+          case ACTION_NOT_SET -> current;
+        };
+    return new Catalog(
+        catalog.state().toBuilder()
+            .setShardMap(Timelines.advanceEpoch(changed, command.getTimelineId()))
+            .build());
+  }
+
+  /** Replays a command of a release without timelines. */
+  static Catalog applyLegacyCommand(Catalog catalog, CatalogCommand command) {
+    ShardMapCommand.Builder converted =
+        command.hasSetPlacement()
+            ? ShardMapCommand.newBuilder().setSetPlacement(command.getSetPlacement())
+            : ShardMapCommand.newBuilder().setSetAddress(command.getSetAddress());
+    return applyCommand(catalog, converted.build());
+  }
+
+  /** Compare-and-set: the placement's highest generation must be the stored one's plus 1. */
+  private static ShardMapChanges setPlacement(ShardMapChanges changes, GroupPlacement placement) {
+    Map<Integer, GroupPlacement> placements = new TreeMap<>();
+    changes.getPlacementsList().forEach(stored -> placements.put(stored.getGroup(), stored));
+    GroupPlacement previous = placements.put(placement.getGroup(), placement);
+    int expectedGeneration = previous == null ? 1 : getMaxGeneration(previous) + 1;
+    if (getMaxGeneration(placement) != expectedGeneration) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "expected generation %d for group %d, but got %d"
+              .formatted(expectedGeneration, placement.getGroup(), getMaxGeneration(placement)));
+    }
+    return changes.toBuilder().clearPlacements().addAllPlacements(placements.values()).build();
+  }
+
+  private static ShardMapChanges setAddress(ShardMapChanges changes, AddressChange address) {
+    List<AddressChange> otherAddresses =
+        changes.getAddressesList().stream()
+            .filter(stored -> stored.getNodeId() != address.getNodeId())
+            .toList();
+    return changes.toBuilder()
+        .clearAddresses()
+        .addAllAddresses(otherAddresses)
+        .addAddresses(address)
+        .build();
+  }
+
+  /** A delayed command of an earlier start does not lower the number. */
+  private static ShardMapChanges recordStart(ShardMapChanges changes, NodeStart start) {
+    ShardMapChanges.Builder result = changes.toBuilder();
+    int nodeId = start.getNodeId();
+    while (result.getStartNumbersCount() <= nodeId) {
+      result.addStartNumbers(0);
+    }
+    return result
+        .setStartNumbers(nodeId, Math.max(result.getStartNumbers(nodeId), start.getStartNumber()))
+        .build();
+  }
+
+  private static int getMaxGeneration(GroupPlacement placement) {
+    return placement.getReplicasList().stream()
+        .mapToInt(ReplicaPlacement::getGeneration)
+        .max()
+        .orElse(0);
+  }
+}
