@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.server.controller.ClusterStability;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
@@ -36,7 +37,7 @@ final class OperationDriver {
   private static final Duration RETRY_DELAY_PER_ATTEMPT = Duration.ofMillis(50);
   private static final int MAX_RETRY_MULTIPLIER = 60;
 
-  /** A job may be what ends its workers, so it is not repeated without limit. */
+  /** A job may be what crashes its workers, so it is not repeated without limit. */
   private static final int MAX_LOST_ATTEMPTS = 5;
 
   /**
@@ -143,15 +144,17 @@ final class OperationDriver {
 
   private DecideOperation.Builder runAttempts() {
     int diskFailureCount = 0;
+    var stability = new ClusterStability(dependencies.scheduler(), leadership.getLiveness());
     for (int failureCount = 1; ; failureCount++) {
       try {
         return runAttempt(failureCount == 1 && getOperation().getAttempt() > 0);
       } catch (FdRepairException failure) {
+        stability.recordFailedAttempt();
         stagingCancellation.throwIfCancelled();
         if (!failure.getCode().isRetryable() && !ATTEMPT_FAILURES.contains(failure.getCode())) {
           throw failure;
         }
-        if (haveWorkersRun && getOperation().getLostAttemptCount() + 1 >= MAX_LOST_ATTEMPTS) {
+        if (countLostAttempts() >= MAX_LOST_ATTEMPTS) {
           throw new FdRepairException(
               ErrorCode.ABORTED,
               "the pass was abandoned, because %d attempts each lost a worker: %s"
@@ -164,9 +167,18 @@ final class OperationDriver {
         LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
         progress = new Progress.Waiting(failure.getMessage());
       }
+      if (countLostAttempts() == MAX_LOST_ATTEMPTS - 1) {
+        progress = ClusterStability.WAITING;
+        stability.awaitStableNodes(stagingCancellation);
+      }
       stagingCancellation.sleep(
           RETRY_DELAY_PER_ATTEMPT.multipliedBy(Math.min(failureCount, MAX_RETRY_MULTIPLIER)));
     }
+  }
+
+  /** Includes the latest attempt, which has failed. */
+  private int countLostAttempts() {
+    return getOperation().getLostAttemptCount() + (haveWorkersRun ? 1 : 0);
   }
 
   private DecideOperation.Builder runAttempt(boolean isInherited) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,6 +93,33 @@ class PassCoordinationTest {
     assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
     assertThat(table.get(Key.of("0")).orElseThrow().getText("city")).isEqualTo("later");
     assertThat(passes.verifyTable(TABLE, number, _ -> {}).getViolations()).isZero();
+  }
+
+  /** A node restarts in every attempt, and at least every 8 s, until each has done so 3 times. */
+  @Test
+  void passOutlastsARollingRestart() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    var hasAttemptStarted = new AtomicBoolean();
+    fixture.runOnNextRequest("exchange.deliver", () -> hasAttemptStarted.set(true));
+    int number = passes.startRepair(TABLE, DEFAULTS);
+
+    for (int restart = 0; restart < 12; restart++) {
+      long deadlineNanos = fixture.simulation.getNanoTime() + Duration.ofSeconds(8).toNanos();
+      fixture.simulation.runUntil(
+          () -> hasAttemptStarted.get() || fixture.simulation.getNanoTime() > deadlineNanos,
+          Duration.ofMinutes(1));
+      if (hasAttemptStarted.getAndSet(false)) {
+        fixture.simulation.runFor(Duration.ofMillis(10));
+      }
+      fixture.cluster.getProcess(restart % 4).kill();
+      fixture.cluster.startNode(restart % 4);
+      fixture.runOnNextRequest("job.start", () -> hasAttemptStarted.set(true));
+    }
+
+    Pass pass = fixture.awaitPass(number);
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(pass.getAttemptCount()).isGreaterThan(4);
+    assertThat(fixture.countViolations()).isZero();
   }
 
   @ParameterizedTest
