@@ -1,7 +1,7 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.core.Progress;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;

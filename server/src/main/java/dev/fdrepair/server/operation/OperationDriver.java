@@ -1,6 +1,5 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.server.controller.ClusterStability;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
@@ -13,6 +12,7 @@ import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
+import dev.fdrepair.server.controller.ClusterStability;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.proto.CatalogCommand;

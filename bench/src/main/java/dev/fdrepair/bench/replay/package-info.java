@@ -1,0 +1,2 @@
+/** A prototype of recovery by replay. */
+package dev.fdrepair.bench.replay;
