@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.storage.change.RowChangeLog;
+import dev.fdrepair.storage.merge.Overlay;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -187,10 +189,10 @@ public final class TableStore implements AutoCloseable {
    *
    * @param time the cluster's logical time, or 0 for a delete of a release without tombstones
    */
-  public void deleteRow(List<Value> key, long time) {
+  public void deleteRow(List<Value> key, long position, long time) {
     PrimaryKey primaryKey = createKey(key);
     synchronized (state) {
-      state.live.deleteRow(primaryKey, time);
+      state.live.deleteRow(primaryKey, new WriteStamp(position, time));
       startDueWork();
     }
   }
@@ -307,13 +309,14 @@ public final class TableStore implements AutoCloseable {
     synchronized (state) {
       OperationState operation = getUncommittedOperation(operationId);
       LayerStack layersBefore = state.live.sealMemtable();
+      var commit = new WriteStamp(position, time);
       if (operation.patchFileName != null) {
-        state.live.addOverlay(operation.openPatch(files).withCommitTime(time));
+        addOverlay(operationId, commit, operation.openPatch(files).withCommitTime(time));
         operation.layersAtCommit = layersBefore;
         logMaintenance.enqueueOperation(operation);
       } else {
         if (operation.stagedLoad != null) {
-          state.live.addOverlay(operation.stagedLoad.withCommit(new WriteStamp(position, time)));
+          addOverlay(operationId, commit, operation.stagedLoad.withCommit(commit));
         }
         state.operations.remove(operationId);
       }
@@ -375,7 +378,8 @@ public final class TableStore implements AutoCloseable {
               ? SegmentList.EMPTY
               : reader.readList(baseFileName, WriteStamp.NONE).rows();
       List<Memtable> replaced = state.live.getCompactionInput().streamMemtables().toList();
-      state.live.finishCompaction(base);
+      state.live.finishCompaction(base.isEmpty() ? SegmentList.EMPTY : base);
+      state.changes.finishCompaction(files, beginPosition, baseFileName);
       unloadIfRetained(replaced);
     }
   }
@@ -473,6 +477,14 @@ public final class TableStore implements AutoCloseable {
     synchronized (state) {
       checkOpen();
       return state.live.openSnapshot();
+    }
+  }
+
+  /** Returns the changes of the rows up to now. */
+  public RowChangeLog openChangeLog() {
+    synchronized (state) {
+      checkOpen();
+      return new RowChangeLog(files, state.live.copyLayers(), state.changes.toMessage());
     }
   }
 
@@ -595,6 +607,11 @@ public final class TableStore implements AutoCloseable {
       jobs.forEach(BackgroundJob::close);
     }
     files.getCache().setReferences(Set::of);
+  }
+
+  private void addOverlay(long operationId, WriteStamp commit, Overlay overlay) {
+    state.live.addOverlay(overlay);
+    state.changes.addCommit(operationId, commit, overlay);
   }
 
   private long getLiveMemtableBytes() {

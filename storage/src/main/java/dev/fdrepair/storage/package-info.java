@@ -28,6 +28,7 @@
  *   <li>{@code .tombstones}: one segment with a {@code StoredTombstone} and the key columns for
  *       each {@linkplain dev.fdrepair.storage.tombstone deleted row}.
  *   <li>{@code .archive}: an {@linkplain dev.fdrepair.storage.archive archive} of old rewrite logs.
+ *   <li>{@code .changes}: an archive of {@linkplain dev.fdrepair.storage.change row changes}.
  *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.
  * </ul>
  */

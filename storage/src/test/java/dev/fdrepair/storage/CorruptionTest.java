@@ -67,7 +67,7 @@ class CorruptionTest {
     expectedResults = readTable(manifest);
     assertThat(originalFiles.keySet())
         .map(name -> name.substring(name.indexOf('.')))
-        .containsOnly(".segment", ".list", ".memtable", ".patch", ".delta", ".index");
+        .containsOnly(".segment", ".list", ".memtable", ".patch", ".delta", ".index", ".changes");
   }
 
   @Test
@@ -167,7 +167,7 @@ class CorruptionTest {
     List<String> segments =
         originalFiles.keySet().stream().filter(FileKind.SEGMENT::matchesName).toList();
     segments.forEach(name -> clearKeyIndex(fixture.disk.contents.get(name)));
-    fixture.store.deleteRow(createKey("1"), 1);
+    fixture.store.deleteRow(createKey("1"), ++fixture.position, 1);
     fixture.store.requestCompaction();
     fixture.compactionLog.clear();
 
@@ -214,14 +214,16 @@ class CorruptionTest {
   private List<Object> readTable(ByteString tableManifest) {
     fixture.restoreStore(tableManifest);
     TableStore store = fixture.store;
-    return Arrays.asList(
+    List<List<Value>> changedKeys = new ArrayList<>();
+store.openChangeLog().forEachChangedKey(0, changedKeys::add);
+return Arrays.asList(
         fixture.scanRows(store.openBeforePatch(passId)),
         fixture.scanRows(store.openAfterPatch(passId)),
         fixture.scanLiveRows(),
         store.openLive().getRowsChangedAfter(passId),
         store.openLive().getBatches().stream().map(CorruptionTest::readIndexAndHistory).toList(),
         store.getRow(createKey("3"), fixture.allColumns),
-        fixture.readLog(passId));
+        fixture.readLog(passId), changedKeys);
   }
 
   private static List<Object> readIndexAndHistory(RowBatch batch) {

@@ -118,7 +118,7 @@ class RandomHistoryTest {
       putRow();
     } else if (choice >= 4) {
       List<Value> key = selectElement(KEYS);
-      fixture.store.deleteRow(key, ++fixture.position);
+      fixture.store.deleteRow(key, ++fixture.position, fixture.position);
       if (live.getRow(key) != null) {
         deletedRows.put(key, live.getRow(key));
       }

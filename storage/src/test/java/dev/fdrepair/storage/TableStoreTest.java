@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import java.time.Duration;
 import static dev.fdrepair.storage.StoreFixture.createKey;
 import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,7 +64,7 @@ class TableStoreTest {
   void rewriteSkipsARowThatWasDeletedCompactedAndInsertedAgain() {
     long passId = stageCityPatch();
     IntStream.range(0, 20)
-        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
+        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
     fixture.scheduler.runTasks();
     fixture.putCell("1", ZIP, "60601");
     fixture.commitOperation(passId);
@@ -132,6 +133,8 @@ class TableStoreTest {
     var random = new SplittableRandom(1);
     List<Long> usedBytes = new ArrayList<>();
     for (int pass = 0; pass < 100; pass++) {
+      // The position is also the time, so the record of changes is full after ten passes.
+      fixture.position += Duration.ofDays(1).toMillis();
       long passId = fixture.runPass(CITY, "city " + pass);
       for (int i = 0; i < 50; i++) {
         fixture.putCell(Integer.toString(random.nextInt(100)), ZIP, Integer.toString(i));
@@ -218,7 +221,7 @@ class TableStoreTest {
 
   @Test
   void compactionOfAFormerLeaderIsIgnoredOnceAnotherHasBegun() {
-    fixture.store.deleteRow(createKey("1"), 1);
+    fixture.store.deleteRow(createKey("1"), ++fixture.position, 1);
     long formerPosition = ++fixture.position;
     fixture.store.beginCompaction(formerPosition);
     fixture.putCell("2", ZIP, "60601");
@@ -236,7 +239,7 @@ class TableStoreTest {
         () -> {
           fixture.disk.beforeCreate = () -> {};
           IntStream.range(0, 20)
-              .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
+              .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
           fixture.store.beginCompaction(++fixture.position);
           fixture.store.finishCompaction(fixture.position, "");
           fixture.deleteUnreferencedFiles();
@@ -270,7 +273,7 @@ class TableStoreTest {
     fixture.loadRows(
         Stream.of("2", "3", "4").map(key -> createRow(key, "10001", "Nwe York")).toList());
     long passId = stageCityPatch();
-    fixture.store.deleteRow(createKey("2"), 1);
+    fixture.store.deleteRow(createKey("2"), ++fixture.position, 1);
     fixture.putCell("3", CITY, "Nwe York");
     fixture.putCell("4", ZIP, "10002");
     fixture.store.requestCompaction();
@@ -344,7 +347,7 @@ class TableStoreTest {
     table.loadRows(
         IntStream.range(20, 60).mapToObj(id -> createRow("k" + id, "z" + id % 20, "new")).toList());
     table.putCell("k7", 1, "z3");
-    table.store.deleteRow(createKey("k43"), 1);
+    table.store.deleteRow(createKey("k43"), ++table.position, 1);
     TableSnapshot snapshot = table.store.openLive();
     long unmergedRowCount = snapshot.estimateRowCount();
     var columns = new BitSet();

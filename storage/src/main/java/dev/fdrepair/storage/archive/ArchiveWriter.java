@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.archive;
 
+import java.util.zip.Deflater;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.storage.archive.proto.ArchiveBlock;
 import dev.fdrepair.storage.archive.proto.ArchiveFileMetadata;
@@ -70,7 +71,7 @@ final class ArchiveWriter {
 
   private void writeBlock() {
     var compressed = new ByteArrayOutputStream();
-    try (var output = new DeflaterOutputStream(compressed)) {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED); var output = new DeflaterOutputStream(compressed, deflater)) {
       block.build().writeTo(output);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.base;
 
+import dev.fdrepair.storage.change.proto.ChangeArchive;
 import com.google.common.collect.Lists;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.Messages;
@@ -42,13 +43,10 @@ public record SegmentList(
     return new SegmentList("", WriteStamp.NONE, newSegments, tombstones, temporaryFileNames);
   }
 
-  /** Writes and fsyncs the list of a base whose files are durable. An empty base has no list. */
+  /** Writes and fsyncs the list of a base whose files are durable. */
   public static SegmentList writeBase(
-      TableFiles files, List<TableSegment> segments, TombstoneList tombstones) {
-    if (segments.isEmpty() && tombstones.isEmpty()) {
-      return EMPTY;
-    }
-    SegmentListMetadata.Builder metadata = encodeSegments(segments);
+      TableFiles files, List<TableSegment> segments, TombstoneList tombstones, ChangeArchive changes) {
+    SegmentListMetadata.Builder metadata = encodeSegments(segments).setChanges(changes);
     tombstones.segments().forEach(segment -> metadata.addTombstones(segment.getReference()));
     String fileName = files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
     return new SegmentList(fileName, WriteStamp.NONE, segments, tombstones, Set.of());

@@ -1,5 +1,9 @@
 package dev.fdrepair.storage.compaction;
 
+import dev.fdrepair.storage.change.ChangeRecorder;
+import dev.fdrepair.storage.change.proto.ChangeArchive;
+import dev.fdrepair.storage.change.proto.StoredChangeLog;
+import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
@@ -22,6 +26,8 @@ import java.util.TreeSet;
  */
 public record CompactionStep(TableFiles files, StoreHost host, TableState state)
     implements BackgroundJob.Step {
+  private record Output(SegmentList base, ChangeArchive changes) {}
+
   @Override
   public boolean isDue() {
     return (state.live.needsCompaction() || state.live.needsIndexUpdate()) && host.isLeader();
@@ -32,22 +38,24 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
     files.getScheduler().await(host.proposeCompactionBegin());
     long beginPosition;
     LayerStack input;
+    StoredChangeLog changeLog;
     List<Integer> indexedColumns;
     boolean updatesIndexes;
     synchronized (state) {
       beginPosition = state.live.getCompaction().getPosition();
       input = state.live.getCompactionInput();
+      changeLog = state.changes.toMessage();
       indexedColumns = state.live.getIndexedColumns();
       updatesIndexes = state.live.needsIndexUpdate();
     }
     if (beginPosition == 0) {
       return;
     }
-    SegmentList base;
+    Output output;
     try {
-      base =
+      output =
           ReadScope.readVerified(
-              () -> writeBase(input, indexedColumns, updatesIndexes, newFileNames));
+              () -> writeBase(input, changeLog, indexedColumns, updatesIndexes, newFileNames));
     } catch (FdRepairException failure) {
       // Once another leader's compaction has replaced the input, its files may have been deleted.
       if (isSuperseded(beginPosition)) {
@@ -59,11 +67,12 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       return;
     }
     Set<String> fileNames = new TreeSet<>();
-    base.collectFileNames(fileNames);
+    output.base().collectFileNames(fileNames);
+    fileNames.addAll(Archive.listFileNames(output.changes().getArchive()));
     files
         .getScheduler()
         .await(
-            host.proposeCompactionFinish(beginPosition, base.fileName(), List.copyOf(fileNames)));
+            host.proposeCompactionFinish(beginPosition, output.base().fileName(), List.copyOf(fileNames)));
   }
 
   private boolean isSuperseded(long beginPosition) {
@@ -79,12 +88,13 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
     }
   }
 
-  private SegmentList writeBase(
-      LayerStack input,
+  private Output writeBase(
+      LayerStack input, StoredChangeLog changeLog,
       List<Integer> indexedColumns,
       boolean updatesIndexes,
       List<String> newFileNames) {
     SegmentList compacted;
+    ChangeArchive changes;
     List<TableSegment> segments;
     try (MemoryAccount memory = files.getMemory().openAccount(MemoryPool.COMPACTION)) {
       // The guaranteed share holds one segment builder for each of the two shards that a node
@@ -93,15 +103,14 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
           files.getMemory().getGuaranteedBytes(MemoryPool.COMPACTION) / 2,
           files.getScheduler()::sleep);
       compacted = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
+      changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);
       segments = compacted.segments();
       if (updatesIndexes) {
         segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
       }
     }
-    SegmentList base = SegmentList.writeBase(files, segments, compacted.tombstones());
-    if (!base.isEmpty()) {
-      newFileNames.add(base.fileName());
-    }
-    return base;
+    SegmentList base = SegmentList.writeBase(files, segments, compacted.tombstones(), changes);
+    newFileNames.add(base.fileName());
+    return new Output(base, changes);
   }
 }

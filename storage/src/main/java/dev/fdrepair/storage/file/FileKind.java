@@ -20,6 +20,8 @@ public enum FileKind {
   KEY_HASHES(7, "hashes"),
   /** Compressed, indexed records: old rewrite logs, or old passes. */
   ARCHIVE(10, "archive"),
+  /** An archive of row changes. */
+  CHANGES(11, "changes"),
   /** Cells that replace those of segments. */
   DELTA(20, "delta"),
   /** The indexes of some columns of one segment. */

@@ -133,6 +133,10 @@ public final class HistoryRecord {
     return writePosition;
   }
 
+  public long getInsertPosition() {
+    return insertPosition;
+  }
+
   /**
    * Whether a client or a load wrote any value to the cell, or inserted the row, after {@code
    * position}.

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.merge;
 
+import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -133,11 +134,11 @@ public final class Memtable implements Overlay {
         isPacked);
   }
 
-  /** A delete whose {@code time} is 0 leaves no tombstone. */
-  public void deleteRow(PrimaryKey key, long time) {
+  /** A delete whose time is 0 leaves no tombstone. */
+  public void deleteRow(PrimaryKey key, WriteStamp stamp) {
     setWrites(
         key,
-        getWrites().getOrDefault(key, RowWrites.UNCHANGED).getWrites().withDelete(time),
+        getWrites().getOrDefault(key, RowWrites.UNCHANGED).getWrites().withDelete(stamp),
         /* isPacked= */ false);
   }
 
@@ -232,6 +233,23 @@ public final class Memtable implements Overlay {
             action.accept(key);
           }
         });
+  }
+
+  /** Calls {@code action} with each key and the position of its last write, or 0 if unknown. */
+  public void forEachLastPosition(ObjLongConsumer<PrimaryKey> action) {
+    getWrites().forEach((key, row) -> action.accept(key, row.getWrites().findLastStamp().position()));
+  }
+
+  /** Returns the position of the last write, and about its time. */
+  public WriteStamp findLastStamp() {
+    long position = 0;
+    long time = 0;
+    for (MemtableRow row : getWrites().values()) {
+      WriteStamp stamp = row.getWrites().findLastStamp();
+      position = Math.max(position, stamp.position());
+      time = Math.max(time, stamp.time());
+    }
+    return new WriteStamp(position, time);
   }
 
   /** Returns the greatest time of a cell's first write. */

@@ -21,23 +21,23 @@ import org.jspecify.annotations.Nullable;
  * @param followsPut whether the memtable wrote the deleted row, which then existed
  * @param cells the last values of those writes, with NULL for a value that no tombstone keeps
  */
-record RowDeletion(long time, boolean includesOlderRow, boolean followsPut, List<Cell> cells) {
-  private static final long OVERHEAD_BYTES = 48;
+record RowDeletion(WriteStamp stamp, boolean includesOlderRow, boolean followsPut, List<Cell> cells) {
+  private static final long OVERHEAD_BYTES = 72;
   private static final long CELL_OVERHEAD_BYTES = 72;
 
-  static RowDeletion create(RowWrites earlierWrites, long time) {
+  static RowDeletion create(RowWrites earlierWrites, WriteStamp stamp) {
     List<Cell> cells = new ArrayList<>();
     for (CellWrites cell : earlierWrites.cells()) {
       Value value = cell.getLastValue();
       cells.add(new Cell(cell.getColumn(), Tombstone.isRetained(value) ? value : null));
     }
     return new RowDeletion(
-        time, !earlierWrites.deletesOlderRow(), earlierWrites.hasPut(), List.copyOf(cells));
+        stamp, !earlierWrites.deletesOlderRow(), earlierWrites.hasPut(), List.copyOf(cells));
   }
 
   static RowDeletion decodeDeletion(StoredDeletion stored) {
     return new RowDeletion(
-        stored.getTime(),
+        new WriteStamp(stored.getPosition(), stored.getTime()),
         stored.getIncludesOlderRow(),
         stored.getFollowsPut(),
         stored.getCellsList().stream().map(cell -> CellWrites.decodeWrites(cell).first()).toList());
@@ -46,7 +46,7 @@ record RowDeletion(long time, boolean includesOlderRow, boolean followsPut, List
   StoredDeletion encodeDeletion() {
     StoredDeletion.Builder stored =
         StoredDeletion.newBuilder()
-            .setTime(time)
+            .setPosition(stamp.position()).setTime(stamp.time())
             .setIncludesOlderRow(includesOlderRow)
             .setFollowsPut(followsPut);
     for (Cell cell : cells) {
@@ -66,7 +66,7 @@ record RowDeletion(long time, boolean includesOlderRow, boolean followsPut, List
       MergedRow row = storedRow == null ? new MergedRow(schema, key, WriteStamp.NONE) : storedRow;
       List<@Nullable Value> values = row.getAllValues();
       cells.forEach(cell -> values.set(cell.column(), cell.value()));
-      return Tombstone.create(values, time);
+      return Tombstone.create(values, stamp.time());
     });
   }
 

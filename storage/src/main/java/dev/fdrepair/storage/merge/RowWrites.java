@@ -74,14 +74,24 @@ record RowWrites(
         deletesOlderRow, hasPut() ? firstPut : stamp, List.copyOf(newCells), deletion);
   }
 
-  /** A delete whose {@code time} is 0 leaves no tombstone. */
-  RowWrites withDelete(long time) {
-    boolean leavesTombstone = time != 0 && (hasPut() || !deletesOlderRow);
+  /** A delete whose time is 0 leaves no tombstone. */
+  RowWrites withDelete(WriteStamp stamp) {
+    boolean leavesTombstone = stamp.time() != 0 && (hasPut() || !deletesOlderRow);
     return new RowWrites(
         true,
         WriteStamp.NONE,
         List.of(),
-        leavesTombstone ? RowDeletion.create(this, time) : deletion);
+        leavesTombstone ? RowDeletion.create(this, stamp) : deletion);
+  }
+
+  /** Returns the position of the last write, and a time that is at most that of the last write. */
+  WriteStamp findLastStamp() {
+    WriteStamp first = hasPut() || deletion == null ? firstPut : deletion.stamp();
+    long position = first.position();
+    for (CellWrites cell : cells) {
+      position = Math.max(position, cell.lastPosition());
+    }
+    return new WriteStamp(position, first.time());
   }
 
   /** Whether a put follows the last delete. */

@@ -85,8 +85,8 @@ public final class LiveTable {
     applyWrite(target -> target.putRow(key, cells, stamp, isPacked));
   }
 
-  public void deleteRow(PrimaryKey key, long time) {
-    applyWrite(target -> target.deleteRow(key, time));
+  public void deleteRow(PrimaryKey key, WriteStamp stamp) {
+    applyWrite(target -> target.deleteRow(key, stamp));
   }
 
   /** Leaves the memtable open, because sealing it for every scan would pile up overlays. */

@@ -58,6 +58,7 @@ public final class ManifestReader {
       state.operations.put(operation.getOperationId(), reader.readOperation(operation));
     }
     state.finalLogs.restore(manifest.getFinalLogs());
+    state.changes.restore(manifest.getChanges());
     return state;
   }
 

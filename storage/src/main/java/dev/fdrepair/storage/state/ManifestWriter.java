@@ -22,6 +22,7 @@ public final class ManifestWriter {
             .setTableVersion(state.version)
             .setCompaction(state.live.getCompaction())
             .setFinalLogs(state.finalLogs.toMessage())
+            .setChanges(state.changes.toMessage())
             .addAllIndexedColumns(state.live.getIndexedColumns())
             .setLive(encodeLayers(state.live.getSealedLayers()));
     state.retainedVersions.forEach((version, layers) ->

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.state;
 
+import dev.fdrepair.storage.change.ChangeLogState;
 import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.LazyMerge;
@@ -29,6 +30,7 @@ public final class TableState {
 
   public final NavigableMap<Long, OperationState> operations = new TreeMap<>();
   public final FinalLogs finalLogs = new FinalLogs(this);
+  public final ChangeLogState changes = new ChangeLogState();
   public long version;
 
   public TableState(LiveTable live, long version) {
@@ -72,6 +74,7 @@ public final class TableState {
     getLayerStacks().forEach(layers -> layers.collectFileNames(names));
     operations.values().forEach(operation -> operation.collectFileNames(names));
     names.addAll(Archive.listFileNames(finalLogs.getArchive()));
+    names.addAll(changes.listFileNames());
     return List.copyOf(names);
   }
 

@@ -60,7 +60,7 @@ class CompactorTest {
     StoreFixture fixture = loadTable(1 << 20);
     Set<String> loadedNames = fixture.store.openLive().listBaseRows().keySet();
     for (int id = 0; id < SEGMENT_COUNT * SEGMENT_ROW_COUNT; id += 2) {
-      fixture.store.deleteRow(StoreFixture.createKey(Integer.toString(id)), 1);
+      fixture.store.deleteRow(StoreFixture.createKey(Integer.toString(id)), ++fixture.position, 1);
     }
     fixture.scheduler.runTasks();
     assertThat(fixture.store.openLive().listBaseRows()).containsOnlyKeys(loadedNames);

@@ -108,7 +108,7 @@ class LogArchiveTest {
     long passId = fixture.addMarker();
     fixture.stagePatch(passId, CITY, "short");
     IntStream.range(2, 1_000)
-        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), 1));
+        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
     fixture.commitOperation(passId);
     finalizeLog(passId);
     String patchName = listFiles(FileKind.PATCH).getFirst();
@@ -169,7 +169,7 @@ class LogArchiveTest {
       fixture.putCell("temporary " + pass, CITY, "old");
       long passId = fixture.addMarker();
       fixture.stagePatch(passId, CITY, "city " + pass);
-      fixture.store.deleteRow(createKey("temporary " + pass), 1);
+      fixture.store.deleteRow(createKey("temporary " + pass), ++fixture.position, 1);
       fixture.commitOperation(passId);
       finalizeLog(passId);
     }

@@ -53,7 +53,7 @@ class MemtableBacklogTest {
   void packedRowKeepsEveryStampAndEdit() {
     RowWrites writes =
         RowWrites.UNCHANGED
-            .withDelete(1)
+            .withDelete(new WriteStamp(1, 1))
             .withPut(createCells("a").subList(0, 5), new WriteStamp(7, START_TIME));
     for (String text : List.of("b", "b", "")) {
       writes =
@@ -80,7 +80,7 @@ class MemtableBacklogTest {
                     new Cell(200, Value.of("y"))),
                 IntStream.range(300, 1_300).mapToObj(column -> new Cell(column, null)))
             .toList();
-    for (RowWrites earlier : List.of(RowWrites.UNCHANGED, RowWrites.UNCHANGED.withDelete(0))) {
+    for (RowWrites earlier : List.of(RowWrites.UNCHANGED, RowWrites.UNCHANGED.withDelete(new WriteStamp(0, 0)))) {
       RowWrites writes = earlier.withPut(cells, new WriteStamp(7, START_TIME));
 
       MemtableRow packed =

@@ -1,0 +1,73 @@
+package dev.fdrepair.storage.change;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import dev.fdrepair.storage.change.RowChange.ChangedCell;
+import dev.fdrepair.storage.change.proto.ChangeBlock;
+import dev.fdrepair.storage.change.proto.StoredChangedCell;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
+import dev.fdrepair.storage.directory.Messages;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the messages of {@code change.proto}. */
+final class ChangeCodec {
+  private ChangeCodec() {}
+
+  static StoredRowChange.Builder encodeKey(List<Value> key) {
+    return StoredRowChange.newBuilder().addAllKey(Lists.transform(key, Messages::encodeValue));
+  }
+
+  static StoredChangedCell encodeCell(
+      int column, @Nullable Value oldValue, @Nullable Value newValue) {
+    StoredChangedCell.Builder cell = StoredChangedCell.newBuilder().setColumn(column);
+    if (oldValue != null) {
+      cell.setOldValue(Messages.encodeValue(oldValue));
+    }
+    if (newValue != null) {
+      cell.setNewValue(Messages.encodeValue(newValue));
+    }
+    return cell.build();
+  }
+
+  static ChangeBlock decodeBlock(ArchiveRecord record) {
+    try {
+      return ChangeBlock.parseFrom(record.getContent());
+    } catch (InvalidProtocolBufferException failure) {
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "change block " + record.getId() + " is malformed", failure);
+    }
+  }
+
+
+  static List<Value> decodeKey(StoredRowChange row) {
+    return row.getKeyList().stream().map(Messages::decodeValue).toList();
+  }
+
+  static RowChange decodeChange(ChangeBlock block, StoredRowChange row) {
+    return new RowChange(
+        decodeKey(row),
+        switch (row.getType()) {
+          case INSERT -> RowChange.Type.INSERT;
+          case UPDATE -> RowChange.Type.UPDATE;
+          case DELETE -> RowChange.Type.DELETE;
+          case UNRECOGNIZED ->
+              throw new FdRepairException(
+                  ErrorCode.CORRUPT_DATA, "a row change has the type " + row.getTypeValue());
+        },
+        block.getPosition(),
+        row.getCellsList().stream().map(ChangeCodec::decodeCell).toList(),
+        row.getFileNumber());
+  }
+
+  private static ChangedCell decodeCell(StoredChangedCell cell) {
+    return new ChangedCell(
+        cell.getColumn(),
+        cell.hasOldValue() ? Messages.decodeValue(cell.getOldValue()) : null,
+        cell.hasNewValue() ? Messages.decodeValue(cell.getNewValue()) : null);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.fdrepair.storage.change;
+
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.change.proto.ChangeBlock;
+import dev.fdrepair.storage.change.proto.StoredCommit;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.merge.CommittedPatch;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.merge.Memtable;
+import dev.fdrepair.storage.merge.Overlay;
+import dev.fdrepair.storage.merge.SegmentListReader;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Derives the change blocks of the layers that no compaction has merged. A load or a patch without
+ * one of {@code commits} precedes the record, and has none.
+ */
+record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> commits) {
+  /** Passes on, in log order, the blocks of the overlays whose block header passes {@code filter}. */
+  void forEachBlock(Predicate<ChangeBlock> filter, Consumer<ChangeBlock> action) {
+    createHeader(ChangeBlock.Source.LOAD, layers.base().stamp())
+        .filter(filter)
+        .ifPresent(header -> addBaseLoad(header, action));
+    for (int index = 0; index < layers.merges().size(); index++) {
+      Optional<ChangeBlock> header = createHeader(layers.overlays().get(index)).filter(filter);
+      if (header.isPresent()) {
+        addOverlay(index, header.get(), action);
+      }
+    }
+  }
+
+  /** A load into an empty shard is the base. Listing its keys would slow down the initial load. */
+  private void addBaseLoad(ChangeBlock header, Consumer<ChangeBlock> action) {
+    SegmentList base = layers.base();
+    Load load = new SegmentListReader(files).readList(base.fileName(), base.stamp());
+    if (load.estimateKeyCount() >= files.getLimits().compactionRowCount()) {
+      action.accept(header.toBuilder().setIsInitialLoad(true).build());
+      return;
+    }
+    var output = new BlockBuilder(header.toBuilder(), action);
+    new LoadDifference(load, SegmentList.EMPTY, base, output).addChanges();
+    output.flush();
+  }
+
+  private void addOverlay(int index, ChangeBlock header, Consumer<ChangeBlock> action) {
+    var output = new BlockBuilder(header.toBuilder(), action);
+    switch (layers.overlays().get(index)) {
+      case Memtable memtable ->
+          memtable.forEachLastPosition((key, position) ->
+              output.addRow(
+                  ChangeCodec.encodeKey(key.values())
+                      .setPositionOffset(header.getPosition() - position)));
+      case CommittedPatch patch ->
+          patch.forEachKey(key -> output.addRow(ChangeCodec.encodeKey(key.values())));
+      case Load load ->
+          new LoadDifference(load, mergeOverlays(index), mergeOverlays(index + 1), output)
+              .addChanges();
+    }
+    output.flush();
+  }
+
+  private SegmentList mergeOverlays(int count) {
+    return new LayerStack(layers.base(), layers.merges().subList(0, count), layers.repairs())
+        .mergeLayers(files);
+  }
+
+  private Optional<ChangeBlock> createHeader(Overlay overlay) {
+    return switch (overlay) {
+      case Memtable memtable ->
+          Optional.of(memtable.findLastStamp())
+              .filter(stamp -> stamp.position() > 0)
+              .map(stamp ->
+                  ChangeBlock.newBuilder()
+                      .setPosition(stamp.position())
+                      .setTime(stamp.time())
+                      .build());
+      case CommittedPatch patch -> createHeader(ChangeBlock.Source.PATCH, patch.stamp());
+      case Load load -> createHeader(ChangeBlock.Source.LOAD, load.stamp());
+    };
+  }
+
+  private Optional<ChangeBlock> createHeader(ChangeBlock.Source source, WriteStamp overlayStamp) {
+    return commits.stream()
+        .filter(commit -> commit.getOverlayPosition() == overlayStamp.position())
+        .findAny()
+        .map(commit ->
+            ChangeBlock.newBuilder()
+                .setSource(source)
+                .setOperationId(commit.getOperationId())
+                .setPosition(commit.getPosition())
+                .setTime(commit.getTime())
+                .build());
+  }
+}

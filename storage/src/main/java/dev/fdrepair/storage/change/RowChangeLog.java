@@ -1,0 +1,109 @@
+package dev.fdrepair.storage.change;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.change.proto.ChangeArchive;
+import dev.fdrepair.storage.change.proto.ChangeBlock;
+import dev.fdrepair.storage.change.proto.StoredChangeLog;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The changes of one shard's rows up to one log position. Immutable. Its methods read files, so
+ * they belong in a task that holds a lease and verifies its reads, such as {@code
+ * TableStore.readRows}. They throw VERSION_EXPIRED for changes that are no longer retained.
+ */
+public final class RowChangeLog {
+  private final TableFiles files;
+  private final LayerStack layers;
+  private final ChangeArchive compacted;
+  private final BlockArchive blocks;
+  private final PendingChanges pending;
+
+  public RowChangeLog(TableFiles files, LayerStack layers, StoredChangeLog stored) {
+    this.files = files;
+    this.layers = layers;
+    this.compacted = stored.getCompacted();
+    this.blocks = new BlockArchive(files, _ -> {});
+    this.pending = new PendingChanges(files, layers, stored.getPendingCommitsList());
+  }
+
+  /** Returns the rows after the last of these changes. */
+  public TableSnapshot openSnapshot() {
+    return new TableSnapshot(files, layers);
+  }
+
+  /**
+   * Passes on the key of each row that was inserted, changed or deleted after {@code position}, at
+   * least once. It also passes on those that a client wrote or a patch named without changing them.
+   */
+  public void forEachChangedKey(long position, Consumer<List<Value>> action) {
+    checkRetained(
+        position >= compacted.getExpiredPosition(), "the changes after position " + position);
+    Consumer<ChangeBlock> reader =
+        block -> {
+          forEachInitialRow(block, action);
+          for (StoredRowChange row : block.getRowsList()) {
+            if (block.getPosition() - row.getPositionOffset() > position) {
+              action.accept(ChangeCodec.decodeKey(row));
+            }
+          }
+        };
+    blocks.readBlocksAfter(compacted.getArchive(), position).forEachRemaining(reader);
+    pending.forEachBlock(header -> header.getPosition() > position, reader);
+  }
+
+  /**
+   * Passes on each change of the committed load {@code operationId}. Of a large load into an empty
+   * shard, it omits the rows that have since been deleted.
+   */
+  public void forEachLoadChange(long operationId, Consumer<RowChange> action) {
+    checkRetained(
+        operationId > compacted.getExpiredOperationId(), "the changes of operation " + operationId);
+    Consumer<ChangeBlock> reader =
+        block -> {
+          forEachInitialRow(
+              block,
+              key ->
+                  action.accept(
+                      new RowChange(
+                          key,
+                          RowChange.Type.INSERT,
+                          block.getPosition(),
+                          List.of(),
+                          RowChange.UNKNOWN_FILE)));
+          block.getRowsList().forEach(row -> action.accept(ChangeCodec.decodeChange(block, row)));
+        };
+    blocks.readLoadBlocks(compacted.getArchive(), operationId).forEachRemaining(reader);
+    pending.forEachBlock(
+        header ->
+            header.getSource() == ChangeBlock.Source.LOAD && header.getOperationId() == operationId,
+        reader);
+  }
+
+  private void forEachInitialRow(ChangeBlock block, Consumer<List<Value>> action) {
+    if (!block.getIsInitialLoad()) {
+      return;
+    }
+    for (TableSegment segment : layers.mergeLayers(files).segments()) {
+      segment.getLiveRows().stream()
+          .filter(row -> segment.readHistory(row).getInsertPosition() == block.getPosition())
+          .forEach(row -> action.accept(segment.segment().getKey(row).values()));
+    }
+  }
+
+  private static void checkRetained(boolean isRetained, String subject) {
+    if (!isRetained) {
+      throw new FdRepairException(
+          ErrorCode.VERSION_EXPIRED,
+          "%s have expired; changes are kept for %d days"
+              .formatted(subject, ChangeRecorder.RETENTION.toDays()));
+    }
+  }
+}
