@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.tombstone;
 
+import com.google.common.base.Suppliers;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
@@ -133,11 +134,12 @@ public final class TombstoneWriter {
     if (builder.getRowCount() == 0) {
       return;
     }
-    String name = files.createName(FileKind.TOMBSTONES);
+    // Whether a merge is repeated depends on the collector, so one in memory draws no random name.
+    Supplier<String> name = Suppliers.memoize(() -> files.createName(FileKind.TOMBSTONES));
     Supplier<Segment> inMemory = () -> builder.buildInMemory(Compression.NONE);
     Segment segment;
     if (isDurable) {
-      segment = writeFile(name);
+      segment = writeFile(name.get());
     } else if (builder.estimateHeapBytes() <= MAX_IN_MEMORY_BYTES) {
       segment = inMemory.get();
     } else {
@@ -146,9 +148,9 @@ public final class TombstoneWriter {
               builder.estimateHeapBytes(),
               inMemory,
               builder::getEncodedByteCount,
-              () -> writeFile(name));
+              () -> writeFile(name.get()));
     }
-    segments.add(new TombstoneSegment(isDurable ? name : "", segment, latestTime));
+    segments.add(new TombstoneSegment(isDurable ? name.get() : "", segment, latestTime));
     latestTime = 0;
   }
 
