@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.change.RowChange.ChangedCell;
-import dev.fdrepair.storage.change.RowChange.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -78,7 +77,7 @@ class RowChangeLogTest {
     assertThat(readLoadChanges(loadId))
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(1, 30)
-                .mapToObj(id -> new RowChange(createKey(Integer.toString(id)), Type.INSERT, loadPosition, List.of(), RowChange.UNKNOWN_FILE))
+                .mapToObj(id -> new RowChange(createKey(Integer.toString(id)), RowChange.Type.INSERT, loadPosition, List.of(), RowChange.UNKNOWN_FILE))
                 .toList());
     assertThat(readChangedKeys(0)).hasSize(35);
   }
@@ -121,7 +120,7 @@ class RowChangeLogTest {
         changes.add(
             new RowChange(
                 createKey(row.getFirst()),
-                oldRow == null ? Type.INSERT : Type.UPDATE,
+                oldRow == null ? RowChange.Type.INSERT : RowChange.Type.UPDATE,
                 fixture.position,
                 oldRow == null ? List.of() : listChangedCells(oldRow, row),
                 0));
