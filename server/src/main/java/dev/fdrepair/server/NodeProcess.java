@@ -24,6 +24,7 @@ import dev.fdrepair.rpc.netty.NettyTransport;
 import dev.fdrepair.server.job.HeapMonitor;
 import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.membership.InitialPlacementFile;
+import dev.fdrepair.server.metrics.DataFileSizes;
 import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
 import dev.fdrepair.server.raft.RaftOptions;
@@ -164,6 +165,13 @@ public final class NodeProcess implements AutoCloseable {
     dispatcher.register(
         AdminMethods.IS_WARMING_UP,
         _ -> CompletableFuture.completedFuture(BoolValue.of(isWarmingUp.getAsBoolean())));
+    dispatcher.register(
+        AdminMethods.GET_DISK_USAGE,
+        _ ->
+            environment
+                .scheduler()
+                .startTask(
+                    "disk-usage", () -> DataFileSizes.measureDirectory(options.dataDirectory())));
     HttpEndpoint.start(listeners, cluster, metrics);
     SqlServer.start(
         new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));

@@ -1,7 +1,5 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.storage.change.RowChangeLog;
-import dev.fdrepair.storage.merge.Overlay;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -16,6 +14,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.change.RowChangeLog;
 import dev.fdrepair.storage.compaction.BackgroundJob;
 import dev.fdrepair.storage.compaction.CompactionStep;
 import dev.fdrepair.storage.compaction.LogMaintenance;
@@ -29,6 +28,7 @@ import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.Memtable;
+import dev.fdrepair.storage.merge.Overlay;
 import dev.fdrepair.storage.merge.SegmentListReader;
 import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;

@@ -215,15 +215,16 @@ class CorruptionTest {
     fixture.restoreStore(tableManifest);
     TableStore store = fixture.store;
     List<List<Value>> changedKeys = new ArrayList<>();
-store.openChangeLog().forEachChangedKey(0, changedKeys::add);
-return Arrays.asList(
+    store.openChangeLog().forEachChangedKey(0, changedKeys::add);
+    return Arrays.asList(
         fixture.scanRows(store.openBeforePatch(passId)),
         fixture.scanRows(store.openAfterPatch(passId)),
         fixture.scanLiveRows(),
         store.openLive().getRowsChangedAfter(passId),
         store.openLive().getBatches().stream().map(CorruptionTest::readIndexAndHistory).toList(),
         store.getRow(createKey("3"), fixture.allColumns),
-        fixture.readLog(passId), changedKeys);
+        fixture.readLog(passId),
+        changedKeys);
   }
 
   private static List<Object> readIndexAndHistory(RowBatch batch) {

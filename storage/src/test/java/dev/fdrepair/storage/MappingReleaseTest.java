@@ -106,7 +106,8 @@ class MappingReleaseTest {
 
   private void replaceAllFiles() {
     IntStream.range(0, 60)
-        .forEach(id -> fixture.store.deleteRow(StoreFixture.createKey("k" + id), ++fixture.position, 1));
+        .forEach(
+            id -> fixture.store.deleteRow(StoreFixture.createKey("k" + id), ++fixture.position, 1));
     fixture.scheduler.runTasks();
     fixture.loadRows(createRows("later"));
     fixture.scheduler.runTasks();

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage;
 
-import java.time.Duration;
 import static dev.fdrepair.storage.StoreFixture.createKey;
 import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -64,7 +64,8 @@ class TableStoreTest {
   void rewriteSkipsARowThatWasDeletedCompactedAndInsertedAgain() {
     long passId = stageCityPatch();
     IntStream.range(0, 20)
-        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
+        .forEach(
+            id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
     fixture.scheduler.runTasks();
     fixture.putCell("1", ZIP, "60601");
     fixture.commitOperation(passId);
@@ -239,7 +240,8 @@ class TableStoreTest {
         () -> {
           fixture.disk.beforeCreate = () -> {};
           IntStream.range(0, 20)
-              .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
+              .forEach(id ->
+                  fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
           fixture.store.beginCompaction(++fixture.position);
           fixture.store.finishCompaction(fixture.position, "");
           fixture.deleteUnreferencedFiles();

@@ -43,6 +43,12 @@ final class AuditCommand implements Callable<Integer> {
       description = "The feeds of a nightly pass. Default: 30.")
   int feedCount = new NightlyOptions().feedCount;
 
+  @Option(
+      names = "--nights",
+      paramLabel = "N",
+      description = "The night of a nightly pass. Default: 1.")
+  int nightCount = 1;
+
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
@@ -51,7 +57,9 @@ final class AuditCommand implements Callable<Integer> {
       AuditCounts counts =
           ShardAudit.auditShards(
               client.openTable(table),
-              baseline == ShardAudit.Baseline.SNAPSHOT ? new NightlyWorkload(day, feedCount) : day,
+              baseline == ShardAudit.Baseline.SNAPSHOT
+                  ? new NightlyWorkload(day, feedCount, nightCount)
+                  : day,
               client.getPassClient().getPass(table, passNumber),
               baseline,
               IntStream.of(shards));

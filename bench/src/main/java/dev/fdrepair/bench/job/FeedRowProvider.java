@@ -1,5 +1,6 @@
 package dev.fdrepair.bench.job;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
@@ -21,6 +22,7 @@ public final class FeedRowProvider implements RowSourceProvider {
   private static final String NAME = "nightly-feed";
   private static final String FEED = "feed";
   private static final String FEED_COUNT = "feeds";
+  private static final String NIGHT_COUNT = "nights";
   private static final String ERROR_RATE = "error-rate";
 
   /** The share of a feed's rows with an error, which makes 1% of the table's rows wrong. */
@@ -29,20 +31,26 @@ public final class FeedRowProvider implements RowSourceProvider {
   private static final int CALIBRATION_ROUND_COUNT = 3;
   private static final int CALIBRATION_ROW_COUNT = 30_000;
 
-  /** Returns the feeds of the workload that {@code workloadArguments} identify. */
-  static List<NodeSource> createFeeds(Map<String, String> workloadArguments, int feedCount) {
-    if (feedCount < 1) {
+  /** Returns the feeds of each night, for the workload that {@code workloadArguments} identify. */
+  static List<List<NodeSource>> createFeeds(
+      Map<String, String> workloadArguments, int feedCount, int nightCount) {
+    if (feedCount < 1 || nightCount < 1) {
       throw new FdRepairException(
-          ErrorCode.INVALID_INPUT, "expected --feeds of at least 1, but got " + feedCount);
+          ErrorCode.INVALID_INPUT,
+          "expected --feeds and --nights of at least 1, but got %d and %d"
+              .formatted(feedCount, nightCount));
     }
     Map<String, String> arguments = calibrateErrorRate(workloadArguments, feedCount);
     arguments.put(FEED_COUNT, Integer.toString(feedCount));
     List<NodeSource> feeds = new ArrayList<>();
-    for (int feed = 0; feed < feedCount; feed++) {
-      arguments.put(FEED, Integer.toString(feed));
-      feeds.add(new NodeSource(NAME, Map.copyOf(arguments), false));
+    for (int night = 1; night <= nightCount; night++) {
+      arguments.put(NIGHT_COUNT, Integer.toString(night));
+      for (int feed = 0; feed < feedCount; feed++) {
+        arguments.put(FEED, Integer.toString(feed));
+        feeds.add(new NodeSource(NAME, Map.copyOf(arguments), false));
+      }
     }
-    return feeds;
+    return Lists.partition(feeds, feedCount);
   }
 
   @Override
@@ -55,8 +63,11 @@ public final class FeedRowProvider implements RowSourceProvider {
     Map<String, String> workloadArguments = new TreeMap<>(arguments);
     int feed = Integer.parseInt(Objects.requireNonNull(workloadArguments.remove(FEED)));
     int feedCount = Integer.parseInt(Objects.requireNonNull(workloadArguments.remove(FEED_COUNT)));
+    int nightCount =
+        Integer.parseInt(Objects.requireNonNull(workloadArguments.remove(NIGHT_COUNT)));
     return new FeedRows(
-        new NightlyWorkload(WorkloadOptions.createWorkload(workloadArguments), feedCount),
+        new NightlyWorkload(
+            WorkloadOptions.createWorkload(workloadArguments), feedCount, nightCount),
         feed,
         part,
         partCount);
@@ -77,7 +88,7 @@ public final class FeedRowProvider implements RowSourceProvider {
   }
 
   private static double sampleDirtyShare(Workload workload, int feedCount) {
-    var night = new NightlyWorkload(workload, feedCount);
+    var night = new NightlyWorkload(workload, feedCount, 1);
     return IntStream.range(0, feedCount)
         .mapToObj(feed -> new FeedRows(night, feed, 0, 1))
         .flatMapToLong(rows ->

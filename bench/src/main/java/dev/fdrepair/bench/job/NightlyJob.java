@@ -1,39 +1,30 @@
 package dev.fdrepair.bench.job;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Maps;
-import com.google.protobuf.BoolValue;
-import com.google.protobuf.Empty;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.NodeSource;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /**
  * Continues {@link MainJob} under the same traffic: the repaired table takes writes, feeds are
- * loaded one after another, and a pass with the default options starts at once.
+ * loaded one after another, and a pass with the default options starts at once. The last night's
+ * pass is checked, and the latencies are those of the last night.
  */
 final class NightlyJob {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
-
   private final FdRepairClient client;
   private final Terminal terminal;
   private final JobOptions jobOptions;
   private final Duration writeTime;
   private final MainJob mainJob;
-  private final List<NodeSource> feeds;
+  private final List<List<NodeSource>> feedsByNight;
+  private final NodePoller nodes;
   private final NightlyWorkload truth;
 
   NightlyJob(
@@ -47,43 +38,62 @@ final class NightlyJob {
     this.jobOptions = jobOptions;
     writeTime = options.writeTime;
     mainJob = new MainJob(client, terminal, workload, jobOptions);
-    feeds = FeedRowProvider.createFeeds(workload.toArguments(), options.feedCount);
+    nodes = new NodePoller(client, terminal);
+    feedsByNight =
+        FeedRowProvider.createFeeds(workload.toArguments(), options.feedCount, options.nightCount);
     truth =
         new NightlyWorkload(
-            WorkloadOptions.createWorkload(workload.toArguments()), options.feedCount);
+            WorkloadOptions.createWorkload(workload.toArguments()),
+            options.feedCount,
+            options.nightCount);
   }
 
   NightlyReport runJob(int coreCount) {
-    JobReport.Setup setup = mainJob.prepareTable(coreCount);
-    try (ClientGroup clients = mainJob.startClients()) {
-      JobReport firstPass;
-      NightlyReport.Night night;
-      try {
-        JobReport.Measurement measurement = mainJob.measureFirstPass(clients);
-        clients.startPeriod("checks");
-        firstPass = mainJob.checkFirstPass(setup, measurement);
-        waitForNodes(AdminMethods.IS_COMPACTING, "compacting");
-        clients.startPeriod("index");
-        double indexSeconds = waitForIndex(setup.table());
-        // After a short load, the warm-up would otherwise run during the idle period and the merge.
-        clients.startPeriod("warm_up");
-        waitForNodes(AdminMethods.IS_WARMING_UP, "warming up");
-        clients.startPeriod(NightlyReport.IDLE_PERIOD);
-        client.getEnvironment().scheduler().sleep(writeTime);
-        night = measureNight(setup.table(), clients, indexSeconds);
-      } finally {
-        clients.stopRequests();
+    try (var disk = new DiskMeter(nodes)) {
+      JobReport.Setup setup = mainJob.prepareTable(coreCount);
+      try (ClientGroup clients = mainJob.startClients()) {
+        return runSteps(setup, clients, disk);
       }
-      JobReport nightlyPass =
-          mainJob.checkPass(setup, night.pass(), truth, ShardAudit.Baseline.SNAPSHOT);
-      return new NightlyReport(
-          firstPass.withLostWrites(clients), nightlyPass.withTraffic(clients), night);
     }
   }
 
-  private NightlyReport.Night measureNight(String table, ClientGroup clients, double indexSeconds) {
-    terminal.printNotice("Merging the feeds");
-    clients.startPeriod("merge");
+  private NightlyReport runSteps(JobReport.Setup setup, ClientGroup clients, DiskMeter disk) {
+    JobReport firstPass;
+    List<NightlyReport.Night> nights = new ArrayList<>();
+    try {
+      JobReport.Measurement measurement = mainJob.measureFirstPass(clients);
+      clients.startPeriod("checks");
+      firstPass = mainJob.checkFirstPass(setup, measurement);
+      nodes.waitUntilIdle(AdminMethods.IS_COMPACTING, "compacting");
+      for (List<NodeSource> feeds : feedsByNight) {
+        boolean isLast = nights.size() == feedsByNight.size() - 1;
+        nights.add(
+            measureNight(
+                setup.table(),
+                feeds,
+                period -> clients.startPeriod(isLast ? period : "earlier_nights"),
+                disk));
+        terminal.printNotice("Night " + nights.size() + ": " + nights.getLast().formatSummary());
+      }
+    } finally {
+      clients.stopRequests();
+    }
+    JobReport nightlyPass =
+        mainJob.checkPass(setup, nights.getLast().pass(), truth, ShardAudit.Baseline.SNAPSHOT);
+    return new NightlyReport(
+        firstPass.withLostWrites(clients), nightlyPass.withTraffic(clients), nights);
+  }
+
+  private NightlyReport.Night measureNight(
+      String table, List<NodeSource> feeds, Consumer<String> startPeriod, DiskMeter disk) {
+    startPeriod.accept("index");
+    double indexSeconds = waitForIndex(table);
+    // After a short load, the warm-up would otherwise run during the idle period and the merge.
+    startPeriod.accept("warm_up");
+    nodes.waitUntilIdle(AdminMethods.IS_WARMING_UP, "warming up");
+    startPeriod.accept(NightlyReport.IDLE_PERIOD);
+    client.getEnvironment().scheduler().sleep(writeTime);
+    startPeriod.accept("merge");
     var mergeTime = Stopwatch.createStarted();
     var request = LoadRequest.of(table, List.of(), List.of());
     long rowCount = 0;
@@ -92,19 +102,20 @@ final class NightlyJob {
       terminal.printProgress("merged " + rowCount + " rows");
     }
     double mergeSeconds = MainJob.getSeconds(mergeTime);
-    clients.startPeriod("nightly_pass");
+    startPeriod.accept("nightly_pass");
     JobReport.Measurement pass =
         mainJob.measurePass(jobOptions.createPassOptions().setFull(false), List.of());
-    clients.startPeriod("compaction");
+    startPeriod.accept("compaction");
     var compactionTime = Stopwatch.createStarted();
-    waitForNodes(AdminMethods.IS_COMPACTING, "compacting");
+    nodes.waitUntilIdle(AdminMethods.IS_COMPACTING, "compacting");
     return new NightlyReport.Night(
         indexSeconds,
         feeds.size(),
         rowCount,
         mergeSeconds,
         pass,
-        MainJob.getSeconds(compactionTime));
+        MainJob.getSeconds(compactionTime),
+        disk.measureUsage());
   }
 
   /** Waits until the nodes have indexed the repaired table, and returns the time of that build. */
@@ -115,42 +126,7 @@ final class NightlyJob {
         return status.getBuildSeconds();
       }
       terminal.printProgress("indexing");
-      client.getEnvironment().scheduler().sleep(POLL_INTERVAL);
+      client.getEnvironment().scheduler().sleep(NodePoller.POLL_INTERVAL);
     }
-  }
-
-  /** Waits until each node has been idle once, because live writes keep starting compactions. */
-  private void waitForNodes(Method<Empty, BoolValue> isBusy, String activity) {
-    Scheduler scheduler = client.getEnvironment().scheduler();
-    int nodeCount = client.getControllerClient().getShardMap().getNodeCount();
-    List<Integer> busyNodes =
-        selectBusyNodes(isBusy, IntStream.range(0, nodeCount).boxed().toList());
-    while (!busyNodes.isEmpty()) {
-      terminal.printProgress(activity + " on " + busyNodes.size() + " nodes");
-      scheduler.sleep(POLL_INTERVAL);
-      busyNodes = selectBusyNodes(isBusy, busyNodes);
-    }
-  }
-
-  /** Omits a node that does not answer, with a notice. */
-  private List<Integer> selectBusyNodes(Method<Empty, BoolValue> isBusy, List<Integer> nodeIds) {
-    Map<Integer, CompletableFuture<BoolValue>> answers =
-        Maps.toMap(
-            nodeIds,
-            nodeId ->
-                client
-                    .getTransport()
-                    .call(nodeId, isBusy, Empty.getDefaultInstance(), STATUS_TIMEOUT));
-    List<Integer> busyNodes = new ArrayList<>();
-    answers.forEach((nodeId, answer) -> {
-      try {
-        if (client.getEnvironment().scheduler().await(answer).getValue()) {
-          busyNodes.add(nodeId);
-        }
-      } catch (FdRepairException failure) {
-        terminal.printNotice("Not waiting for node " + nodeId + ": " + failure.getMessage());
-      }
-    });
-    return busyNodes;
   }
 }

@@ -18,8 +18,15 @@ final class NightlyOptions {
   int feedCount = 30;
 
   @Option(
+      names = "--nights",
+      paramLabel = "N",
+      description =
+          "How often --nightly repeats the night, each time on other rows. Default: ${DEFAULT-VALUE}.")
+  int nightCount = 1;
+
+  @Option(
       names = "--write-time",
       paramLabel = "D",
-      description = "How long the repaired table takes writes before the merge. Default: 30s.")
+      description = "How long the repaired table takes writes before each merge. Default: 30s.")
   Duration writeTime = Duration.ofSeconds(30);
 }

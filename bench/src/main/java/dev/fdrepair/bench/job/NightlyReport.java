@@ -1,26 +1,32 @@
 package dev.fdrepair.bench.job;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The figures of one run of {@link NightlyJob}. Both passes report the lost writes of the whole
  * run, and {@code nightlyPass} has its latencies.
  */
-record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
+record NightlyReport(JobReport firstPass, JobReport nightlyPass, List<Night> nights) {
   /** The period between the first pass's checks and the merge. */
   static final String IDLE_PERIOD = "daytime";
 
   /**
-   * The steps of the night.
+   * The steps of one night.
    *
    * @param indexSeconds the background build of the retained index before the merge, or 0
    * @param compactionSeconds counts from the commit of {@code pass}
+   * @param disk directly after the compaction, with the peak since the previous night
    */
   record Night(
       double indexSeconds,
@@ -28,9 +34,44 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
       long mergedRows,
       double mergeSeconds,
       JobReport.Measurement pass,
-      double compactionSeconds) {
+      double compactionSeconds,
+      DiskMeter.Usage disk) {
     double getTotalSeconds() {
       return mergeSeconds + pass.seconds() + compactionSeconds;
+    }
+
+    String formatSummary() {
+      return String.format(
+          Locale.ROOT,
+          "merge %.1f s, %s pass %.1f s, compaction %.1f s; %.0f bytes per row on all replicas, at most %.0f",
+          mergeSeconds,
+          pass.pass().getStatistics().getPlan(),
+          pass.seconds(),
+          compactionSeconds,
+          divideByRows(disk.getTotalBytes()),
+          divideByRows(disk.peakBytes()));
+    }
+
+    Map<String, Object> toJson() {
+      Map<String, Object> json = new LinkedHashMap<>();
+      json.put("index_seconds", indexSeconds);
+      json.put("feeds", feeds);
+      json.put("merged_rows", mergedRows);
+      json.put("merge_seconds", mergeSeconds);
+      json.put("plan", pass.pass().getStatistics().getPlan());
+      json.put("pass_seconds", pass.seconds());
+      json.put("compaction_seconds", compactionSeconds);
+      json.put("total_seconds", getTotalSeconds());
+      json.put("disk_bytes_per_row", divideByRows(disk.getTotalBytes()));
+      json.put("peak_disk_bytes_per_row", divideByRows(disk.peakBytes()));
+      json.put(
+          "disk_bytes_per_row_by_extension",
+          Maps.transformValues(disk.bytesByExtension(), this::divideByRows));
+      return json;
+    }
+
+    private double divideByRows(long byteCount) {
+      return (double) byteCount / Math.max(1, pass.pass().getStatistics().getRows());
     }
   }
 
@@ -46,16 +87,13 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("first_pass", firstPass.toJson());
     json.put("nightly_pass", nightlyPass.toJson());
-    json.put("index_seconds", night.indexSeconds());
-    json.put("feeds", night.feeds());
-    json.put("merged_rows", night.mergedRows());
-    json.put("merge_seconds", night.mergeSeconds());
-    json.put("compaction_seconds", night.compactionSeconds());
-    json.put("total_seconds", night.getTotalSeconds());
+    json.putAll(nights.getLast().toJson());
+    json.put("nights", Lists.transform(nights, Night::toJson));
     return json;
   }
 
   private String formatText() {
+    Night night = nights.getLast();
     var table = new TextTable("STEP", "TIME", "READ P99 (ms)", "WRITE P99 (ms)");
     table.addRow("idle", "", formatP99(IDLE_PERIOD, "_reads"), formatP99(IDLE_PERIOD, "_writes"));
     addStep(table, "first pass", "pass", firstPass.measurement().seconds());
@@ -65,10 +103,13 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
     addStep(table, "compaction", "compaction", night.compactionSeconds());
     return String.format(
         Locale.ROOT,
-        "%s\n%s\n%sThe merge of %,d rows in %d feeds, its pass and the compaction took %s.",
+        "%s\n%s\n%s%s\nThe merge of %,d rows in %d feeds, its pass and the compaction took %s.",
         firstPass.formatText(),
         nightlyPass.formatText(),
         table,
+        IntStream.range(0, nights.size())
+            .mapToObj(index -> "Night " + (index + 1) + ": " + nights.get(index).formatSummary())
+            .collect(Collectors.joining("\n")),
         night.mergedRows(),
         night.feeds(),
         TerminalText.formatSeconds(night.getTotalSeconds()));

@@ -8,17 +8,21 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.workload.RowBuffer;
 import dev.fdrepair.workload.Workload;
-import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * A workload after one night's feeds, which are disjoint. The ids are divided into blocks, and each
- * feed has one random row of each block, so that together they have 5% of the rows. A feed sets
- * {@code updated_at} in each. A feed with an even index has all columns, and also:
+ * A workload after the feeds of some nights. Those of one night are disjoint, and the same rows
+ * recur after 20 nights. The ids are divided into blocks, and each feed has one random row of each
+ * block, so that together they have 5% of the rows. A feed sets {@code updated_at} in each. A feed
+ * with an even index has all columns, and also:
  *
  * <ul>
  *   <li>changes some rows for real. Such a row takes from another one all columns that some rules
@@ -37,12 +41,12 @@ final class NightlyWorkload implements Workload {
   /** Half of the feeds' rows are in a feed with all columns. */
   private static final int FULL_FEED_ROWS_PER_CHANGE = 25;
 
-  private static final int NO_FEED = -1;
-  private static final Instant MERGE_START = Instant.parse("2030-01-01T00:00:00Z");
+  private static final LocalDate FIRST_DATE = LocalDate.of(2030, 1, 1);
   private static final int MERGE_SECONDS = 3_600;
-  private static final List<String> UPDATE_TIMES =
+  private static final List<String> TIMES_OF_DAY =
       IntStream.range(0, MERGE_SECONDS)
-          .mapToObj(second -> MERGE_START.plusSeconds(second).toString())
+          .mapToObj(second ->
+              "T" + DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofSecondOfDay(second)) + "Z")
           .toList();
 
   // The nodes generate the feeds during the timed merge, so a row should allocate little.
@@ -51,10 +55,19 @@ final class NightlyWorkload implements Workload {
 
   private final Workload day;
   private final int feedCount;
+  private final int lastNight;
+  private final List<String> dates;
   private final int updateTimeColumn;
   private final List<Set<Integer>> connectedColumns;
 
-  NightlyWorkload(Workload day, int feedCount) {
+  /** {@code nightCount} nights have passed, and {@link #visitIds} visits the rows of the last. */
+  NightlyWorkload(Workload day, int feedCount, int nightCount) {
+    lastNight = nightCount - 1;
+    dates =
+        Stream.iterate(FIRST_DATE, date -> date.plusDays(1))
+            .limit(nightCount)
+            .map(LocalDate::toString)
+            .toList();
     this.day = day;
     this.feedCount = feedCount;
     updateTimeColumn = day.getSchema().columnNames().indexOf(UPDATE_TIME_COLUMN);
@@ -77,7 +90,7 @@ final class NightlyWorkload implements Workload {
 
   @Override
   public long getRowCount() {
-    return day.getRowCount() + day.getRowCount() / TABLE_ROWS_PER_INSERT;
+    return day.getRowCount() + (lastNight + 1) * getInsertsPerNight();
   }
 
   @Override
@@ -102,14 +115,17 @@ final class NightlyWorkload implements Workload {
   void visitIds(int feed, long block, LongConsumer visitor) {
     long id =
         block * getBlockSize()
-            + (getRotation(block) + (long) feed * TABLE_ROWS_PER_FEED_ROW) % getBlockSize();
+            + (getRotation(block)
+                    + (long) feed * TABLE_ROWS_PER_FEED_ROW
+                    + lastNight % TABLE_ROWS_PER_FEED_ROW)
+                % getBlockSize();
     if (id < day.getRowCount()) {
       visitor.accept(id);
     }
     int fullFeedCount = Math.ceilDiv(feedCount, 2);
     for (long insert = getFirstInsert(block); insert < getFirstInsert(block + 1); insert++) {
       if (2 * (insert % fullFeedCount) == feed) {
-        visitor.accept(day.getRowCount() + insert);
+        visitor.accept(day.getRowCount() + lastNight * getInsertsPerNight() + insert);
       }
     }
   }
@@ -126,18 +142,19 @@ final class NightlyWorkload implements Workload {
     return Hashes.mixBits(block) >>> Integer.SIZE;
   }
 
-  /** Returns the feed that has an old row. */
-  private int findFeed(long id) {
-    long offset = Math.floorMod(id - getRotation(id / getBlockSize()), getBlockSize());
-    return offset % TABLE_ROWS_PER_FEED_ROW == 0
-        ? (int) (offset / TABLE_ROWS_PER_FEED_ROW)
-        : NO_FEED;
+  private long getInsertsPerNight() {
+    return day.getRowCount() / TABLE_ROWS_PER_INSERT;
   }
 
   private void generateRow(long id, RowBuffer row, BiConsumer<Long, RowBuffer> generator) {
     boolean isInserted = id >= day.getRowCount();
-    int feed = isInserted ? 0 : findFeed(id);
-    if (feed == NO_FEED) {
+    long offset = Math.floorMod(id - getRotation(id / getBlockSize()), getBlockSize());
+    int feed = (int) (offset / TABLE_ROWS_PER_FEED_ROW);
+    long night =
+        isInserted
+            ? (id - day.getRowCount()) / getInsertsPerNight()
+            : lastNight - Math.floorMod(lastNight - offset, TABLE_ROWS_PER_FEED_ROW);
+    if (night < 0) {
       generator.accept(id, row);
       return;
     }
@@ -158,7 +175,9 @@ final class NightlyWorkload implements Workload {
     row.appendDecimal(id, 1).endCell();
     for (int column = 1; column < ownCells.getCellCount(); column++) {
       if (column == updateTimeColumn) {
-        row.appendAscii(UPDATE_TIMES.get((int) (hash % MERGE_SECONDS))).endCell();
+        row.appendAscii(dates.get((int) night))
+            .appendAscii(TIMES_OF_DAY.get((int) (hash % MERGE_SECONDS)))
+            .endCell();
       } else {
         row.appendCells(changedColumns.contains(column) ? otherCells : ownCells, column, 1);
       }

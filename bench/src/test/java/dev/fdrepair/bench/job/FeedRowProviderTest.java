@@ -9,6 +9,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.workload.Workload;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,8 +34,8 @@ class FeedRowProviderTest {
   @ValueSource(strings = {"insurer", "claims"})
   void feedsUpsertFivePercentOfTheRowsAndCorruptOnePercent(String name) {
     var arguments = Map.of("workload", name, "rows", "120000", "seed", "1");
-    Workload workload = new NightlyWorkload(WorkloadOptions.createWorkload(arguments), 30);
-    for (NodeSource feed : FeedRowProvider.createFeeds(arguments, 30)) {
+    Workload workload = new NightlyWorkload(WorkloadOptions.createWorkload(arguments), 30, 1);
+    for (NodeSource feed : FeedRowProvider.createFeeds(arguments, 30, 1).getFirst()) {
       for (int part = 0; part < PART_COUNT; part++) {
         RowSource source = new FeedRowProvider().openPart(feed.arguments(), part, PART_COUNT);
         List<String> columns = source.getColumnNames();
@@ -53,7 +55,7 @@ class FeedRowProviderTest {
   void realChangesAndInsertsKeepEveryRule(String name) {
     Workload day =
         WorkloadOptions.createWorkload(Map.of("workload", name, "rows", "30000", "seed", "1"));
-    var night = new NightlyWorkload(day, 30);
+    var night = new NightlyWorkload(day, 30, 1);
     List<Rule> rules = day.parseRules().rules();
     Map<List<Object>, Optional<Value>> valuesByGroup = new HashMap<>();
     int changedRowCount = 0;
@@ -77,6 +79,30 @@ class FeedRowProviderTest {
       }
     }
     assertThat(changedRowCount).isBetween(15, 45);
+  }
+
+  @Test
+  void eachNightDeliversExactlyTheRowsThatItChanges() {
+    Workload day =
+        WorkloadOptions.createWorkload(Map.of("workload", "insurer", "rows", "3000", "seed", "1"));
+    Workload before = day;
+    for (int nightCount = 1; nightCount <= 22; nightCount++) {
+      var after = new NightlyWorkload(day, 30, nightCount);
+      Set<Long> changedIds = new HashSet<>();
+      for (long id = 0; id < after.getRowCount(); id++) {
+        if (id >= before.getRowCount()
+            || !Arrays.equals(before.getCleanRow(id), after.getCleanRow(id))) {
+          changedIds.add(id);
+        }
+      }
+      assertThat(
+              IntStream.range(0, 30)
+                  .boxed()
+                  .flatMap(feed -> new FeedRows(after, feed, 0, 1).streamIds(0).boxed()))
+          .hasSize(153)
+          .containsExactlyInAnyOrderElementsOf(changedIds);
+      before = after;
+    }
   }
 
   private void countRow(Workload workload, List<String> columns, List<@Nullable Value> cells) {

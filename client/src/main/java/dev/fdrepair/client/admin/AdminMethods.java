@@ -7,6 +7,7 @@ import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
+import dev.fdrepair.client.admin.proto.DiskUsage;
 import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.GetRulesRequest;
 import dev.fdrepair.client.admin.proto.InspectRequest;
@@ -130,6 +131,10 @@ public final class AdminMethods {
   /** Whether the called node's warm-up has started and not ended. */
   public static final Method<Empty, BoolValue> IS_WARMING_UP =
       Method.of("admin.isWarmingUp", Role.READER, Empty.parser(), BoolValue.parser());
+
+  /** The size of the called node's files. */
+  public static final Method<Empty, DiskUsage> GET_DISK_USAGE =
+      Method.of("admin.getDiskUsage", Role.READER, Empty.parser(), DiskUsage.parser());
 
   private AdminMethods() {}
 }

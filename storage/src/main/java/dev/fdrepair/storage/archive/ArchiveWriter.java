@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.archive;
 
-import java.util.zip.Deflater;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.storage.archive.proto.ArchiveBlock;
 import dev.fdrepair.storage.archive.proto.ArchiveFileMetadata;
@@ -18,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 
 /** Writes one archive file. Confined to one thread. */
@@ -71,7 +71,8 @@ final class ArchiveWriter {
 
   private void writeBlock() {
     var compressed = new ByteArrayOutputStream();
-    try (var deflater = new Deflater(Deflater.BEST_SPEED); var output = new DeflaterOutputStream(compressed, deflater)) {
+    try (var deflater = new Deflater(Deflater.BEST_SPEED);
+        var output = new DeflaterOutputStream(compressed, deflater)) {
       block.build().writeTo(output);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

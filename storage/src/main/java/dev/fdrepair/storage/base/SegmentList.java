@@ -1,7 +1,7 @@
 package dev.fdrepair.storage.base;
 
-import dev.fdrepair.storage.change.proto.ChangeArchive;
 import com.google.common.collect.Lists;
+import dev.fdrepair.storage.change.proto.ChangeArchive;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
@@ -45,7 +45,10 @@ public record SegmentList(
 
   /** Writes and fsyncs the list of a base whose files are durable. */
   public static SegmentList writeBase(
-      TableFiles files, List<TableSegment> segments, TombstoneList tombstones, ChangeArchive changes) {
+      TableFiles files,
+      List<TableSegment> segments,
+      TombstoneList tombstones,
+      ChangeArchive changes) {
     SegmentListMetadata.Builder metadata = encodeSegments(segments).setChanges(changes);
     tombstones.segments().forEach(segment -> metadata.addTombstones(segment.getReference()));
     String fileName = files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());

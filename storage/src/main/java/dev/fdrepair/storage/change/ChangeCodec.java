@@ -43,7 +43,6 @@ final class ChangeCodec {
     }
   }
 
-
   static List<Value> decodeKey(StoredRowChange row) {
     return row.getKeyList().stream().map(Messages::decodeValue).toList();
   }

@@ -1,16 +1,15 @@
 package dev.fdrepair.storage.change;
 
-import dev.fdrepair.storage.directory.TableFiles;
-import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.change.proto.ChangeArchive;
 import dev.fdrepair.storage.change.proto.StoredChangeLog;
 import dev.fdrepair.storage.change.proto.StoredCommit;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.Overlay;
+import dev.fdrepair.storage.proto.SegmentListMetadata;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a table's record of changes. Guarded by the store's lock. */
 public final class ChangeLogState {
@@ -51,7 +50,9 @@ public final class ChangeLogState {
     SegmentListMetadata base =
         baseFileName.isEmpty()
             ? SegmentListMetadata.getDefaultInstance()
-            : files.openFile(baseFileName, FileKind.SEGMENT_LIST).parseMetadata(SegmentListMetadata.parser());
+            : files
+                .openFile(baseFileName, FileKind.SEGMENT_LIST)
+                .parseMetadata(SegmentListMetadata.parser());
     StoredChangeLog.Builder next = StoredChangeLog.newBuilder();
     ChangeArchive.Builder expired = stored.getCompacted().toBuilder();
     for (StoredCommit commit : stored.getPendingCommitsList()) {
@@ -63,7 +64,9 @@ public final class ChangeLogState {
     }
     stored =
         next.setCompacted(
-                base.hasChanges() ? base.getChanges() : expired.setExpiredPosition(beginPosition).build())
+                base.hasChanges()
+                    ? base.getChanges()
+                    : expired.setExpiredPosition(beginPosition).build())
             .build();
   }
 }

@@ -34,7 +34,8 @@ public final class ChangeRecorder {
   private long lastId;
   private long latestTime;
 
-  private ChangeRecorder(TableFiles files, ChangeArchive archive, Consumer<String> newFileListener) {
+  private ChangeRecorder(
+      TableFiles files, ChangeArchive archive, Consumer<String> newFileListener) {
     blocks = new BlockArchive(files, newFileListener);
     result = archive.toBuilder();
     maxBufferBytes = files.getLimits().otherSegments().maxHeapBytes() / 2;

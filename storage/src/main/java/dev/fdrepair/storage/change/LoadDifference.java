@@ -48,8 +48,7 @@ record LoadDifference(Load load, SegmentList before, SegmentList after, BlockBui
       var oldRow = new RowLocation(target, matches.getTargetRow(pair));
       PrimaryKey key = loaded.segment().getKey(matches.getSourceRow(pair));
       RowLocation newRow = after.findRow(key);
-      StoredRowChange.Builder change =
-          ChangeCodec.encodeKey(key.values());
+      StoredRowChange.Builder change = ChangeCodec.encodeKey(key.values());
       if (newRow == null) {
         addDeletedRow(change, oldRow);
         continue;
@@ -83,5 +82,4 @@ record LoadDifference(Load load, SegmentList before, SegmentList after, BlockBui
       change.addCells(ChangeCodec.encodeCell(column, oldValue, newValue));
     }
   }
-
 }

@@ -21,7 +21,9 @@ import java.util.function.Predicate;
  * one of {@code commits} precedes the record, and has none.
  */
 record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> commits) {
-  /** Passes on, in log order, the blocks of the overlays whose block header passes {@code filter}. */
+  /**
+   * Passes on, in log order, the blocks of the overlays whose block header passes {@code filter}.
+   */
   void forEachBlock(Predicate<ChangeBlock> filter, Consumer<ChangeBlock> action) {
     createHeader(ChangeBlock.Source.LOAD, layers.base().stamp())
         .filter(filter)

@@ -1,15 +1,15 @@
 package dev.fdrepair.storage.compaction;
 
-import dev.fdrepair.storage.change.ChangeRecorder;
-import dev.fdrepair.storage.change.proto.ChangeArchive;
-import dev.fdrepair.storage.change.proto.StoredChangeLog;
-import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.base.IndexUpdater;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.change.ChangeRecorder;
+import dev.fdrepair.storage.change.proto.ChangeArchive;
+import dev.fdrepair.storage.change.proto.StoredChangeLog;
 import dev.fdrepair.storage.directory.StoreHost;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.ReadScope;
@@ -72,7 +72,8 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
     files
         .getScheduler()
         .await(
-            host.proposeCompactionFinish(beginPosition, output.base().fileName(), List.copyOf(fileNames)));
+            host.proposeCompactionFinish(
+                beginPosition, output.base().fileName(), List.copyOf(fileNames)));
   }
 
   private boolean isSuperseded(long beginPosition) {
@@ -89,7 +90,8 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
   }
 
   private Output writeBase(
-      LayerStack input, StoredChangeLog changeLog,
+      LayerStack input,
+      StoredChangeLog changeLog,
       List<Integer> indexedColumns,
       boolean updatesIndexes,
       List<String> newFileNames) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.merge;
 
-import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -237,7 +237,8 @@ public final class Memtable implements Overlay {
 
   /** Calls {@code action} with each key and the position of its last write, or 0 if unknown. */
   public void forEachLastPosition(ObjLongConsumer<PrimaryKey> action) {
-    getWrites().forEach((key, row) -> action.accept(key, row.getWrites().findLastStamp().position()));
+    getWrites()
+        .forEach((key, row) -> action.accept(key, row.getWrites().findLastStamp().position()));
   }
 
   /** Returns the position of the last write, and about its time. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param followsPut whether the memtable wrote the deleted row, which then existed
  * @param cells the last values of those writes, with NULL for a value that no tombstone keeps
  */
-record RowDeletion(WriteStamp stamp, boolean includesOlderRow, boolean followsPut, List<Cell> cells) {
+record RowDeletion(
+    WriteStamp stamp, boolean includesOlderRow, boolean followsPut, List<Cell> cells) {
   private static final long OVERHEAD_BYTES = 72;
   private static final long CELL_OVERHEAD_BYTES = 72;
 
@@ -46,7 +47,8 @@ record RowDeletion(WriteStamp stamp, boolean includesOlderRow, boolean followsPu
   StoredDeletion encodeDeletion() {
     StoredDeletion.Builder stored =
         StoredDeletion.newBuilder()
-            .setPosition(stamp.position()).setTime(stamp.time())
+            .setPosition(stamp.position())
+            .setTime(stamp.time())
             .setIncludesOlderRow(includesOlderRow)
             .setFollowsPut(followsPut);
     for (Cell cell : cells) {

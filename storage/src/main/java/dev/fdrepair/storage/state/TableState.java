@@ -1,7 +1,7 @@
 package dev.fdrepair.storage.state;
 
-import dev.fdrepair.storage.change.ChangeLogState;
 import dev.fdrepair.storage.archive.Archive;
+import dev.fdrepair.storage.change.ChangeLogState;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.LazyMerge;
 import dev.fdrepair.storage.merge.Overlay;

@@ -77,7 +77,13 @@ class RowChangeLogTest {
     assertThat(readLoadChanges(loadId))
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(1, 30)
-                .mapToObj(id -> new RowChange(createKey(Integer.toString(id)), RowChange.Type.INSERT, loadPosition, List.of(), RowChange.UNKNOWN_FILE))
+                .mapToObj(id ->
+                    new RowChange(
+                        createKey(Integer.toString(id)),
+                        RowChange.Type.INSERT,
+                        loadPosition,
+                        List.of(),
+                        RowChange.UNKNOWN_FILE))
                 .toList());
     assertThat(readChangedKeys(0)).hasSize(35);
   }
@@ -133,7 +139,9 @@ class RowChangeLogTest {
   private static List<ChangedCell> listChangedCells(List<String> oldRow, List<String> newRow) {
     return IntStream.range(0, oldRow.size())
         .filter(column -> !Objects.equals(oldRow.get(column), newRow.get(column)))
-        .mapToObj(column -> new ChangedCell(column, Value.ofNullable(oldRow.get(column)), Value.ofNullable(newRow.get(column))))
+        .mapToObj(column ->
+            new ChangedCell(
+                column, Value.ofNullable(oldRow.get(column)), Value.ofNullable(newRow.get(column))))
         .toList();
   }
 
@@ -143,13 +151,19 @@ class RowChangeLogTest {
   }
 
   private static List<List<String>> createRows(int count, String zip) {
-    return IntStream.range(0, count).mapToObj(id -> createRow(Integer.toString(id), zip, "city")).toList();
+    return IntStream.range(0, count)
+        .mapToObj(id -> createRow(Integer.toString(id), zip, "city"))
+        .toList();
   }
 
   private static List<List<String>> drawRows(SplittableRandom random) {
     return IntStream.range(0, KEY_COUNT)
         .filter(_ -> random.nextBoolean())
-        .mapToObj(id -> createRow(Integer.toString(id), random.nextBoolean() ? null : "zip", random.nextBoolean() ? "" : "city"))
+        .mapToObj(id ->
+            createRow(
+                Integer.toString(id),
+                random.nextBoolean() ? null : "zip",
+                random.nextBoolean() ? "" : "city"))
         .toList();
   }
 
@@ -159,7 +173,10 @@ class RowChangeLogTest {
 
   private Set<String> readChangedKeys(long position) {
     Set<String> keys = new HashSet<>();
-    fixture.store.openChangeLog().forEachChangedKey(position, key -> keys.add(key.getFirst().toString()));
+    fixture
+        .store
+        .openChangeLog()
+        .forEachChangedKey(position, key -> keys.add(key.getFirst().toString()));
     return keys;
   }
 

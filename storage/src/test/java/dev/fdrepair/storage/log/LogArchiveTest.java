@@ -108,7 +108,8 @@ class LogArchiveTest {
     long passId = fixture.addMarker();
     fixture.stagePatch(passId, CITY, "short");
     IntStream.range(2, 1_000)
-        .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
+        .forEach(
+            id -> fixture.store.deleteRow(createKey(Integer.toString(id)), ++fixture.position, 1));
     fixture.commitOperation(passId);
     finalizeLog(passId);
     String patchName = listFiles(FileKind.PATCH).getFirst();

@@ -80,7 +80,8 @@ class MemtableBacklogTest {
                     new Cell(200, Value.of("y"))),
                 IntStream.range(300, 1_300).mapToObj(column -> new Cell(column, null)))
             .toList();
-    for (RowWrites earlier : List.of(RowWrites.UNCHANGED, RowWrites.UNCHANGED.withDelete(new WriteStamp(0, 0)))) {
+    for (RowWrites earlier :
+        List.of(RowWrites.UNCHANGED, RowWrites.UNCHANGED.withDelete(new WriteStamp(0, 0)))) {
       RowWrites writes = earlier.withPut(cells, new WriteStamp(7, START_TIME));
 
       MemtableRow packed =

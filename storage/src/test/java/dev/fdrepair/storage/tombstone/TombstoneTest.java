@@ -138,7 +138,8 @@ class TombstoneTest {
 
   private void deleteRows() {
     for (int id = 0; id < ROW_COUNT; id++) {
-      fixture.store.deleteRow(StoreFixture.createKey(Integer.toString(id)), ++fixture.position, fixture.position);
+      fixture.store.deleteRow(
+          StoreFixture.createKey(Integer.toString(id)), ++fixture.position, fixture.position);
     }
   }
 

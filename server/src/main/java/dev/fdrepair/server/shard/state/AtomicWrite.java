@@ -44,7 +44,9 @@ final class AtomicWrite {
         table
             .store()
             .deleteRow(
-                mutation.key(), position, commandVersion.hasTombstones() ? command.getTimeMillis() : 0);
+                mutation.key(),
+                position,
+                commandVersion.hasTombstones() ? command.getTimeMillis() : 0);
       } else {
         table
             .store()
