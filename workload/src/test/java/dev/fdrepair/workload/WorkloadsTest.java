@@ -37,7 +37,7 @@ class WorkloadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"insurer", "claims", "random", "logistics"})
+  @ValueSource(strings = {"insurer", "claims", "random", "logistics", "hierarchy"})
   void cleanRowsSatisfyTheRules(String name) {
     Workload workload = Workloads.createWorkload(name, 3_000, 1, Map.of());
     List<Value[]> rows =

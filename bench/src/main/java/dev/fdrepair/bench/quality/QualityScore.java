@@ -1,6 +1,7 @@
 package dev.fdrepair.bench.quality;
 
 import dev.fdrepair.bench.local.WorkloadTable;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.Rule;
@@ -13,6 +14,7 @@ import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.workload.Workload;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param wrongCells the cells that were wrong before the pass
  * @param correctedCells the rewritten cells that now hold their true value
  * @param damagedCells the rewritten cells that held their true value before
+ * @param logDigest a hash of the rewrites with their rules, decisions and confidences
  * @param abortReasons the messages of the guards, which would have stopped a first pass
  * @param samples descriptions of some wrong decisions
  */
@@ -35,6 +38,7 @@ record QualityScore(
     long rewrittenCells,
     long correctedCells,
     long damagedCells,
+    String logDigest,
     Calibration calibration,
     List<String> abortReasons,
     List<String> samples) {
@@ -71,6 +75,7 @@ record QualityScore(
         rewrites.stream()
             .filter(rewrite -> table.isCorrect(rewrite.rowId(), rewrite.column()))
             .count(),
+        computeDigest(rewrites),
         decisions.computeCalibration(),
         results.getFirst().abortReasons(),
         decisions.getSamples());
@@ -119,6 +124,14 @@ record QualityScore(
       }
     }
     return rewrites;
+  }
+
+  private static String computeDigest(List<ObservedRewrite> rewrites) {
+    return Long.toHexString(
+        rewrites.stream()
+            .map(rewrite -> rewrite.toString().getBytes(StandardCharsets.UTF_8))
+            .mapToLong(bytes -> Hashes.hashStable(bytes, 0, bytes.length))
+            .sum());
   }
 
   private static long countWrongCells(Workload workload) {

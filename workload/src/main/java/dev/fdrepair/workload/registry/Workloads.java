@@ -9,6 +9,7 @@ import dev.fdrepair.workload.cascade.BridgeWorkload;
 import dev.fdrepair.workload.cascade.ChainWorkload;
 import dev.fdrepair.workload.cascade.PathWorkload;
 import dev.fdrepair.workload.claims.ClaimsWorkload;
+import dev.fdrepair.workload.hierarchy.HierarchyWorkload;
 import dev.fdrepair.workload.insurer.InsurerWorkload;
 import dev.fdrepair.workload.logistics.LogisticsWorkload;
 import dev.fdrepair.workload.random.RandomWorkload;
@@ -24,6 +25,7 @@ public final class Workloads {
           .put("claims", ClaimsWorkload::new)
           .put("random", RandomWorkload::new)
           .put("logistics", LogisticsWorkload::new)
+          .put("hierarchy", HierarchyWorkload::new)
           .put("chain", ChainWorkload::createChain)
           .put("cycle", ChainWorkload::createCycle)
           .put("path", PathWorkload::new)
