@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
@@ -66,6 +67,7 @@ class PassMemoryTest {
     var workload = Workloads.createWorkload("insurer", 60_000, 1, Map.of("error-rate", "0.3"));
     return new WorkloadTable(workload, 1, environment.scheduler())
         .runJob(context -> {
+          exchange.delegate = context.exchange();
           exchange.minLiveBytes = measureLiveBytes();
           return RepairPass.runFullPass(
               new WorkerContext(
@@ -93,8 +95,8 @@ class PassMemoryTest {
   }
 
   /**
-   * The exchange of a single worker, which measures the live heap in every twentieth round, and
-   * when the reservations have grown by half.
+   * The exchange of a single worker, which measures the live heap in every twentieth round or call,
+   * and when the reservations have grown by half.
    */
   private static final class MeasuringExchange implements Exchange {
     final long heapBytes;
@@ -104,6 +106,9 @@ class PassMemoryTest {
     long minLiveBytes;
 
     long peakLiveBytes;
+
+    /** That of the job, which is set when it starts. */
+    Exchange delegate;
 
     private int roundCount;
     private long measuredReservedBytes;
@@ -126,13 +131,19 @@ class PassMemoryTest {
     @Override
     public byte[][] exchangeAll(byte[][] outgoing) {
       recordRound();
-      return outgoing;
+      return delegate.exchangeAll(outgoing);
     }
 
     @Override
     public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
       recordRound();
-      return contribution;
+      return delegate.reduceAll(contribution, combiner);
+    }
+
+    @Override
+    public PeerRequests getRequests() {
+      recordRound();
+      return delegate.getRequests();
     }
 
     @Override

@@ -58,10 +58,13 @@ public interface Exchange {
     return new RoundResult(exchangeAll(outgoing), reduceAll(contribution, combiner));
   }
 
+  /** Returns the requests between single workers, which need no round. */
+  PeerRequests getRequests();
+
   /** Returns the number of rounds so far. */
   int getRoundCount();
 
-  /** Returns the time for which the worker's task has been blocked in rounds, or 0 if unknown. */
+  /** Returns the time for which the worker's task has been blocked by others, or 0 if unknown. */
   default long getWaitNanos() {
     return 0;
   }

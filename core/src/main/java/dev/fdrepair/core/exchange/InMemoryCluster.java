@@ -6,6 +6,10 @@ import dev.fdrepair.core.env.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -21,8 +25,10 @@ public final class InMemoryCluster {
   private final int workerCount;
   private final Runnable roundListener;
   private final long[] receivedByteCounts;
+  private final RequestServer[] servers;
   private Round round;
   private int roundCount;
+  private long callCount;
   private @Nullable Throwable firstFailure;
 
   public InMemoryCluster(Scheduler scheduler, int workerCount) {
@@ -36,6 +42,8 @@ public final class InMemoryCluster {
     this.workerCount = workerCount;
     this.receivedByteCounts = new long[workerCount];
     this.round = new Round(workerCount);
+    servers = new RequestServer[workerCount];
+    Arrays.setAll(servers, _ -> new RequestServer(scheduler, this::recordFailure));
   }
 
   /**
@@ -67,6 +75,11 @@ public final class InMemoryCluster {
     return roundCount;
   }
 
+  /** Returns the number of {@link PeerRequests} between different workers. */
+  public synchronized long getCallCount() {
+    return callCount;
+  }
+
   private <T> T runWorker(Function<Exchange, T> job, WorkerExchange exchange) {
     try {
       return job.apply(exchange);
@@ -74,7 +87,20 @@ public final class InMemoryCluster {
       recordFailure(failure);
       throw failure;
     } finally {
+      servers[exchange.workerIndex].close();
       failOpenRound(exchange.workerIndex);
+    }
+  }
+
+  private synchronized void countBytes(int receiver, long byteCount) {
+    receivedByteCounts[receiver] += byteCount;
+  }
+
+  private synchronized void countCall(int caller, int callee, byte[] request, byte[] response) {
+    if (caller != callee) {
+      callCount++;
+      countBytes(callee, request.length);
+      countBytes(caller, response.length);
     }
   }
 
@@ -120,7 +146,7 @@ public final class InMemoryCluster {
     }
   }
 
-  private final class WorkerExchange implements Exchange {
+  private final class WorkerExchange implements Exchange, PeerRequests {
     private final int workerIndex;
 
     WorkerExchange(int workerIndex) {
@@ -139,8 +165,7 @@ public final class InMemoryCluster {
 
     @Override
     public byte[][] exchangeAll(byte[][] outgoing) {
-      return selectIncoming(
-          scheduler.await(enterRound(workerIndex, outgoing, UnaryOperator.identity())));
+      return selectIncoming(runRound(outgoing, UnaryOperator.identity()));
     }
 
     @Override
@@ -160,6 +185,37 @@ public final class InMemoryCluster {
       return InMemoryCluster.this.getRoundCount();
     }
 
+    @Override
+    public PeerRequests getRequests() {
+      return this;
+    }
+
+    @Override
+    public void serveRequests(Service service, UnaryOperator<byte[]> handler) {
+      servers[workerIndex].setHandler(service, handler);
+    }
+
+    @Override
+    public void stopServing() {
+      servers[workerIndex].removeHandlers();
+    }
+
+    @Override
+    public SortedMap<Integer, byte[]> callWorkers(
+        Service service, Map<Integer, byte[]> requestsByWorker) {
+      int interval = servers[workerIndex].getInterval();
+      SortedMap<Integer, CompletableFuture<byte[]>> calls = new TreeMap<>();
+      requestsByWorker.forEach((worker, request) ->
+          calls.put(worker, servers[worker].submitRequest(interval, service, request)));
+      SortedMap<Integer, byte[]> responses = new TreeMap<>();
+      requestsByWorker.forEach((worker, request) -> {
+        byte[] response = scheduler.await(Objects.requireNonNull(calls.get(worker)));
+        countCall(workerIndex, worker, request, response);
+        responses.put(worker, response);
+      });
+      return responses;
+    }
+
     /** A sender's last message is its contribution. The result replaces that of worker 0. */
     private byte[][][] runReduction(
         byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
@@ -170,8 +226,13 @@ public final class InMemoryCluster {
                 Arrays.stream(messages).map(sent -> sent[lastIndex]).reduce(combiner).orElseThrow();
             return messages;
           };
-      return scheduler.await(
-          enterRound(workerIndex, ObjectArrays.concat(outgoing, contribution), reducer));
+      return runRound(ObjectArrays.concat(outgoing, contribution), reducer);
+    }
+
+    private byte[][][] runRound(byte[][] outgoing, UnaryOperator<byte[][][]> finisher) {
+      byte[][][] messages = scheduler.await(enterRound(workerIndex, outgoing, finisher));
+      servers[workerIndex].finishInterval();
+      return messages;
     }
 
     private byte[][] selectIncoming(byte[][][] messagesBySender) {
@@ -179,7 +240,7 @@ public final class InMemoryCluster {
       for (int sender = 0; sender < workerCount; sender++) {
         incoming[sender] = messagesBySender[sender][workerIndex];
         if (sender != workerIndex) {
-          receivedByteCounts[workerIndex] += incoming[sender].length;
+          countBytes(workerIndex, incoming[sender].length);
         }
       }
       return incoming;
@@ -189,7 +250,7 @@ public final class InMemoryCluster {
     private byte[] selectReduced(byte[][][] messagesBySender, byte[] contribution) {
       byte[] result = messagesBySender[0][messagesBySender[0].length - 1];
       if (workerIndex > 0) {
-        receivedByteCounts[workerIndex] += (long) contribution.length + result.length;
+        countBytes(workerIndex, (long) contribution.length + result.length);
       }
       return result;
     }

@@ -74,6 +74,11 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public PeerRequests getRequests() {
+    return delegate.getRequests();
+  }
+
+  @Override
   public int getRoundCount() {
     return delegate.getRoundCount();
   }

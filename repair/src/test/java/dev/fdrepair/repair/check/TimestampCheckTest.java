@@ -8,6 +8,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.InMemoryCluster;
+import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
@@ -103,6 +104,11 @@ class TimestampCheckTest {
     @Override
     public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
       return delegate.reduceAll(contribution, combiner);
+    }
+
+    @Override
+    public PeerRequests getRequests() {
+      return delegate.getRequests();
     }
 
     @Override

@@ -1,7 +1,10 @@
 package dev.fdrepair.rpc.exchange;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
@@ -11,6 +14,7 @@ import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.ExchangeAcknowledgement;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
+import dev.fdrepair.rpc.proto.PeerRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,10 @@ public final class ExchangeService {
   /** Whether the receiver still needs the message of a chunk, whose data is omitted. */
   static final Method<ExchangeChunk, BoolValue> IS_MISSING =
       Method.of("exchange.isMissing", Role.NODE, ExchangeChunk.parser(), BoolValue.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
+  static final Method<PeerRequest, BytesValue> REQUEST =
+      Method.of("exchange.request", Role.NODE, PeerRequest.parser(), BytesValue.parser())
           .withTrafficClass(TrafficClass.PASS);
 
   /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
@@ -56,6 +64,7 @@ public final class ExchangeService {
     this.scheduler = scheduler;
     this.transport = transport;
     dispatcher.register(DELIVER, this::deliverChunk);
+    dispatcher.register(REQUEST, this::answerRequest);
     dispatcher.register(
         IS_MISSING,
         chunk ->
@@ -79,7 +88,12 @@ public final class ExchangeService {
     var chunks = new ChunkSender(scheduler, transport, mailbox);
     var exchange =
         new NetworkExchange(
-            scheduler, workers, new MessageSender(scheduler, workers, chunks), mailbox, codec);
+            scheduler,
+            transport,
+            workers,
+            new MessageSender(scheduler, workers, chunks),
+            mailbox,
+            codec);
     exchange.connectReceivers();
     exchange.scheduleSenderPings();
     return exchange;
@@ -88,6 +102,16 @@ public final class ExchangeService {
   private CompletableFuture<ExchangeAcknowledgement> deliverChunk(ExchangeChunk chunk) {
     getMailbox(chunk.getExchangeId()).addChunk(chunk);
     return CompletableFuture.completedFuture(ExchangeAcknowledgement.getDefaultInstance());
+  }
+
+  private CompletableFuture<BytesValue> answerRequest(PeerRequest request) {
+    return getMailbox(request.getExchangeId())
+        .getRequestServer()
+        .submitRequest(
+            request.getInterval(),
+            PeerRequests.Service.valueOf(request.getService()),
+            request.getData().toByteArray())
+        .thenApply(response -> BytesValue.of(UnsafeByteOperations.unsafeWrap(response)));
   }
 
   private Mailbox getMailbox(long exchangeId) {

@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.util.HashMap;
@@ -25,6 +26,7 @@ final class Mailbox {
   private final Scheduler scheduler;
   private final MemoryAccount memory;
   private final Runnable closeAction;
+  private final RequestServer requestServer;
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
   private int minimumTag;
   private boolean isOpened;
@@ -41,6 +43,11 @@ final class Mailbox {
     this.memory = memory;
     this.scheduler = scheduler;
     this.closeAction = closeAction;
+    requestServer = new RequestServer(scheduler, this::close);
+  }
+
+  RequestServer getRequestServer() {
+    return requestServer;
   }
 
   MemoryAccount getMemory() {
@@ -146,6 +153,7 @@ final class Mailbox {
     }
     closeReason = reason;
     messages.clear();
+    requestServer.close();
     memory.revoke(reason);
     if (awaitedFuture != null) {
       awaitedFuture.completeExceptionally(reason);

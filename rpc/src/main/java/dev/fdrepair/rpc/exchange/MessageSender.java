@@ -53,6 +53,10 @@ final class MessageSender {
     return new MessageSender(scheduler, otherWorkers, chunks);
   }
 
+  WorkerGroup getWorkers() {
+    return workers;
+  }
+
   void sendMessage(int receiverIndex, int tag, byte[] message) {
     if (reserveOneWayBytes(message.length)) {
       ChunkSender.Delivery delivery = createDelivery(receiverIndex, tag, message, 0);

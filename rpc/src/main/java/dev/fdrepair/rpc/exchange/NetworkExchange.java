@@ -6,8 +6,10 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.FanOut;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,6 +37,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private final PayloadCodec codec;
   private final RoundTimes roundTimes;
 
+  private final NetworkRequests requests;
   private WorkerGroup workers;
   private volatile MessageSender sender;
   private BundleRouter router;
@@ -45,6 +48,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   NetworkExchange(
       Scheduler scheduler,
+      Transport transport,
       WorkerGroup workers,
       MessageSender sender,
       Mailbox mailbox,
@@ -57,6 +61,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     this.mailbox = mailbox;
     this.router = new BundleRouter(workers, sender, mailbox);
     this.hubs = new HubRouter(workers, sender, mailbox, _ -> 0);
+    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, () -> this.sender);
   }
 
   @Override
@@ -67,6 +72,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   @Override
   public int getWorkerCount() {
     return workers.getWorkerCount();
+  }
+
+  @Override
+  public PeerRequests getRequests() {
+    return requests;
   }
 
   @Override
@@ -285,6 +295,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   private void finishRound(Route route, long sentBytes, HubRouter.Result result) {
+    mailbox.getRequestServer().finishInterval();
     sender.confirmMessagesBefore(roundTag);
     roundTag = getBundleTag() + router.getHopCount();
     mailbox.discardMessagesBefore(roundTag);

@@ -3,8 +3,12 @@ package dev.fdrepair.testkit.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -15,8 +19,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +46,57 @@ class LossyExchangeTest {
       simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
 
       assertThat(workers).isCompleted();
+    }
+  }
+
+  /** Worker 0 serves each interval later than a call's timeout, and calls nobody. */
+  @Test
+  void requestsAreAnsweredInTheirIntervalAlthoughMessagesAreLost() {
+    try (var simulation = new Simulation(7)) {
+      simulation.getNetwork().setLossRate(0.2);
+      List<Integer> nodeIds = List.of(0, 1, 2, 3);
+      CompletableFuture<?> workers =
+          Futures.collectResults(
+              nodeIds.stream()
+                  .map(id -> startWorker(simulation, nodeIds, id, LossyExchangeTest::checkRequests))
+                  .toList());
+
+      simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
+
+      assertThat(workers).isCompleted();
+    }
+  }
+
+  @Test
+  void failedHandlerFailsItsOwnWorker() {
+    try (var simulation = new Simulation(7)) {
+      var failure = new FdRepairException(ErrorCode.CORRUPT_DATA, "a damaged block");
+      CompletableFuture<?> server =
+          startWorker(
+              simulation,
+              List.of(0, 1),
+              0,
+              (exchange, _) -> {
+                exchange
+                    .getRequests()
+                    .serveRequests(
+                        Service.LOOKUPS,
+                        _ -> {
+                          throw failure;
+                        });
+                var _ = exchange.sumLongs(1);
+              });
+      var _ =
+          startWorker(
+              simulation,
+              List.of(0, 1),
+              1,
+              (exchange, _) ->
+                  exchange.getRequests().callWorkers(Service.LOOKUPS, Map.of(0, new byte[1])));
+
+      simulation.runUntil(server::isDone, Duration.ofSeconds(1));
+
+      assertThat(server.exceptionNow()).isSameAs(failure);
     }
   }
 
@@ -81,6 +139,14 @@ class LossyExchangeTest {
 
   private static CompletableFuture<Object> startWorker(
       Simulation simulation, List<Integer> nodeIds, int nodeId) {
+    return startWorker(simulation, nodeIds, nodeId, (exchange, _) -> checkRounds(exchange));
+  }
+
+  private static CompletableFuture<Object> startWorker(
+      Simulation simulation,
+      List<Integer> nodeIds,
+      int nodeId,
+      BiConsumer<Exchange, Scheduler> job) {
     SimulatedProcess process = simulation.startProcess(nodeId, simulation.createDisk());
     Exchange exchange =
         new ExchangeService(
@@ -92,7 +158,29 @@ class LossyExchangeTest {
             .openExchange(1, nodeIds, nodeId);
     return process
         .getScheduler()
-        .startTask("worker", Executors.callable(() -> checkRounds(exchange)));
+        .startTask(
+            "worker", Executors.callable(() -> job.accept(exchange, process.getScheduler())));
+  }
+
+  private static void checkRequests(Exchange exchange, Scheduler scheduler) {
+    int worker = exchange.getWorkerIndex();
+    for (int interval = 0; interval < 5; interval++) {
+      byte[] suffix = {(byte) worker, (byte) interval};
+      scheduler.sleep(Duration.ofSeconds(worker == 0 ? 5 : 0));
+      exchange
+          .getRequests()
+          .serveRequests(Service.LOOKUPS, request -> Bytes.concat(request, suffix));
+      Map<Integer, byte[]> requests = new TreeMap<>();
+      for (int peer = 0; worker > 0 && peer < exchange.getWorkerCount(); peer++) {
+        requests.put(peer, new byte[2000 + peer]);
+      }
+      Map<Integer, byte[]> responses =
+          exchange.getRequests().callWorkers(Service.LOOKUPS, requests);
+      assertThat(responses.keySet()).isEqualTo(requests.keySet());
+      responses.forEach((peer, response) ->
+          assertThat(response).hasSize(2002 + peer).endsWith(peer.byteValue(), suffix[1]));
+      assertThat(exchange.sumLongs(1)).containsExactly(exchange.getWorkerCount());
+    }
   }
 
   private static void checkRounds(Exchange exchange) {

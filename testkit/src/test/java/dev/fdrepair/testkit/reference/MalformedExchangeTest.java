@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.WorkerContext;
@@ -107,6 +108,11 @@ class MalformedExchangeTest {
     @Override
     public int getWorkerCount() {
       return delegate.getWorkerCount();
+    }
+
+    @Override
+    public PeerRequests getRequests() {
+      return delegate.getRequests();
     }
 
     @Override

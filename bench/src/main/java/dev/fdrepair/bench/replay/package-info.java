@@ -1,2 +1,0 @@
-/** A prototype of recovery by replay. */
-package dev.fdrepair.bench.replay;
