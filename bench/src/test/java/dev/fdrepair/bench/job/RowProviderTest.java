@@ -19,7 +19,7 @@ class RowProviderTest {
 
     assertThat(new GeneratedRowProvider().openShard(arguments, 0, 1).getColumnNames())
         .startsWith("id");
-    arguments.putAll(Map.of("feed", "0", "feeds", "1"));
+    arguments.putAll(Map.of("feed", "0", "feeds", "1", "nights", "1"));
     assertThat(new FeedRowProvider().openPart(arguments, 0, 1).getColumnNames()).startsWith("id");
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(50 << 20);
