@@ -51,7 +51,7 @@ class PassCoordinationTest {
   @Test
   void passReportsItsStatisticsAndWaitsForNoTimer() {
     fixture.loadDirtyTable(GROUP_COUNT);
-    fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "edited"));
+    fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "60601"));
     long startNanos = fixture.simulation.getNanoTime();
 
     Pass pass = passes.repairTable(TABLE, DEFAULTS);
