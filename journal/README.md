@@ -356,7 +356,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`run` did not mention a reference that matches no row](bugs/run-ignores-unmatched-reference.md)
 - [`run` overwrote its reference file](bugs/run-overwrites-reference.md)
 - [`prefer latest` cleared a real id that resembles a default](bugs/sample-misses-similar-histories.md)
-- [A full pass aborts on a small heap with many cores (open)](bugs/screen-on-many-cores-aborts.md)
+- [A full pass aborts on a small heap with many cores](bugs/screen-on-many-cores-aborts.md)
 - [Empty replacements elected a second controller](bugs/second-controller.md)
 - [A group stays unavailable after a second fault (open)](bugs/second-fault-blocks-group.md)
 - [A SELECT with a pending write saw half of an atomic write](bugs/select-sees-half-a-write.md)

@@ -7,4 +7,9 @@ With four cores, a table of that size commits.
 
 **Cause.** The heap dump has 55 MB of records, and at least 18 MB in `RecordSorter`s, of which `IndexRounds` has one per core.
 
-No fix has been tried, and there is no test.
+**Fix.** Every parallel step has some buffer per task, so `Scheduler.getParallelism` allows one task for each 32 MiB of the heap. The same
+table then committed in three of three passes, after aborting in three of three.
+
+**A second abort on such nodes.** With 30% dirty rows, a batch of searches took half of what the budget had left, and with it the heap that
+spilling arrays leave for classes and the sample. 85 to 95 MiB were live, against a limit of 97. Batches now leave the same headroom, and 1.06 million
+rows on three nodes finish in 67 s.

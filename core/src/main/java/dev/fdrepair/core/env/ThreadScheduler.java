@@ -27,6 +27,9 @@ final class ThreadScheduler implements Scheduler {
 
   private static final Duration THREAD_RETRY_DELAY = Duration.ofMillis(200);
 
+  /** Each parallel task has buffers of a few MiB that no budget can spill. */
+  private static final long HEAP_BYTES_PER_TASK = 32 << 20;
+
   private final ScheduledThreadPoolExecutor timerExecutor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
@@ -107,7 +110,12 @@ final class ThreadScheduler implements Scheduler {
 
   @Override
   public int getParallelism() {
-    return Runtime.getRuntime().availableProcessors();
+    Runtime runtime = Runtime.getRuntime();
+    return computeParallelism(runtime.availableProcessors(), runtime.maxMemory());
+  }
+
+  static int computeParallelism(int coreCount, long heapBytes) {
+    return Math.clamp(Math.ceilDiv(heapBytes, HEAP_BYTES_PER_TASK), 1, coreCount);
   }
 
   @Override

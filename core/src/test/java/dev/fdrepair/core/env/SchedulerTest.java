@@ -20,6 +20,13 @@ final class SchedulerTest {
   private final Queue<Integer> completedIndexes = new ConcurrentLinkedQueue<>();
 
   @Test
+  void smallHeapLimitsTheParallelism() {
+    assertThat(ThreadScheduler.computeParallelism(32, 125L << 20)).isEqualTo(4);
+    assertThat(ThreadScheduler.computeParallelism(32, 1L << 30)).isEqualTo(32);
+    assertThat(ThreadScheduler.computeParallelism(2, 1L << 30)).isEqualTo(2);
+  }
+
+  @Test
   void stepRunsOnTheCallerAndEachActionOnce() {
     Queue<Thread> stepThreads = new ConcurrentLinkedQueue<>();
 

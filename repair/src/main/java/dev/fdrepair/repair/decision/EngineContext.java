@@ -54,7 +54,7 @@ record EngineContext(
    * Returns the heap for the next batch. It varies with the load, so no result may depend on it.
    */
   long getBatchBytes() {
-    return Math.max(1, Math.min(memoryBudgetBytes, memory.getAvailableBytes() / 2));
+    return Math.max(1, Math.min(memoryBudgetBytes, slabs.getFreeBytes() / 2));
   }
 
   /** Calls {@code action} for each index below {@code count}, on all cores. */

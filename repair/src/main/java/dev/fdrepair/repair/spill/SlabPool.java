@@ -78,12 +78,16 @@ public final class SlabPool {
 
   /** Reserves heap for an array that the caller can do without or can spill. */
   public synchronized boolean tryReserveBytes(long byteCount) {
-    long shareBytes = memory.getLimitBytes() / HEADROOM_DIVISOR;
-    long headroomBytes =
-        Math.min(shareBytes, MAX_FIXED_HEADROOM_BYTES) + (overdraftBytes > 0 ? 0 : shareBytes);
+    long headroomBytes = overdraftBytes > 0 ? 0 : memory.getLimitBytes() / HEADROOM_DIVISOR;
     return byteCount - overdraftBytes <= budgetBytes - memory.getReservedBytes()
-        && memory.getAvailableBytes() - byteCount >= headroomBytes
+        && getFreeBytes() - byteCount >= headroomBytes
         && memory.tryReserveBytes(byteCount);
+  }
+
+  /** Returns what the job can still reserve, less the heap of what no pool reserves. */
+  public long getFreeBytes() {
+    return memory.getAvailableBytes()
+        - Math.min(memory.getLimitBytes() / HEADROOM_DIVISOR, MAX_FIXED_HEADROOM_BYTES);
   }
 
   /**
