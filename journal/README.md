@@ -6,6 +6,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 
 ## Design
 
+- [Literal quotes and repeated headers in CSV](design/ambiguous-csv.md)
 - [Broken links between live nodes](design/broken-links.md)
 - [Bulk load and export](design/bulk-load.md)
 - [Giant classes under policy `merge`](design/cascades.md)
@@ -56,6 +57,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Replicas that return with an old or empty disk](design/stale-disks.md)
 - [Storage: a stack of immutable layers](design/storage-layers.md)
 - [Finding the superseded rewrites](design/superseded-flags.md)
+- [Tombstones for conditional loads](design/tombstones.md)
 - [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
 - [Versions of messages and files](design/versions.md)
 - [Slow and lost machines](design/work-balancing.md)
@@ -122,6 +124,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Concurrent scans after upserts, and concurrent undos, ended nodes](bugs/concurrent-merges-exhaust-heap.md)
 - [A conditional write ended its replicas at every replay](bugs/conditional-write-crash-loop.md)
 - [A writer could hide a violation from every pass](bugs/constructed-collision-hides-violation.md)
+- [A pass's copies outvoted their own source](bugs/copies-outvote-their-source.md)
 - [COPY FROM in a transaction reverted a committed pass](bugs/copy-commits-over-newer-version.md)
 - [A restored copy wrote into its original through an empty replacement](bugs/copy-joins-empty-replacement.md)
 - [An idle SQL connection retained its largest CopyData message](bugs/copy-retains-native-memory.md)
@@ -184,6 +187,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Loads left out files silently or for a false reason](bugs/files-left-out.md)
 - [Rows with filled dependents made a default key an accepted one](bugs/filled-rows-count-as-accepted.md)
 - [Some float parameters had another text than in PostgreSQL](bugs/float-parameter-text.md)
+- [Uncommon shapes, unlisted markers and corrupted copies](bugs/form-of-a-value.md)
 - [A former process whose address another machine has taken does not exit (open)](bugs/former-process-at-same-address.md)
 - [A former process at its replacement's address created a fence that lost writes](bugs/former-process-creates-fence.md)
 - [The report of a replaced node's former process let one lost disk lose writes](bugs/former-process-loses-writes.md)
@@ -219,7 +223,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One group with long values in many columns ended nodes](bugs/large-group-summary-ends-nodes.md)
 - [A leader's missing file blocked a follower](bugs/leader-misses-file.md)
 - [A leader with a nearly full disk kept leading](bugs/leader-with-full-disk.md)
-- [Two literal quotes can merge the rows between them (partly open)](bugs/literal-quotes-in-csv.md)
+- [Two literal quotes can merge the rows between them](bugs/literal-quotes-in-csv.md)
 - [A repeated load attempt read a changed input for some shards](bugs/load-attempt-rereads-changed-input.md)
 - [A load committed a mix of two versions of a file](bugs/load-mixes-file-versions.md)
 - [A load of over an hour lost its first segments](bugs/load-outlives-file-lease.md)
@@ -227,7 +231,6 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`cluster start` sometimes reported a log record instead of a node's error](bugs/log-record-hides-exit-reason.md)
 - [`log` wrote cells that are not UTF-8 without a message](bugs/log-writes-invalid-utf8.md)
 - [A pass on many long cells aborted on memory, or ended nodes](bugs/long-cells-abort-pass.md)
-- [A shared key overwrote addresses, and a chain of correct keys was erased](bugs/shared-key-and-erased-chains.md)
 - [A row with typos along a chain of rules was erased](bugs/long-chain-erases-row.md)
 - [One history of over 24 prices among short ones aborted a pass](bugs/long-history-among-short-ones-aborts.md)
 - [Long merges or undos could stop the writes to other tables](bugs/long-merges-starve-compactions.md)
@@ -275,13 +278,13 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [With one node down, staging long values ended a second node](bugs/parallel-staging-ends-node.md)
 - [An output behind `absent/..` overwrites an input](bugs/parent-segment-overwrites-input.md)
 - [`run` reordered categories, and merged parts with conflicting Arrow types](bugs/parquet-categories.md)
-- [A Parquet file with an Arrow `decimal32` or `decimal64` column is refused (open)](bugs/parquet-decimal64-refused.md)
+- [A Parquet file with an Arrow `decimal32` or `decimal64` column is refused](bugs/parquet-decimal64-refused.md)
 - [Merging Parquet parts changed floats, and dropped types](bugs/parquet-merge-changes-values.md)
 - [Equal values in two Parquet parts had different texts](bugs/parquet-parts-equal-values.md)
-- [`run` writes a fraction into a `timestamp[s]` column (open)](bugs/parquet-seconds-truncated.md)
+- [`run` writes a fraction into a `timestamp[s]` column](bugs/parquet-seconds-truncated.md)
 - [`export --on-nodes` of long cells to Parquet ended nodes](bugs/parquet-statistics-exhaust-heap.md)
-- [Equal structs are violations if Parquet parts order their fields differently (open)](bugs/parquet-struct-field-order.md)
-- [`run` replaces a Parquet part's time zone with UTC (open)](bugs/parquet-time-zone-lost.md)
+- [Equal structs are violations if Parquet parts order their fields differently](bugs/parquet-struct-field-order.md)
+- [`run` replaces a Parquet part's time zone with UTC](bugs/parquet-time-zone-lost.md)
 - [`run` wrote values that overflow their Parquet column, or rounded them](bugs/parquet-value-overflow.md)
 - [Loading one Hive partition omitted its column](bugs/partition-directory-loses-column.md)
 - [Deleting passes removed the metric of the last repair](bugs/pass-age-metric-disappears.md)
@@ -325,6 +328,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`reject` misjudged whether a determinant had changed](bugs/reject-misjudges-determinant.md)
 - [`reject` missed two changes of a determinant after a repeated load](bugs/reject-misses-change-after-repeated-load.md)
 - [After an upgrade, `reject` missed a later rewrite of a determinant](bugs/reject-misses-legacy-rewrite.md)
+- [`reject` guessed at histories of 06095eaa, and the catalog listed a released snapshot](bugs/reject-on-legacy-history.md)
 - [`reject` restored half a decision](bugs/reject-restores-half-a-decision.md)
 - [`reject` reverted a write of the repaired value](bugs/reject-reverts-confirming-write.md)
 - [`reject` skipped the fill of a NULL that was undone and repeated](bugs/reject-skips-repeated-null-fill.md)
@@ -359,13 +363,16 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A full pass aborts on a small heap with many cores](bugs/screen-on-many-cores-aborts.md)
 - [Empty replacements elected a second controller](bugs/second-controller.md)
 - [A group stays unavailable after a second fault (open)](bugs/second-fault-blocks-group.md)
+- [A second `reject` missed a determinant that was written during the first](bugs/second-reject-misses-concurrent-write.md)
 - [A SELECT with a pending write saw half of an atomic write](bugs/select-sees-half-a-write.md)
 - [Idle SQL connections ended their node](bugs/session-table-cache.md)
+- [A shared key overwrote addresses, and a chain of correct keys was erased](bugs/shared-key-and-erased-chains.md)
 - [Valid short LSNs were refused](bugs/short-lsn-refused.md)
 - [SIGTERM to one node aborted running passes](bugs/sigterm-aborts-pass.md)
 - [An upsert of one row kept a scan from resuming](bugs/single-row-upsert-fails-scan.md)
 - [A follower with a full disk could not fetch the snapshot that would free it](bugs/snapshot-does-not-fit.md)
 - [A feed that a spreadsheet had saved duplicated every row](bugs/spreadsheet-keys-duplicate-rows.md)
+- [Four wrong answers through SQL](bugs/sql-wrong-answers.md)
 - [A fence that outlived a run with `--trust-disk` lost writes](bugs/stale-fence-after-trust-disk.md)
 - [The first statement after a table was created again failed](bugs/stale-schema-after-replacement.md)
 - [A witness that was unreachable in an earlier outage delayed the next fence](bugs/stale-unreachable-witness.md)

@@ -14,3 +14,16 @@ conflicts and rewrites nothing.
 **Cost.** That vote, and a full pass after these conflicts, as after all withheld ones.
 
 **Test.** `WithheldConflictTest`.
+
+## The remaining conflicts
+
+That fix listed cases, and a random test against a full scan of the repaired table failed on its first seed.
+
+| Omitted | Cause |
+|---|---|
+| Every conflict, if the votes ended at their limit or stalled | The list was that of the last vote, which preceded its own rewrites |
+| A row's second conflict | A withheld repair stood for all of the row's groups |
+| A group without a verdict, or whose unread majority lost | No selected row had a conflicting value |
+
+Now there is one rule: the list comes from a vote that changed nothing, and that vote lists every violated group and column of each row.
+A consistent table lists nothing. 10,000 random tables with two passes each agree with the scan.

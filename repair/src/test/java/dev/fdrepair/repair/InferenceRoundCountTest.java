@@ -15,12 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every round waits for the slowest worker, so no small reduction may take one of its own. */
 class InferenceRoundCountTest {
   /**
-   * The sample, the errors and the empty lookups of both phases take one round each, and the counts
-   * before and after the vote two each. The support and the votes take one each if they are
-   * gathered, and otherwise two.
+   * The sample, the errors, the empty retraction check and the empty lookups of both phases take
+   * one round each, and the counts before and after the vote two each. The support and the votes
+   * take one each if they are gathered, and otherwise two.
    */
   @ParameterizedTest
-  @CsvSource({"5, 10", "5000, 12"})
+  @CsvSource({"5, 11", "5000, 13"})
   void oneVoteTakesFewRounds(int tieCount, int expectedRoundCount) {
     var table =
         new TextTable("k v", "k -> v")

@@ -182,8 +182,18 @@ public final class VersionedTable {
 
   @CanIgnoreReturnValue
   List<Decision> runPass(RepairOptions options) {
-    List<Decision> decisions = new ArrayList<>();
+    return commitResults(runJob(context -> RepairPass.runFullPass(context, options)));
+  }
+
+  /** Runs and commits a pass, and returns only the decisions that it withheld. */
+  List<Decision> listWithheldDecisions(RepairOptions options) {
     List<RepairResult> results = runJob(context -> RepairPass.runFullPass(context, options));
+    var _ = commitResults(results);
+    return results.stream().flatMap(result -> result.withheldDecisions().stream()).toList();
+  }
+
+  private List<Decision> commitResults(List<RepairResult> results) {
+    List<Decision> decisions = new ArrayList<>();
     for (int worker = 0; worker < WORKER_COUNT; worker++) {
       decisions.addAll(results.get(worker).withheldDecisions());
       for (Rewrite rewrite : results.get(worker).rewritesByBatch().getFirst()) {

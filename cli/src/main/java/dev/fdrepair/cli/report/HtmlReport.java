@@ -88,11 +88,16 @@ public final class HtmlReport {
     model.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
     model.put("totals", createTotals());
     if (statistics.getRewritesBySourceCount() > 0) {
+      String column = statistics.getSourceColumn();
       model.put(
-          "sourceChart",
-          Chart.of(
-              "Errors by " + statistics.getSourceColumn(),
-              createBars(statistics.getRewritesBySourceList())));
+          "sourceCharts",
+          List.of(
+              Chart.of(
+                  "Overwritten cells by " + column,
+                  createBars(statistics.getRewritesBySourceList())),
+              Chart.of(
+                  "Values that one " + column + " alone spread to other rows",
+                  createBars(statistics.getRewritesByOriginList()))));
     }
     model.put("charts", createCharts());
     model.put("hasRewrites", statistics.getRewrites() > 0);

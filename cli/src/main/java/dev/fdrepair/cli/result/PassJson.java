@@ -71,6 +71,7 @@ public final class PassJson {
     json.put("rewrites_by_reason", toMap(statistics.getRewritesByReasonList()));
     json.put("source_column", Strings.emptyToNull(statistics.getSourceColumn()));
     json.put("rewrites_by_source", toMap(statistics.getRewritesBySourceList()));
+    json.put("rewrites_by_origin", toMap(statistics.getRewritesByOriginList()));
     json.put("rewrites_superseded", counts.rewritesSuperseded());
     json.put("cells_nulled", statistics.getCellsNulled());
     json.put("client_edits_rewritten", statistics.getClientEditsRewritten());

@@ -21,9 +21,10 @@ public final class RewriteCounts {
   private static final List<FieldDescriptor> NAMED_COUNT_FIELDS =
       findFields(
           PassStatistics.REWRITES_BY_RULE_FIELD_NUMBER,
-              PassStatistics.REWRITES_BY_COLUMN_FIELD_NUMBER,
+          PassStatistics.REWRITES_BY_COLUMN_FIELD_NUMBER,
           PassStatistics.REWRITES_BY_REASON_FIELD_NUMBER,
-              PassStatistics.REWRITES_BY_SOURCE_FIELD_NUMBER);
+          PassStatistics.REWRITES_BY_SOURCE_FIELD_NUMBER,
+          PassStatistics.REWRITES_BY_ORIGIN_FIELD_NUMBER);
 
   private RewriteCounts() {}
 

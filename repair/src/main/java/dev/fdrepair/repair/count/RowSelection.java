@@ -11,7 +11,9 @@ public enum RowSelection {
   /** Every row if {@link GroupSummary#hasDispersedColumn} holds, and else the dissenting rows. */
   DISSENTING_OR_DISPERSED,
   /** Every row of the group. */
-  ALL;
+  ALL,
+  /** Only the rows of the complete groups. The result counts no other group. */
+  NAMED_GROUPS;
 
   /** Whether the rows that do not dissent are selected too in the group with this summary. */
   public boolean selectsAllRows(GroupSummary summary) {

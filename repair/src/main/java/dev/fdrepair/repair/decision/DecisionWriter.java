@@ -17,6 +17,7 @@ import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.Sources;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
@@ -25,14 +26,17 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the repairs that rows have chosen into rewrites with their decisions. The pass task owns
  * it.
  */
 record DecisionWriter(
-    RuleIndex rules, RewriteStates rewrites, HarmModel harms, TableSample sample) {
+    RuleIndex rules, RewriteStates rewrites, HarmModel harms, TableSample sample, Sources sources) {
   /**
    * The true value of a detached cell is seldom NULL, so a detach is at best the least harmful
    * choice.
@@ -91,9 +95,21 @@ record DecisionWriter(
                   writesDetachedNull(repair) ? RewriteReason.DETACH : repair.reason(),
                   explainRepair(repair, rule, decision),
                   decision,
-                  Recency.toEditTime(repair.time()))));
+                  Recency.toEditTime(repair.time()),
+                  findOrigin(choice.row(), repair))));
     }
     return rules.getTable().encodeRewrites(row, cells, isSingleRow(choice.plan()));
+  }
+
+  /** The sources of a majority that was only counted are unknown. */
+  private @Nullable Value findOrigin(DisputedRow row, CellRepair repair) {
+    long mask = repair.getNewSupport().sourceMask();
+    return repair.reason() == RewriteReason.VOTE
+            && !writesDetachedNull(repair)
+            && Long.bitCount(mask) == 1
+            && mask != row.getSourceMask()
+        ? sources.values().get(Long.numberOfTrailingZeros(mask))
+        : null;
   }
 
   /** A NULL spreads through one group, and further only where no row can leave. */
@@ -152,27 +168,39 @@ record DecisionWriter(
   }
 
   /**
-   * Returns a decision for each conflict that {@code row} has under an approximate rule. Its
-   * confidence is the prevailing value's share of the group.
+   * Returns the decisions for all conflicts that {@code row} has under approximate rules, one
+   * element per cell. The cause of {@code choice} gets the decision of that repair. The confidence
+   * of any other is the prevailing value's share of the group.
    */
-  List<Decision> listWithheldDecisions(DisputedRow row) {
+  List<Decision> listWithheldDecisions(DisputedRow row, RowEvaluation.@Nullable Choice choice) {
     List<Decision> decisions = new ArrayList<>();
     for (Dispute dispute : row.getDisputes()) {
       Rule rule = dispute.getRule();
+      if (!rule.isApproximate()) {
+        continue;
+      }
+      if (choice != null && choice.plan().getCause().dispute() == dispute) {
+        decisions.addAll(
+            Collections.nCopies(choice.plan().repairs().size(), createDecision(choice)));
+        continue;
+      }
+      Group group = dispute.getGroup();
       int column = dispute.getColumn();
-      Value value = row.getValue(column);
-      Dispute.Side rival = rule.isApproximate() ? dispute.findPrevailingSide(value) : null;
-      if (rival != null) {
-        List<Value> key = dispute.getGroup().getKey().values();
-        float confidence =
-            (float) dispute.getGroup().countRows(column, rival.value())
-                / dispute.getGroup().countCells(column);
+      Value newValue = dispute.getPrevailingValue();
+      // The rows of an unread majority are not selected, so a row that beats them lists them.
+      Value value =
+          dispute.hasUnreadMajority() && Objects.equals(row.getValue(column), newValue)
+              ? group.getPluralityValue(column)
+              : row.getValue(column);
+      if (!Objects.equals(value, newValue)) {
+        List<Value> key = group.getKey().values();
+        float confidence = (float) group.countRows(column, newValue) / group.countCells(column);
         decisions.add(
             new Decision(
-                ClassIds.forRow(ClassIds.forGroup(rule, key, value), column, rival.value()),
+                ClassIds.forRow(ClassIds.forGroup(rule, key, value), column, newValue),
                 rule.index(),
                 key,
-                List.of(new Decision.ColumnValue(column, rival.value())),
+                List.of(new Decision.ColumnValue(column, newValue)),
                 List.of(new Decision.ColumnValue(column, value)),
                 confidence,
                 1 - confidence,

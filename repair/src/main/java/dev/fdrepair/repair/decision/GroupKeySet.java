@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.spill.SlabPool;
@@ -35,7 +36,9 @@ final class GroupKeySet implements AutoCloseable {
     indexesByHash = new SpillableIntMap(pool);
   }
 
-  void addKey(GroupKey key) {
+  /** Returns the index of {@code key} in {@link #getKeys}. */
+  @CanIgnoreReturnValue
+  int addKey(GroupKey key) {
     int groupingIndex = indexesByGrouping.computeIfAbsent(key.grouping(), _ -> groupings.size());
     if (groupingIndex == groupings.size()) {
       groupings.add(key.grouping());
@@ -47,9 +50,11 @@ final class GroupKeySet implements AutoCloseable {
     int hash = (int) encoded.hashBytes() & Integer.MAX_VALUE;
     int index = indexesByHash.get(hash);
     if (index == SpillableIntMap.ABSENT || !keys.getString(index).hasSameBytes(encoded)) {
-      var _ = indexesByHash.put(hash, keys.getSize());
+      index = keys.getSize();
+      var _ = indexesByHash.put(hash, index);
       keys.addString(encoded);
     }
+    return index;
   }
 
   /** Returns a list that decodes a key on each read. */

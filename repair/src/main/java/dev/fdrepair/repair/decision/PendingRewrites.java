@@ -22,7 +22,11 @@ final class PendingRewrites implements AutoCloseable {
 
   /** Adds a result of {@link WorkingTable#encodeRewrites}. */
   void addRow(byte[] encodedRewrites) {
-    rows.addString(ByteSlice.of(encodedRewrites));
+    addRow(ByteSlice.of(encodedRewrites));
+  }
+
+  void addRow(ByteSlice encodedRewrites) {
+    rows.addString(encodedRewrites);
   }
 
   void applyRewrites() {

@@ -7,6 +7,7 @@ import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
@@ -45,12 +46,16 @@ record UnambiguousRepairPhase(
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Outcome(
-      byte @Nullable [] rewrites, long[] errorCounters, List<GroupKey> groupsToLoad) {}
+      byte @Nullable [] rewrites,
+      long[] errorCounters,
+      List<GroupKey> groupsToLoad,
+      List<RetractionCheck.Majority> uncheckedMajorities) {}
 
   /** Makes the rewrites. Collective. */
   Result repairRows() {
     try (MemoryAccount memory = context.memory().openChild();
-        var pending = new PendingRewrites(context)) {
+        var pending = new PendingRewrites(context);
+        var retractions = new RetractionCheck(context)) {
       BatchPlan plan =
           BatchPlan.planBatches(
               context,
@@ -69,13 +74,16 @@ record UnambiguousRepairPhase(
           if (outcome != null) {
             outcome.groupsToLoad.forEach(result.groupsToLoad::addKey);
             result.errorCounts.incrementCounters(outcome.errorCounters);
-            if (outcome.rewrites != null) {
+            if (outcome.rewrites != null && outcome.uncheckedMajorities.isEmpty()) {
               pending.addRow(outcome.rewrites);
+            } else if (outcome.rewrites != null) {
+              retractions.addRow(outcome.rewrites, outcome.uncheckedMajorities);
             }
           }
         }
       }
       memory.resizeTo(0);
+      retractions.releaseRewrites(pending, result.groupsToLoad);
       pending.applyRewrites();
       return result;
     }
@@ -144,7 +152,12 @@ record UnambiguousRepairPhase(
     List<GroupKey> groupsToLoad = new ArrayList<>(0);
     RowEvaluation.Choice choice = evaluation.findUnambiguousChoice(groupsToLoad::add);
     if (choice == null || !new MinorityRow(context, cells, position).leavesTiedGroups(choice)) {
-      return new Outcome(null, LongArrays.EMPTY_ARRAY, groupsToLoad);
+      for (Conflict conflict : evaluation.getConflicts()) {
+        if (RetractionCheck.mayBeRetracted(evaluation.getRow().getTimeline(), conflict)) {
+          groupsToLoad.add(conflict.group().getKey());
+        }
+      }
+      return new Outcome(null, LongArrays.EMPTY_ARRAY, groupsToLoad, List.of());
     }
     List<CellRepair> repairs = choice.plan().repairs();
     int[] columns = new int[repairs.size()];
@@ -156,7 +169,8 @@ record UnambiguousRepairPhase(
     return new Outcome(
         writer.encodeRewrites(choice),
         ErrorCounts.listCounters(columns, oldValues, choice.row().getSourceMask()),
-        List.of());
+        List.of(),
+        RetractionCheck.listMajorities(choice));
   }
 
   private int findStartPosition(BatchPlan plan, int batch) {

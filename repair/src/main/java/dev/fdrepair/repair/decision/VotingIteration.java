@@ -3,14 +3,12 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.table.DecisionList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -340,12 +338,9 @@ final class VotingIteration implements AutoCloseable {
       RowEvaluation.Choice choice = evaluation.getChoice();
       RowEvaluation.Choice withheld =
           choice == null || appliesRepairs ? evaluation.getWithheldChoice() : choice;
-      if (withheld != null && context.rules().getRule(withheld.plan().getCause()).isApproximate()) {
-        Decision decision = writer.createDecision(withheld);
+      if (choice == null || !appliesRepairs) {
         result.withheldDecisions.addAll(
-            Collections.nCopies(withheld.plan().repairs().size(), decision));
-      } else if (choice == null || !appliesRepairs) {
-        result.withheldDecisions.addAll(writer.listWithheldDecisions(evaluation.getRow()));
+            writer.listWithheldDecisions(evaluation.getRow(), withheld));
       } else {
         writer.recordStates(choice, iteration);
         pending.addRow(Objects.requireNonNull(rewrites.get(index)));

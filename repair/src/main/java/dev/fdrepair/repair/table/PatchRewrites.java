@@ -2,6 +2,7 @@ package dev.fdrepair.repair.table;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of a {@link WorkingTable} that differ from the snapshot, indexed by batch, row and
@@ -33,6 +35,7 @@ public final class PatchRewrites {
    *
    * @param row the working table's index
    * @param isConfirmedFill whether a confirmed decision replaces a NULL
+   * @param origin see {@link RewriteCause#origin}
    */
   public record Header(
       int row,
@@ -42,7 +45,8 @@ public final class PatchRewrites {
       boolean setsNull,
       boolean isConfirmedFill,
       boolean spreadsEdit,
-      boolean overrulesEdit) {}
+      boolean overrulesEdit,
+      @Nullable Value origin) {}
 
   private PatchRewrites(Snapshot snapshot, ChangeLog log) {
     this.snapshot = snapshot;
@@ -94,7 +98,8 @@ public final class PatchRewrites {
         log.setsNull(change),
         kind.isConfirmed() && log.isSnapshotNull(change),
         kind.spreadsEdit(),
-        overrulesEdit(index));
+        overrulesEdit(index),
+        kind.origin());
   }
 
   public EncodedDecision getDecision(int index) {

@@ -31,7 +31,8 @@ final class RewriteCodec {
       String phrase,
       List<Integer> ruleIndexes,
       boolean isConfirmed,
-      boolean spreadsEdit) {}
+      boolean spreadsEdit,
+      @Nullable Value origin) {}
 
   private final Map<Kind, Integer> indexesByKind = new ConcurrentHashMap<>();
   private final List<Kind> kinds = new CopyOnWriteArrayList<>();
@@ -45,7 +46,8 @@ final class RewriteCodec {
             explanation.decision(),
             explanation.ruleIndexes(),
             cause.decision().isConfirmed(),
-            cause.spreadEditTime() != 0);
+            cause.spreadEditTime() != 0,
+            cause.origin());
     Integer kindIndex = indexesByKind.get(kind);
     writer.writeVarint(kindIndex != null ? kindIndex : addKind(kind));
     writer.writeFixedLong(cause.classId());
@@ -72,7 +74,7 @@ final class RewriteCodec {
     var explanation =
         new Explanation(kind.phrase, kind.ruleIndexes, cellCount, Arrays.asList(topValues));
     return new RewriteCause(
-        classId, kind.ruleIndex, kind.reason, explanation, decision, spreadEditTime);
+        classId, kind.ruleIndex, kind.reason, explanation, decision, spreadEditTime, kind.origin);
   }
 
   static int readKindIndex(ByteSlice cause) {

@@ -91,7 +91,13 @@ final class RandomCountScenario {
   private void recordRandomStep() {
     switch (random.nextInt(5)) {
       case 0 ->
-          comparison.findViolations(drawColumns(6), drawElement(List.of(RowSelection.values())));
+          comparison.findViolations(
+              drawColumns(6),
+              drawElement(
+                  List.of(
+                      RowSelection.DISSENTING,
+                      RowSelection.DISSENTING_OR_DISPERSED,
+                      RowSelection.ALL)));
       case 1 -> {
         List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
         comparison.lookUpGroups(drawList(40, () -> drawKey(drawElement(groupings))));

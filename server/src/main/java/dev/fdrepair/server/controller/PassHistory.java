@@ -209,6 +209,7 @@ public record PassHistory(TableRecord table) {
         .clearRewritesByRule()
         .clearRewritesByColumn()
         .clearRewritesBySource()
+        .clearRewritesByOrigin()
         .clearSuspectedFalseRules()
         .clearPhases()
         .clearSuggestions();

@@ -37,6 +37,8 @@ record PassRecordLimits(int maxCountListBytes, int maxMessageListLength) {
         .addAllRewritesByColumn(limitCounts(statistics.getRewritesByColumnList()))
         .clearRewritesBySource()
         .addAllRewritesBySource(limitCounts(statistics.getRewritesBySourceList()))
+        .clearRewritesByOrigin()
+        .addAllRewritesByOrigin(limitCounts(statistics.getRewritesByOriginList()))
         .clearSuggestions()
         .addAllSuggestions(
             takePrefix(statistics.getSuggestionsList(), String::length, maxMessageListLength))

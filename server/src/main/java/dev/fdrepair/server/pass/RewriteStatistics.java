@@ -1,6 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.client.admin.RewriteCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
@@ -41,6 +42,7 @@ final class RewriteStatistics {
   private final long[] countsByColumn;
   private final Multiset<RewriteReason> countsByReason = EnumMultiset.create(RewriteReason.class);
   private final Map<String, Long> countsBySource = new HashMap<>();
+  private final Multiset<Value> countsByOrigin = HashMultiset.create();
   private long decisionCount;
   private long uncertainCount;
   private long tieCount;
@@ -65,6 +67,9 @@ final class RewriteStatistics {
     for (int index = 0; index < rewrites.getCount(); index++) {
       PatchRewrites.Header rewrite = rewrites.getHeader(index);
       countRewrite(rewrite.ruleIndex(), rewrite.column(), rewrite.reason());
+      if (rewrite.origin() != null) {
+        countsByOrigin.add(rewrite.origin());
+      }
     }
     for (int batch = 0; batch < context.batches().size(); batch++) {
       if (result.sourceColumn().isPresent()
@@ -102,11 +107,7 @@ final class RewriteStatistics {
   }
 
   void countSource(@Nullable Value source, long rewriteCount) {
-    countsBySource.merge(
-        Abbreviations.abbreviateText(
-            Objects.toString(source, "NULL"), Abbreviations.MAX_LABEL_LENGTH),
-        rewriteCount,
-        Long::sum);
+    countsBySource.merge(formatSource(source), rewriteCount, Long::sum);
   }
 
   void countDecision(DecisionRecord decision) {
@@ -138,6 +139,9 @@ final class RewriteStatistics {
     Map<String, Long> countsByLabel = new HashMap<>();
     countsByReason.forEachEntry(
         (reason, count) -> countsByLabel.put(reason.getLabel(), (long) count));
+    Map<String, Long> countsByOriginLabel = new HashMap<>();
+    countsByOrigin.forEachEntry((origin, count) ->
+        countsByOriginLabel.merge(formatSource(origin), (long) count, Long::sum));
     return PassStatistics.newBuilder()
         .setRewrites(Arrays.stream(countsByColumn).sum())
         .setCellsNulled(nulledCount)
@@ -150,7 +154,13 @@ final class RewriteStatistics {
         .addAllRewritesByRule(nameCounts(countsByRule, rule -> rules.get(rule).text()))
         .addAllRewritesByColumn(nameCounts(countsByColumn, schema::getColumnName))
         .addAllRewritesByReason(RewriteCounts.sortCounts(countsByLabel))
-        .addAllRewritesBySource(RewriteCounts.sortCounts(countsBySource));
+        .addAllRewritesBySource(RewriteCounts.sortCounts(countsBySource))
+        .addAllRewritesByOrigin(RewriteCounts.sortCounts(countsByOriginLabel));
+  }
+
+  private static String formatSource(@Nullable Value source) {
+    return Abbreviations.abbreviateText(
+        Objects.toString(source, "NULL"), Abbreviations.MAX_LABEL_LENGTH);
   }
 
   private void countSources(PatchRewrites rewrites, int batch, int sourceColumn) {

@@ -56,6 +56,9 @@ final class ViolationSearch {
    * @param isSplit whether every worker examines the group, each with its own variants
    */
   boolean examineGroup(GroupStore store, int group, ByteSlice encodedSummary, boolean isSplit) {
+    if (selection == RowSelection.NAMED_GROUPS && !isComplete(store, group)) {
+      return true;
+    }
     boolean countsGroup =
         !isSplit || channel.getOwner(store.getKey(group)) == channel.getContext().getWorkerIndex();
     GroupSummary summary = channel.getSummaryFormat().wrapSummary(encodedSummary);
@@ -109,10 +112,7 @@ final class ViolationSearch {
 
   private void selectVariants(
       GroupStore store, int group, GroupSummary summary, int endPosition, boolean isSplit) {
-    boolean selectsAll =
-        selection.selectsAllRows(summary)
-            || (completeKeys.getSize() > 0
-                && completeKeys.findId(store.getKey(group)) != ByteStringInterner.ABSENT);
+    boolean selectsAll = selection.selectsAllRows(summary) || isComplete(store, group);
     addresses.clear();
     for (int variant = store.getFirstVariant(group);
         variant != GroupStore.NONE;
@@ -123,6 +123,11 @@ final class ViolationSearch {
         store.listAddresses(variant, addresses);
       }
     }
+  }
+
+  private boolean isComplete(GroupStore store, int group) {
+    return completeKeys.getSize() > 0
+        && completeKeys.findId(store.getKey(group)) != ByteStringInterner.ABSENT;
   }
 
   private boolean isInMinority(ByteSlice values, int endPosition) {
