@@ -45,6 +45,7 @@ public final class JobCoordinator {
   private final ClusterConfig config;
   private final int nodeId;
   private final JobAdmission admission = new JobAdmission();
+  private final FullNodes fullNodes = new FullNodes();
   private final Map<Long, List<WorkerMonitor>> monitorsByJob = new ConcurrentHashMap<>();
 
   public JobCoordinator(
@@ -163,6 +164,9 @@ public final class JobCoordinator {
           cancellation.awaitAll(monitors.stream().map(WorkerMonitor::finishWorker).toList());
       return JobResult.combineOutputs(type.resultParser(), outputs, traffic);
     } catch (FdRepairException failure) {
+      monitors.stream()
+          .filter(monitor -> monitor.hasFailedWith(ErrorCode.IO_ERROR))
+          .forEach(monitor -> fullNodes.recordFailure(attempt.seriesId(), monitor.getNodeId()));
       // A deposed leader leaves the workers to its successor.
       boolean isDeposed = attempt.leadership().getCancellation().isCancelled();
       if (!isDeposed && !cancellation.isCancelled() && !failure.getCode().isRetryable()) {
@@ -195,6 +199,10 @@ public final class JobCoordinator {
     long deadlineNanos = scheduler.getNanoTime() + attempt.availability().timeout().toNanos();
     while (true) {
       List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();
+      List<NodeStatus> nodesWithSpace = fullNodes.removeReplicas(attempt.seriesId(), nodes);
+      if (allowsFollowers && ShardAssignment.coversShards(nodesWithSpace, nodes)) {
+        nodes = nodesWithSpace;
+      }
       try {
         return ShardAssignment.assignShards(
             config.shardCount(), nodes, attempt.availability().requireAllNodes(), allowsFollowers);

@@ -77,6 +77,17 @@ final class ShardAssignment {
         .toList();
   }
 
+  /**
+   * Whether {@link #assignShards} can read in {@code subset} each shard that {@code nodes} lead.
+   */
+  static boolean coversShards(List<NodeStatus> subset, List<NodeStatus> nodes) {
+    Map<Integer, Integer> leaders = findLeaders(subset);
+    return findLeaders(nodes).keySet().stream()
+        .allMatch(shard ->
+            leaders.containsKey(shard)
+                || listActiveReplicas(subset, shard).size() >= MIN_ELECTION_REPLICA_COUNT);
+  }
+
   private static boolean hasShardReplica(NodeStatus node, Predicate<ReplicaStatus> condition) {
     return node.getReplicasList().stream()
         .filter(replica -> replica.getGroup() != ShardMap.CONTROLLER_GROUP)

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ final class WorkerMonitor {
 
   CompletableFuture<WorkerOutput> getOutput() {
     return output;
+  }
+
+  boolean hasFailedWith(ErrorCode code) {
+    return output.state() == Future.State.FAILED
+        && FdRepairException.from(output.exceptionNow()).getCode() == code;
   }
 
   void stopPolling() {

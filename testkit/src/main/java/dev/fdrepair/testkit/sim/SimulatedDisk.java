@@ -39,6 +39,7 @@ public final class SimulatedDisk {
   private final Multiset<Path> failedDirectorySyncs = HashMultiset.create();
   private final List<MemorySegment.Scope> mappingScopes = new ArrayList<>();
   private boolean damagesNextScratchFile;
+  private boolean refusesScratchFiles;
   private @Nullable Error nextAppendError;
   private long syncsUntilFailure = Long.MAX_VALUE;
   private long changesUntilSyncFailure = Long.MAX_VALUE;
@@ -187,7 +188,15 @@ public final class SimulatedDisk {
     return content;
   }
 
+  /** Makes each later scratch file fail, as if it were larger than the free space. */
+  public void refuseScratchFiles() {
+    refusesScratchFiles = true;
+  }
+
   ByteBuffer mapScratchFile(int length) {
+    if (refusesScratchFiles) {
+      throw new FdRepairException(ErrorCode.IO_ERROR, "No space left on device");
+    }
     ByteBuffer bytes = ByteBuffer.allocateDirect(length);
     if (damagesNextScratchFile) {
       damagesNextScratchFile = false;

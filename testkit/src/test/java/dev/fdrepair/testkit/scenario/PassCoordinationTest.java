@@ -95,6 +95,24 @@ class PassCoordinationTest {
     assertThat(passes.verifyTable(TABLE, number, _ -> {}).getViolations()).isZero();
   }
 
+  @Test
+  void nodeWithoutScratchSpaceCostsOneAttempt() {
+    fixture.cluster.setJobMemoryBytes(1 << 17);
+    fixture.cluster.getProcess(WORKER_ONLY_NODE).kill();
+    fixture.cluster.startNode(WORKER_ONLY_NODE);
+    fixture.cluster.awaitReady();
+    fixture.loadDirtyTable(20_000);
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+    fixture.cluster.getDisk(WORKER_ONLY_NODE).refuseScratchFiles();
+
+    Pass pass =
+        passes.repairTable(TABLE, DEFAULTS.toBuilder().setFull(true).setMaxRewriteShare(1).build());
+
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(pass.getAttemptCount()).isEqualTo(2);
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(20_000);
+  }
+
   /** A node restarts in every attempt, and at least every 8 s, until each has done so 3 times. */
   @Test
   void passOutlastsARollingRestart() {
