@@ -314,6 +314,7 @@ class InputFilesTest {
         "id,address\n1,\"12 Main St\r\nSpringfield, IL 62701\"\n",
         "id,address\n1,\"Flat 2,\nMill Lane,\nLeeds,\nWest Yorkshire,\nLS1 4AB\"\n",
         "id,name,address\n1,Al,\"12 Main St\nSpringfield, IL, 62701\"\n",
+        "id,address\n1,\"12 Main St\nSpringfield,\u00A0IL\"\n",
         "id;note\n1;\"Called\nPaid; thanks\"\n"
       })
   void readsAMultilineCsvCellWhoseLinesAreCompleteRows(String text) throws IOException {

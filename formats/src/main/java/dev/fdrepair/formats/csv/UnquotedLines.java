@@ -77,7 +77,7 @@ final class UnquotedLines {
       endLine();
       return;
     }
-    if (character == ' ') {
+    if (Character.isSpaceChar(character)) {
       isLinePunctuated |= previousDelimiter == Delimiter.QUOTED;
       hasUnquotedDelimiterBeforeSpace |= previousDelimiter == Delimiter.UNQUOTED;
     } else {
