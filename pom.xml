@@ -20,6 +20,7 @@
     <module>repair</module>
     <module>rpc</module>
     <module>client</module>
+    <module>objectstore</module>
     <module>formats</module>
     <module>sql</module>
     <module>microraft</module>
@@ -88,6 +89,11 @@
       <dependency>
         <groupId>dev.fdrepair</groupId>
         <artifactId>fdrepair-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fdrepair</groupId>
+        <artifactId>fdrepair-objectstore</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,277 @@
+package dev.fdrepair.objectstore;
+
+import com.google.common.base.CharMatcher;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The objects below one prefix of a bucket. An upload buffers one part on the heap. */
+final class S3Store implements ObjectStore {
+  static final String SCHEME = "s3://";
+
+  /** With S3's limit of 10,000 parts, an object can have 78 GiB. */
+  static final int PART_BYTES = 8 << 20;
+
+  private final String bucket;
+
+  /** Empty, or ends with a slash. */
+  private final String prefix;
+
+  private final S3Client client;
+
+  S3Store(String uri, S3Options options) {
+    String path = CharMatcher.is('/').trimTrailingFrom(uri.substring(SCHEME.length())) + "/";
+    bucket = path.substring(0, path.indexOf('/'));
+    prefix = path.substring(bucket.length() + 1);
+    if (bucket.isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected s3://BUCKET/PREFIX, but got '" + uri + "'");
+    }
+    client = createClient(options);
+  }
+
+  @Override
+  public String describeKey(String key) {
+    return SCHEME + bucket + "/" + prefix + key;
+  }
+
+  @Override
+  public void putObject(String key, InputStream content) throws IOException {
+    String name = resolveKey(key);
+    byte[] part = content.readNBytes(PART_BYTES);
+    if (part.length < PART_BYTES) {
+      var _ =
+          callStore(
+              key,
+              () ->
+                  client.putObject(
+                      request -> request.bucket(bucket).key(name), createBody(part, part.length)));
+      return;
+    }
+    String uploadId =
+        callStore(
+                key,
+                () -> client.createMultipartUpload(request -> request.bucket(bucket).key(name)))
+            .uploadId();
+    try {
+      uploadParts(key, uploadId, part, content);
+    } catch (IOException | RuntimeException failure) {
+      try {
+        client.abortMultipartUpload(request -> request.bucket(bucket).key(name).uploadId(uploadId));
+      } catch (SdkException abortFailure) {
+        failure.addSuppressed(abortFailure);
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public InputStream openObject(String key) throws IOException {
+    String name = resolveKey(key);
+    var response =
+        callStore(key, () -> client.getObject(request -> request.bucket(bucket).key(name)));
+    return new CompleteStream(response, response.response().contentLength(), describeKey(key));
+  }
+
+  @Override
+  public OptionalLong findSize(String key) throws IOException {
+    String name = resolveKey(key);
+    try {
+      return OptionalLong.of(
+          callStore(key, () -> client.headObject(request -> request.bucket(bucket).key(name)))
+              .contentLength());
+    } catch (NoSuchFileException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  @Override
+  public List<String> listNames(String directory) throws IOException {
+    String directoryPrefix = resolveKey(directory) + "/";
+    return callStore(
+        directory,
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(directoryPrefix).delimiter("/"))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(directoryPrefix.length()))
+                .filter(name -> !name.isEmpty() && !ObjectKeys.isHidden(name))
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    String name = resolveKey(key);
+    var _ = callStore(key, () -> client.deleteObject(request -> request.bucket(bucket).key(name)));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** {@code buffer} has the first part, and is reused for the others. */
+  private void uploadParts(String key, String uploadId, byte[] buffer, InputStream content)
+      throws IOException {
+    String name = resolveKey(key);
+    List<CompletedPart> parts = new ArrayList<>();
+    for (int length = buffer.length;
+        length > 0;
+        length = content.readNBytes(buffer, 0, PART_BYTES)) {
+      int partNumber = parts.size() + 1;
+      RequestBody body = createBody(buffer, length);
+      String tag =
+          callStore(
+                  key,
+                  () ->
+                      client.uploadPart(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .key(name)
+                                  .uploadId(uploadId)
+                                  .partNumber(partNumber),
+                          body))
+              .eTag();
+      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
+    }
+    var _ =
+        callStore(
+            key,
+            () ->
+                client.completeMultipartUpload(request ->
+                    request
+                        .bucket(bucket)
+                        .key(name)
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))));
+  }
+
+  private String resolveKey(String key) {
+    return prefix + ObjectKeys.checkKey(key);
+  }
+
+  /** Runs a request, which the SDK repeats after a transient failure. */
+  private <T> T callStore(String key, Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (NoSuchBucketException failure) {
+      throw new FdRepairException(
+          ErrorCode.NOT_FOUND, "the bucket " + SCHEME + bucket + " does not exist", failure);
+    } catch (SdkException failure) {
+      int status = failure instanceof S3Exception response ? response.statusCode() : 0;
+      if (status == HttpURLConnection.HTTP_NOT_FOUND) {
+        throw new NoSuchFileException(describeKey(key));
+      }
+      String message = describeKey(key) + ": " + failure.getMessage();
+      if (status == HttpURLConnection.HTTP_FORBIDDEN) {
+        throw new FdRepairException(ErrorCode.PERMISSION_DENIED, message, failure);
+      }
+      throw new IOException(message, failure);
+    }
+  }
+
+  private static RequestBody createBody(byte[] buffer, int length) {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(buffer, 0, length), length, "application/octet-stream");
+  }
+
+  private static S3Client createClient(S3Options options) {
+    // Many S3-compatible stores refuse the SDK's optional checksum trailers.
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .region(options.region().isEmpty() ? Region.US_EAST_1 : Region.of(options.region()));
+    if (options.endpoint().isEmpty()) {
+      builder.crossRegionAccessEnabled(options.region().isEmpty());
+    } else {
+      builder.endpointOverride(parseEndpoint(options.endpoint())).forcePathStyle(true);
+    }
+    if (!options.accessKeyId().isEmpty()) {
+      if (options.secretAccessKey().isBlank()) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT, "AWS_ACCESS_KEY_ID is set, but AWS_SECRET_ACCESS_KEY is not");
+      }
+      builder.credentialsProvider(
+          StaticCredentialsProvider.create(
+              options.sessionToken().isEmpty()
+                  ? AwsBasicCredentials.create(options.accessKeyId(), options.secretAccessKey())
+                  : AwsSessionCredentials.create(
+                      options.accessKeyId(), options.secretAccessKey(), options.sessionToken())));
+    }
+    return builder.build();
+  }
+
+  private static URI parseEndpoint(String endpoint) {
+    if (!endpoint.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected an S3 endpoint such as https://HOST:PORT, but got '" + endpoint + "'");
+    }
+    return URI.create(endpoint);
+  }
+
+  /** The JDK's HTTP client reports a connection that closes early as the end of the content. */
+  private static final class CompleteStream extends FilterInputStream {
+    private final String location;
+    private long remainingBytes;
+
+    CompleteStream(InputStream content, long byteCount, String location) {
+      super(content);
+      this.remainingBytes = byteCount;
+      this.location = location;
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] bytes = new byte[1];
+      return read(bytes, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      int readCount = in.read(buffer, offset, length);
+      if (readCount < 0 && remainingBytes > 0) {
+        throw new IOException(location + ": the connection closed before the object's end");
+      }
+      remainingBytes -= Math.max(0, readCount);
+      return readCount;
+    }
+
+    @Override
+    public long skip(long byteCount) throws IOException {
+      long skippedCount = in.skip(byteCount);
+      remainingBytes -= skippedCount;
+      return skippedCount;
+    }
+  }
+}
