@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>dev.fdrepair</groupId>
+      <artifactId>fdrepair-objectstore</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fdrepair</groupId>
       <artifactId>fdrepair-repair</artifactId>
     </dependency>
     <dependency>

@@ -2,6 +2,7 @@ package dev.fdrepair.client;
 
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.backup.BackupClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.BulkLoader;
@@ -99,6 +100,11 @@ public final class FdRepairClient implements AutoCloseable {
   /** Returns the client for atomic bulk loads. */
   public BulkLoader getLoader() {
     return new BulkLoader(environment, transport, controller);
+  }
+
+  /** Returns the client for backups and restores. */
+  public BackupClient getBackupClient() {
+    return new BackupClient(environment, controller);
   }
 
   public ControllerClient getControllerClient() {

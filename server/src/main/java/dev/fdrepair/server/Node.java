@@ -16,6 +16,8 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.relay.RelayingTransport;
+import dev.fdrepair.server.backup.BackupService;
+import dev.fdrepair.server.backup.RestoreStager;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.controller.HeartbeatSender;
@@ -167,6 +169,14 @@ public final class Node implements AutoCloseable {
     node.clocks.start(dispatcher);
     node.registerControllerServices(dispatcher);
     node.registerShardServices(dispatcher);
+    new BackupService(
+            environment,
+            node.controller,
+            node.controllerClient.getRouter(),
+            node.clocks.getClock(),
+            options.config().clusterId(),
+            rowHashSecret)
+        .start(dispatcher, node.shards::getReplica);
     node.startReplicas(dispatcher);
     node.membership.recordLocalStart();
     new HeartbeatSender(
@@ -278,7 +288,8 @@ public final class Node implements AutoCloseable {
     var repairStager = new RepairJobRunner(environment.random(), controller, jobs);
     return kind ->
         switch (kind) {
-          case CREATE, DROP, APPLY -> Stager.NOTHING;
+          case RESTORE -> new RestoreStager(controller);
+          case CREATE, DROP, APPLY, BACKUP -> Stager.NOTHING;
           case LOAD -> new LoadStager(controller);
           case REPAIR -> repairStager;
           case UNDO -> new UndoStager(participants);

@@ -30,7 +30,7 @@ public record Catalog(CatalogState state) {
 
   /** Returns the catalog after {@code command}, or throws the reason for rejecting it. */
   public Catalog applyCommand(long position, CatalogCommand command) {
-    Catalog changed = applyAction(position, command);
+    Catalog changed = applyAction(position + state.getPositionOffset(), command);
     if (command.hasGrowthLimits()) {
       CatalogLimits.checkGrowth(this, changed, command);
     }
@@ -105,6 +105,7 @@ public record Catalog(CatalogState state) {
       case CLOSE -> OperationTransitions.closeOperation(base, command.getClose());
       case CHANGE_SHARD_MAP -> ShardMapTransitions.applyCommand(base, command.getChangeShardMap());
       case SET_PLACEMENT, SET_ADDRESS -> ShardMapTransitions.applyLegacyCommand(base, command);
+      case BACKUP -> BackupTransitions.applyCommand(base, command.getBackup());
       case ACTION_NOT_SET ->
           throw new IllegalStateException("unknown controller command at position " + position);
     };
@@ -141,11 +142,16 @@ public record Catalog(CatalogState state) {
     return table;
   }
 
+  /** Includes those of a table that is being restored. */
   List<String> listArchiveFiles() {
-    return listTables().stream()
-        .flatMap(table ->
-            Stream.of(
-                table.getPassArchive(), table.getExpiringPassArchive(), table.getRulesArchive()))
+    return new TreeMap<>(state.getTablesMap())
+        .values().stream().flatMap(table -> listArchiveFiles(table).stream()).toList();
+  }
+
+  /** Returns the controller's files that {@code table} references. */
+  public static List<String> listArchiveFiles(TableRecord table) {
+    return Stream.of(
+            table.getPassArchive(), table.getExpiringPassArchive(), table.getRulesArchive())
         .flatMap(archive -> Archive.listFileNames(archive).stream())
         .toList();
   }

@@ -25,6 +25,7 @@ final class CatalogLimits {
     return command.hasCreateTable()
         || command.hasBeginLoad()
         || command.hasSetIndex()
+        || command.getBackup().hasBeginRestore()
         || addsHistory(command.build());
   }
 

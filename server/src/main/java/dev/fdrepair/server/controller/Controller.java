@@ -167,7 +167,9 @@ public final class Controller {
     return executeCommand(command, List.of());
   }
 
-  CompletableFuture<Catalog> executeCommand(CatalogCommand.Builder command, List<String> files) {
+  /** {@code files} are the fsynced local files that the command adds to the catalog. */
+  public CompletableFuture<Catalog> executeCommand(
+      CatalogCommand.Builder command, List<String> files) {
     command
         .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
         .setTimeMillis(scheduler.getCurrentTimeMillis());
@@ -214,6 +216,11 @@ public final class Controller {
         watch,
         this::updateLeadership,
         name -> FramedFile.verifyChecksums(disk, newGroup.getFiles().getDirectory().resolve(name)));
+  }
+
+  /** Returns the local replica, for its files. */
+  public RaftGroup<?> getReplica() {
+    return getGroup();
   }
 
   private RaftGroup<ControllerStateMachine.Result> getGroup() {

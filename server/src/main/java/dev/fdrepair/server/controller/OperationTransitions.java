@@ -80,7 +80,9 @@ final class OperationTransitions {
               .formatted(command.getAttempt(), operation.getId(), operation.getAttempt()));
     }
     long version =
-        operation.getTable().getVersion() + (command.getOutcome() == Outcome.COMMITTED ? 1 : 0);
+        command.getOutcome() == Outcome.COMMITTED
+            ? OperationHandler.of(operation).getCommittedVersion(operation)
+            : operation.getTable().getVersion();
     OperationRecord.Builder decided =
         operation.toBuilder()
             .setAbortReason(
@@ -130,7 +132,7 @@ final class OperationTransitions {
     }
     TableRecord.Builder table = catalog.state().getTablesOrThrow(name).toBuilder();
     table.getTableBuilder().setVersion(version);
-    if (isCommitted) {
+    if (isCommitted && OperationHandler.of(operation).startsVersion()) {
       table.setVersionStartTimeMillis(operation.getStartTimeMillis());
     }
     return catalog.withTable(

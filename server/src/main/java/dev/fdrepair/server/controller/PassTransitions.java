@@ -242,7 +242,7 @@ final class PassTransitions {
     }
   }
 
-  private static long getCreationPosition(TableRecord table) {
+  static long getCreationPosition(TableRecord table) {
     return table.hasCreationPosition()
         ? table.getCreationPosition()
         : table.getTable().getTableId();

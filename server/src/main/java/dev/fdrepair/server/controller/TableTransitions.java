@@ -213,11 +213,7 @@ final class TableTransitions {
    */
   private static TableRecord findOrCreateTable(
       Catalog catalog, String name, TableSchema schema, long requestId, boolean usesRandomId) {
-    if (!TABLE_NAME.matcher(name).matches()) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "a table name needs 1 to 63 characters, none of which is a control character");
-    }
+    checkTableName(name);
     long highBits = usesRandomId ? (requestId & Integer.MAX_VALUE) << Integer.SIZE : 0;
     var descriptor =
         TableDescriptor.newBuilder()
@@ -230,6 +226,14 @@ final class TableTransitions {
       table.setCreationPosition(catalog.state().getPosition());
     }
     return catalog.findTable(name).orElse(table.build());
+  }
+
+  static void checkTableName(String name) {
+    if (!TABLE_NAME.matcher(name).matches()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "a table name needs 1 to 63 characters, none of which is a control character");
+    }
   }
 
   private static TableSchema validateSchema(TableSchema schema) {

@@ -56,6 +56,7 @@ public final class VersionPins {
         .setOldestVersion(areAllPinsKnown ? table.getTable().getVersion() : 0)
         .addAllPinnedVersions(listPinnedVersions(table.getTable()))
         .addAllSnapshotOperationIds(new PassHistory(table).listRetainedOperationIds())
+        .setOldestBackupOperationId(catalog.state().getBackup().getFinishedPosition())
         .setOldestLoggedOperationId(table.getOldestLoggedOperationId())
         .build();
   }

@@ -88,11 +88,12 @@ public final class FileStore implements ReplicatedFiles {
    * Durably renames an fsynced file. After a failure it may have neither name until {@link
    * #prepareDirectory}.
    */
+  @Override
   public void renameFile(String oldName, String newName) {
     new FilePublisher(context).publishFile(context.resolveName(oldName), newName);
   }
 
-  /** Whether all of {@code names} are durable in the local directory. */
+  @Override
   public boolean hasFiles(Collection<String> names) {
     return names.stream().allMatch(downloads::isDurable);
   }

@@ -34,6 +34,12 @@ public interface ReplicatedFiles {
   /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
   CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes);
 
+  /** Whether all of {@code names} are durable in the local directory. */
+  boolean hasFiles(Collection<String> names);
+
+  /** Durably renames an fsynced file. After a failure it may have neither name until a restart. */
+  void renameFile(String oldName, String newName);
+
   /** Gives local files another hour to become referenced. */
   void extendLeases(List<String> names);
 

@@ -44,6 +44,8 @@ public interface OperationHandler {
       case REPAIR -> new RepairHandler();
       case APPLY -> new ApplyHandler();
       case UNDO -> hasReview ? new ReviewHandler() : new UndoHandler();
+      case BACKUP -> new BackupHandler();
+      case RESTORE -> new RestoreHandler();
       case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("no handler has the operation kind " + kind);
     };
@@ -77,6 +79,16 @@ public interface OperationHandler {
    */
   default boolean continuesDryRun() {
     return false;
+  }
+
+  /** Whether the commit ends the version that the shards' stores have, and starts the next. */
+  default boolean startsVersion() {
+    return true;
+  }
+
+  /** Returns the table's version once {@code operation} has committed. */
+  default long getCommittedVersion(OperationRecord operation) {
+    return operation.getTable().getVersion() + 1;
   }
 
   /** Whether the commit removes the table. */

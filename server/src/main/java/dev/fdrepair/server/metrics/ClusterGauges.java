@@ -10,6 +10,7 @@ import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.backup.proto.ClusterBackupStatus;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.ErrorCode;
@@ -31,6 +32,8 @@ final class ClusterGauges {
     CONTROLLER_AVAILABLE("1 if the controller's leader has answered during this scrape"),
     CLUSTER_NODES("The number of nodes in each state"),
     CLUSTER_LEADERLESS_SHARDS("The number of shards that have no leader"),
+    LAST_BACKUP_AGE_SECONDS("The age of the data in the cluster's latest complete backup"),
+    LAST_BACKUP_FAILED("1 if the cluster's latest backup failed"),
     PASS_PHASE("1 for the phase of the table's running pass, or for idle"),
     PASS_RUNNING_SECONDS("The duration so far of the table's running pass"),
     LAST_PASS_ABORTED("1 if the table's latest finished repair was aborted"),
@@ -83,6 +86,7 @@ final class ClusterGauges {
   private boolean trySampleController() {
     try {
       sampleCluster(controller.getClusterStatus());
+      sampleBackups(controller.getBackupStatus());
       for (TableDescriptor table : controller.listTables()) {
         samplePasses(Tags.of("table", table.getName()), controller.listPasses(table.getName()));
       }
@@ -101,6 +105,16 @@ final class ClusterGauges {
           status.getNodesList().stream().filter(node -> node.getState() == state).count());
     }
     addSample(Family.CLUSTER_LEADERLESS_SHARDS, Tags.empty(), status.getLeaderlessShardsCount());
+  }
+
+  private void sampleBackups(ClusterBackupStatus status) {
+    addSample(Family.LAST_BACKUP_FAILED, Tags.empty(), status.getLastError().isEmpty() ? 0 : 1);
+    if (status.getLastBackupTimeMillis() != 0) {
+      addSample(
+          Family.LAST_BACKUP_AGE_SECONDS,
+          Tags.empty(),
+          (System.currentTimeMillis() - status.getLastBackupTimeMillis()) / MILLIS_PER_SECOND);
+    }
   }
 
   private void samplePasses(Tags tags, PassList list) {

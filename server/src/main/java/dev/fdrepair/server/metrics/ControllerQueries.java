@@ -7,6 +7,8 @@ import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.PassList;
+import dev.fdrepair.client.backup.BackupClient;
+import dev.fdrepair.client.backup.proto.ClusterBackupStatus;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.rpc.Method;
@@ -23,6 +25,10 @@ record ControllerQueries(FdRepairClient client) {
 
   List<TableDescriptor> listTables() {
     return callLeader(ControllerMethods.LIST_TABLES, Empty.getDefaultInstance()).getTablesList();
+  }
+
+  ClusterBackupStatus getBackupStatus() {
+    return callLeader(BackupClient.GET_STATUS, Empty.getDefaultInstance());
   }
 
   PassList listPasses(String table) {

@@ -188,7 +188,8 @@ public final class ShardHost {
     return stateMachine;
   }
 
-  private ShardReplica getReplica(int shard) {
+  /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */
+  public ShardReplica getReplica(int shard) {
     ShardReplica replica = replicasByShard.get(shard);
     if (replica == null) {
       throw new FdRepairException(

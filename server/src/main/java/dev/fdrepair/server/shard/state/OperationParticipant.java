@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -102,6 +103,11 @@ public final class OperationParticipant {
     return switch (command.getStepCase()) {
       case BEGIN -> beginOperation(operation, position);
       case STAGE -> stageFile(operation, command.getStage());
+      // The shard replaces the whole table.
+      case RESTORE ->
+          isCurrent(operation) && operation.getKind() == OperationKind.RESTORE
+              ? CommandResult.ACCEPTED
+              : reject(ErrorCode.FAILED_PRECONDITION, operation, "is not an open restore");
       case PREPARE -> prepareOperation(operation);
       case FINISH -> finishOperation(operation, command.getFinish(), position);
       case STEP_NOT_SET ->
@@ -221,7 +227,8 @@ public final class OperationParticipant {
 
   private void applyDecision(
       OperationAttempt operation, OperationDecision decision, long position) {
-    if (decision.getOutcome() == Outcome.COMMITTED) {
+    boolean startsVersion = OperationHandler.of(operation).startsVersion();
+    if (decision.getOutcome() == Outcome.COMMITTED && startsVersion) {
 
       findDryRunReplacement()
           .ifPresent(fileName -> {
@@ -238,7 +245,9 @@ public final class OperationParticipant {
           position,
           decision.getLogicalTime());
     }
-    retained.recordStartTime(operation, decision, hasOwnPatch(operation));
+    if (startsVersion) {
+      retained.recordStartTime(operation, decision, hasOwnPatch(operation));
+    }
     OperationProgress.Builder finished =
         latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED);
     if (decision.getOutcome() == Outcome.ABORTED) {
@@ -253,7 +262,7 @@ public final class OperationParticipant {
     return latest.getOperation().getOperationId();
   }
 
-  private boolean isCurrent(OperationAttempt operation) {
+  boolean isCurrent(OperationAttempt operation) {
     return isOperationOpen()
         && operation.getOperationId() == getLatestId()
         && operation.getKind() == latest.getOperation().getKind();

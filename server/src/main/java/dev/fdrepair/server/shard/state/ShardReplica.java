@@ -164,6 +164,12 @@ public final class ShardReplica {
         () -> scheduler.startBackgroundTask("shard-read", () -> ReadScope.readVerified(task)));
   }
 
+  /** Yields the cut of a committed BACKUP, or fails with VERSION_EXPIRED. */
+  public CompletableFuture<BackupCuts.Cut> readBackupCut(OperationAttempt backup) {
+    return readLiveTable(
+        backup.getTableId(), _ -> stateMachine.getState().getBackupCuts().getCut(backup));
+  }
+
   /** Validates, replicates and executes a write. */
   public CompletableFuture<WriteResponse> writeRows(WriteRequest request, long timeMillis) {
     long tableId = request.getTableId();

@@ -2,6 +2,7 @@ package dev.fdrepair.server.shard.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
@@ -18,6 +19,7 @@ import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
 import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.server.shard.proto.TableCut;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.server.shard.state.CommandResult.Rejected;
 import dev.fdrepair.storage.TableCheckpoint;
@@ -50,7 +52,14 @@ final class ShardState implements AutoCloseable {
   private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> droppedTableIds;
   private final WriteDeduplicator deduplicator;
+  private final BackupCuts backupCuts = new BackupCuts();
   private long latestTime;
+
+  /**
+   * Added to each Raft position, so that the shard's positions follow those in the histories of a
+   * restored table.
+   */
+  private long positionOffset;
 
   /** A checkpoint that may be used once {@code durable} has completed. */
   record StartedCheckpoint(Checkpoint checkpoint, CompletableFuture<Void> durable) {}
@@ -60,6 +69,7 @@ final class ShardState implements AutoCloseable {
     this.tableOpener = tableOpener;
     this.droppedTableIds = new TreeSet<>(manifest.getDroppedTableIdsList());
     this.deduplicator = new WriteDeduplicator(manifest.getSessions());
+    this.positionOffset = manifest.getPositionOffset();
     for (StoredTable table : manifest.getTablesList()) {
       tables.put(table.getTableId(), tableOpener.apply(table));
     }
@@ -77,7 +87,8 @@ final class ShardState implements AutoCloseable {
     return latestTime;
   }
 
-  CommandResult applyCommand(long position, ShardCommand command) {
+  CommandResult applyCommand(long raftPosition, ShardCommand command) {
+    long position = raftPosition + positionOffset;
     FormatVersion.SHARD_STATE.checkReadable(command.getFormatVersion(), "a shard's log entry");
     latestTime =
         Longs.max(
@@ -108,6 +119,10 @@ final class ShardState implements AutoCloseable {
 
   Optional<ShardTable> findTable(long tableId) {
     return Optional.ofNullable(tables.get(tableId));
+  }
+
+  BackupCuts getBackupCuts() {
+    return backupCuts;
   }
 
   void startDueWork() {
@@ -142,12 +157,13 @@ final class ShardState implements AutoCloseable {
   }
 
   List<String> getLiveFiles() {
-    return tables.values().stream()
-        .flatMap(table ->
-            Stream.concat(
-                table.store().getLiveFiles().stream(),
-                table.participant().findDryRunReplacement().stream()))
-        .toList();
+    Stream<String> tableFiles =
+        tables.values().stream()
+            .flatMap(table ->
+                Stream.concat(
+                    table.store().getLiveFiles().stream(),
+                    table.participant().findDryRunReplacement().stream()));
+    return Stream.concat(tableFiles, backupCuts.streamFiles()).toList();
   }
 
   /** Captures the state, which includes the command at {@code position}, without I/O. */
@@ -156,6 +172,7 @@ final class ShardState implements AutoCloseable {
         EMPTY_MANIFEST.toBuilder()
             .addAllDroppedTableIds(droppedTableIds)
             .setLatestTime(latestTime)
+            .setPositionOffset(positionOffset)
             .setSessions(deduplicator.toMessage());
     List<String> files = new ArrayList<>();
     List<CompletableFuture<Void>> flushes = new ArrayList<>();
@@ -257,9 +274,33 @@ final class ShardState implements AutoCloseable {
               StoredTable.newBuilder().setTableId(tableId).setSchema(command.getBegin()).build()));
     }
     ShardTable table = tables.get(tableId);
-    return table == null
-        ? rejectMissingTable(tableId)
-        : table.participant().applyStep(command, position);
+    if (table == null) {
+      return rejectMissingTable(tableId);
+    }
+    boolean wasOpen = table.participant().isCurrent(command.getOperation());
+    CommandResult result = table.participant().applyStep(command, position);
+    if (wasOpen && !(result instanceof Rejected)) {
+      if (command.hasRestore() && table.store().getVersion() == 0) {
+        restoreTable(tableId, table, command.getRestore(), position);
+      } else if (command.getOperation().getKind() == OperationKind.BACKUP
+          && command.getFinish().getDecision().getOutcome() == Outcome.COMMITTED) {
+        backupCuts.captureCut(command.getOperation(), table, position, latestTime);
+      }
+    }
+    return result;
+  }
+
+  /** Replaces {@code emptyTable}, which a RESTORE has begun, with {@code cut}. */
+  private void restoreTable(long tableId, ShardTable emptyTable, TableCut cut, long position) {
+    StoredTable.Builder stored =
+        cut.getTable().toBuilder()
+            .setTableId(tableId)
+            .setLatestOperation(emptyTable.participant().getLatest());
+    stored.getSchemaBuilder().setRowHashSeed(emptyTable.schemaSeed());
+    tables.put(tableId, tableOpener.apply(stored.build()));
+    emptyTable.store().close();
+    positionOffset += Math.max(0, cut.getPosition() - position);
+    latestTime = Math.max(latestTime, cut.getLogicalTime());
   }
 
   /** Whether the command commits a drop, or aborts the operation that was to create the table. */
@@ -269,11 +310,15 @@ final class ShardState implements AutoCloseable {
       return OperationHandler.of(command.getOperation()).removesTable();
     }
     ShardTable table = tables.get(command.getOperation().getTableId());
-    return outcome == Outcome.ABORTED && (table == null || table.store().getVersion() == 0);
+    return outcome == Outcome.ABORTED
+        && (table == null
+            || table.store().getVersion() == 0
+            || command.getOperation().getKind() == OperationKind.RESTORE);
   }
 
   private void dropTable(long tableId) {
     droppedTableIds.add(tableId);
+    backupCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     ShardTable table = tables.remove(tableId);
     if (table != null) {
       table.store().close();
@@ -297,6 +342,8 @@ final class ShardState implements AutoCloseable {
     ShardTable table = tables.get(command.getTableId());
     if (table != null) {
       table.participant().applyRetention(command.getRetention());
+      backupCuts.releaseCutBefore(
+          command.getTableId(), command.getRetention().getOldestBackupOperationId());
     }
     return CommandResult.ACCEPTED;
   }

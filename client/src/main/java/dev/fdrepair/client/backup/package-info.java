@@ -1,0 +1,2 @@
+/** Backups and restores. */
+package dev.fdrepair.client.backup;

@@ -1,0 +1,439 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.backup.BackupClient;
+import dev.fdrepair.client.backup.proto.BackupJobStatus;
+import dev.fdrepair.client.backup.proto.BackupLocation;
+import dev.fdrepair.client.backup.proto.BackupOptions;
+import dev.fdrepair.client.backup.proto.BackupSchedule;
+import dev.fdrepair.client.backup.proto.BackupSummary;
+import dev.fdrepair.client.backup.proto.RestoreOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.RowCursor;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.server.backup.BackupRepository;
+import dev.fdrepair.server.backup.proto.BackupManifest;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups and restores between simulated clusters, through a real directory. */
+class OnlineBackupTest {
+  private static final int GROUP_COUNT = 30;
+  private static final PassOptions REPAIR = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+  private static final RestoreOptions LATEST = RestoreOptions.getDefaultInstance();
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3})
+  void restoredTableContinuesLikeTheOriginal(int nodeCount) {
+    List<Object> expectedResults;
+    try (var original = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
+      createHistory(original);
+      createBackup(original);
+      expectedResults = continueHistory(original);
+    }
+
+    try (var copy = new ClusterFixture(2, nodeCount)) {
+      restoreBackup(copy, LATEST);
+      restartNodes(copy);
+
+      assertThat(continueHistory(copy)).isEqualTo(expectedResults);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, none",
+    "2, shard.appendCommand",
+    "3, backup.transferShard",
+    "4, backup.transferShard",
+    "5, backup.pollJob"
+  })
+  void backupUnderWritesAndFaultsIsOneCut(int seed, String faultMethod) {
+    int clientCount = 4;
+    int[] acknowledgedCounts = new int[clientCount];
+    int[] countsAtStart;
+    try (var original = new ClusterFixture(seed, 5)) {
+      original.loadDirtyTable(GROUP_COUNT);
+      for (int client = 0; client < clientCount; client++) {
+        startWriter(original, client, acknowledgedCounts);
+      }
+      original.simulation.runFor(Duration.ofMillis(300));
+      var _ = original.passes.startRepair(TABLE, REPAIR);
+      int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() : 4;
+      original.runOnNextRequest(faultMethod, () -> original.cluster.getProcess(victim).losePower());
+      countsAtStart = acknowledgedCounts.clone();
+
+      createBackup(original);
+
+      assertThat(acknowledgedCounts[0]).isGreaterThan(countsAtStart[0]);
+    }
+
+    try (var copy = new ClusterFixture(-seed, 5)) {
+      restoreBackup(copy, LATEST);
+
+      Set<String> keys = readRows(copy, TABLE).keySet();
+      for (int client = 0; client < clientCount; client++) {
+        String prefix = "client" + client + "-";
+        int rowCount = (int) keys.stream().filter(key -> key.startsWith(prefix)).count();
+        assertThat(rowCount).isGreaterThanOrEqualTo(countsAtStart[client]).isPositive();
+        assertThat(keys)
+            .containsAll(IntStream.range(0, rowCount).mapToObj(index -> prefix + index).toList());
+      }
+    }
+  }
+
+  @Test
+  void backupTakesAnotherCutIfAllReplicasHaveLostTheirs() {
+    try (var fixture = new ClusterFixture(1, 3, /* snapshotInterval= */ 1, 1_000)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      fixture.runOnNextRequest(
+          "backup.transferShard",
+          () -> {
+            for (int node = 0; node < 3; node++) {
+              fixture.cluster.getProcess(node).kill();
+              fixture.cluster.startNode(node);
+            }
+          });
+
+      createBackup(fixture);
+      restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("copy").build());
+
+      assertThat(readRows(fixture, "copy")).isEqualTo(readRows(fixture, TABLE));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "backup.transferShard, true",
+    "backup.transferShard, false",
+    "shard.appendCommand, true"
+  })
+  void restoreSurvivesTheLossOfANode(String faultMethod, boolean isControllerLeader) {
+    Map<String, String> expectedRows = backUpTwoTables();
+
+    try (var copy = new ClusterFixture(2, 3)) {
+      int victim =
+          (copy.cluster.getStatus().getControllerLeader() + (isControllerLeader ? 0 : 1)) % 3;
+      copy.runOnNextRequest(faultMethod, () -> copy.cluster.getProcess(victim).losePower());
+
+      restoreBackup(copy, LATEST);
+
+      assertThat(readRows(copy, TABLE)).isEqualTo(expectedRows);
+      assertThat(copy.admin.listTables()).hasSize(2);
+    }
+  }
+
+  @Test
+  void restoresAnEarlierStateBesideTheLiveTable() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      fixture.passes.setSchedule(TABLE, Duration.ofDays(1));
+      fixture.simulation.runFor(Duration.ofSeconds(5));
+      Map<String, String> earlierRows = readRows(fixture, TABLE);
+      String id = createBackup(fixture).getSummary().getId();
+      fixture.client.openTable(TABLE).put(Key.of("1"), Map.of("city", "later"));
+      createBackup(fixture);
+      RestoreOptions.Builder options = RestoreOptions.newBuilder().setBackupId(id);
+
+      assertThatThrownBy(() -> restoreBackup(fixture, options.build()))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.TABLE_EXISTS);
+      restoreBackup(fixture, options.addTables(TABLE).setNewName("earlier").build());
+
+      assertThat(readRows(fixture, TABLE)).isNotEqualTo(earlierRows);
+      fixture.admin.dropTable(TABLE);
+      fixture.simulation.runFor(Duration.ofMinutes(3));
+      restartNodes(fixture);
+      assertThat(readRows(fixture, "earlier")).isEqualTo(earlierRows);
+      assertThat(fixture.passes.listPasses("earlier").getScheduleIntervalMillis()).isZero();
+    }
+  }
+
+  @Test
+  void backupLeavesADryRunAndAPinnedVersionValid() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      Pass dryRun = fixture.passes.repairTable(TABLE, REPAIR.toBuilder().setDryRun(true).build());
+      try (TableView view = fixture.client.openTable(TABLE).pinVersion()) {
+        createBackup(fixture);
+
+        assertThat(view.get(Key.of("0"))).isPresent();
+      }
+      assertThat(fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun.getNumber())).getState())
+          .isEqualTo(Pass.State.COMMITTED);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".backup", ".group", ".segment"})
+  void damagedOrIncompleteBackupIsRefusedAndChangesNothing(String suffix) throws IOException {
+    var _ = backUpTwoTables();
+    Path file =
+        listFiles().stream().filter(path -> path.toString().endsWith(suffix)).toList().getLast();
+    byte[] content = Files.readAllBytes(file);
+    byte[] damagedContent = content.clone();
+    damagedContent[content.length / 2] ^= 1;
+
+    try (var copy = new ClusterFixture(2, 3)) {
+      for (byte[] bytes : List.of(damagedContent, Arrays.copyOf(content, content.length - 1))) {
+        Files.write(file, bytes);
+        assertRefused(copy, file + " fails its checksum");
+      }
+      Files.delete(file);
+      assertRefused(
+          copy, suffix.equals(".backup") ? "has no complete backup" : file + " is missing");
+
+      Files.write(file, content);
+      restoreBackup(copy, LATEST);
+      assertThat(copy.admin.listTables()).hasSize(2);
+    }
+  }
+
+  @Test
+  void backupOfALaterReleaseIsRefused() throws IOException {
+    String key = "backups/20300101-000000-000.backup";
+    byte[] manifest = BackupManifest.newBuilder().setFormatVersion(99).build().toByteArray();
+    Files.createDirectory(directory.resolve("backups"));
+    Files.write(
+        directory.resolve(key),
+        Bytes.concat(
+            manifest,
+            Hashing.sha256().hashBytes(Bytes.concat(key.getBytes(UTF_8), manifest)).asBytes()));
+
+    try (var fixture = new ClusterFixture(1, 1)) {
+      assertRefused(fixture, key + " has format version 99");
+    }
+  }
+
+  @Test
+  void incrementStoresOnlyNewOrMissingFiles() throws IOException {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(2_000);
+      fixture.simulation.runFor(Duration.ofSeconds(30));
+      long fullBytes = createBackup(fixture).getSummary().getNewBytes();
+      fixture.client.openTable(TABLE).put(Key.of("1"), Map.of("city", "later"));
+
+      assertThat(createBackup(fixture).getSummary().getNewBytes()).isBetween(1L, fullBytes / 20);
+
+      Path segment =
+          listFiles().stream()
+              .filter(path -> path.toString().endsWith(".segment"))
+              .findAny()
+              .orElseThrow();
+      Files.delete(segment);
+      createBackup(fixture);
+      assertThat(segment).exists();
+    }
+  }
+
+  @Test
+  void scheduleKeepsTheLatestBackupsAndOnlyTheirFiles() throws IOException {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      BackupClient backups = fixture.client.getBackupClient();
+      fixture.loadDirtyTable(GROUP_COUNT);
+      createBackup(fixture);
+      List<Path> firstFiles = listFiles();
+      fixture.admin.dropTable(TABLE);
+      fixture.loadDirtyTable(GROUP_COUNT + 1);
+      backups.setSchedule(
+          BackupSchedule.newBuilder()
+              .setLocation(getLocation())
+              .setOptions(BackupOptions.newBuilder().setKeepCount(2))
+              .setIntervalMillis(10_000)
+              .build());
+      fixture.cluster.getProcess(fixture.cluster.getStatus().getControllerLeader()).kill();
+      fixture.simulation.runFor(Duration.ofSeconds(45));
+
+      assertThat(listFiles()).doesNotContainAnyElementsOf(firstFiles);
+      try (var repository = new BackupRepository(getLocation())) {
+        List<BackupSummary> kept = repository.verifyBackups(_ -> {});
+        assertThat(kept).hasSize(2).allMatch(backup -> backup.getProblem().isEmpty());
+        assertThat(backups.getStatus().getLastBackupTimeMillis())
+            .isEqualTo(kept.getLast().getTimeMillis());
+      }
+    }
+  }
+
+  @Test
+  void abortedRestoreLeavesNoTable() {
+    var _ = backUpTwoTables();
+
+    try (var copy = new ClusterFixture(2, 3)) {
+      SimulatedProcess process = copy.cluster.startClientProcess();
+      BackupClient operator = copy.cluster.connectClient(process).getBackupClient();
+      copy.runOnNextRequest(
+          "backup.transferShard",
+          () -> process.getScheduler().startDetachedTask("abort", operator::abortJob));
+
+      assertRefused(copy, "an operator aborted the job");
+    }
+  }
+
+  /** Leaves archived passes, an edit, an exception, an index, a schedule and a dry run. */
+  private static void createHistory(ClusterFixture fixture) {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    Table table = fixture.client.openTable(TABLE);
+    // The original's log positions and logical time must be far ahead of a new cluster's.
+    for (int index = 0; index < 600; index++) {
+      table.put(Key.of(Integer.toString(index % 150)), Map.of("zip", "zip" + index % 150 / 5));
+    }
+    fixture.simulation.runFor(Duration.ofMinutes(2));
+    Pass first = fixture.passes.repairTable(TABLE, REPAIR);
+    var _ = rejectRow(fixture, first.getNumber(), "0");
+    for (int index = 0; index < 12; index++) {
+      table.put(Key.of("12"), Map.of("city", "typo" + index));
+      var _ = fixture.passes.repairTable(TABLE, REPAIR);
+    }
+    fixture.admin.createIndex(TABLE, "city", "by_city");
+    table.put(Key.of("21"), Map.of("city", "renamed"));
+    var _ = fixture.passes.repairTable(TABLE, REPAIR.toBuilder().setDryRun(true).build());
+    fixture.passes.setSchedule(TABLE, Duration.ofDays(1));
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  /** Returns the results of operations that depend on every part of the table's state. */
+  private static List<Object> continueHistory(ClusterFixture fixture) {
+    Table table = fixture.client.openTable(TABLE);
+    List<Object> results = new ArrayList<>();
+    results.add(readRows(fixture, TABLE));
+    results.add(table.getDescriptor().getIndexesMap());
+    results.add(table.getDescriptor().getVersion());
+    results.add(fixture.passes.listPasses(TABLE).getScheduleIntervalMillis());
+    results.add(ImmutableList.copyOf(fixture.passes.readAllPasses(TABLE)));
+    results.add(table.getReviewReader().listExceptions());
+    table.put(Key.of("22"), Map.of("city", "renamed again"));
+    table.put(Key.of("35"), Map.of("city", "city7"));
+    int dryRun = fixture.passes.listPasses(TABLE).getPassesList().getLast().getNumber();
+    for (Supplier<Pass> step :
+        List.<Supplier<Pass>>of(
+            () -> fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun)),
+            () -> fixture.passes.repairTable(TABLE, REPAIR),
+            () -> rejectRow(fixture, 1, "50"),
+            () -> fixture.awaitPass(fixture.passes.startUndo(TABLE, 1)),
+            () -> fixture.passes.repairTable(TABLE, REPAIR))) {
+      Pass pass = step.get();
+      assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+      results.add(
+          List.of(
+              pass.getNumber(),
+              pass.getStatistics().getIncremental(),
+              pass.getStatistics().getCellsSkipped()));
+      results.add(ImmutableList.copyOf(table.getRewriteLog().readPass(pass.getNumber())));
+      results.add(readRows(fixture, TABLE));
+    }
+    return results;
+  }
+
+  private static Pass rejectRow(ClusterFixture fixture, int pass, String key) {
+    RewriteEntry entry =
+        Iterables.find(
+            fixture.client.openTable(TABLE).getRewriteLog().readPass(pass),
+            rewrite -> rewrite.key().equals(Key.of(key)));
+    return fixture.awaitPass(fixture.passes.startReject(TABLE, pass, List.of(entry.decisionId())));
+  }
+
+  /** Inserts numbered rows one after the other, for as long as the simulation runs. */
+  private static void startWriter(ClusterFixture fixture, int client, int[] acknowledgedCounts) {
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    Table table = fixture.cluster.connectClient(process).openTable(fixture.admin.getTable(TABLE));
+    process
+        .getScheduler()
+        .startDetachedTask(
+            "writer",
+            () -> {
+              while (true) {
+                String key = "client" + client + "-" + acknowledgedCounts[client];
+                table.put(Key.of(key), Map.of("zip", key));
+                acknowledgedCounts[client]++;
+              }
+            });
+  }
+
+  private Map<String, String> backUpTwoTables() {
+    try (var original = new ClusterFixture(1, 3)) {
+      original.loadDirtyTable(GROUP_COUNT);
+      var _ = original.admin.createTable("another", original.client.openTable(TABLE).getSchema());
+      createBackup(original);
+      return readRows(original, TABLE);
+    }
+  }
+
+  private void assertRefused(ClusterFixture fixture, String expectedMessage) {
+    assertThatThrownBy(() -> restoreBackup(fixture, LATEST)).hasMessageContaining(expectedMessage);
+    assertThat(fixture.admin.listTables()).isEmpty();
+  }
+
+  @CanIgnoreReturnValue
+  private BackupJobStatus createBackup(ClusterFixture fixture) {
+    return fixture
+        .client
+        .getBackupClient()
+        .createBackup(getLocation(), BackupOptions.getDefaultInstance(), _ -> {});
+  }
+
+  private void restoreBackup(ClusterFixture fixture, RestoreOptions options) {
+    fixture.client.getBackupClient().restoreBackup(getLocation(), options, _ -> {});
+  }
+
+  private BackupLocation getLocation() {
+    return BackupLocation.newBuilder().setUri(directory.toString()).build();
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  private static Map<String, String> readRows(ClusterFixture fixture, String table) {
+    Map<String, String> rows = new TreeMap<>();
+    try (RowCursor cursor = fixture.client.openTable(table).scan(Scan.ALL)) {
+      cursor.forEach(
+          row -> rows.put(row.getText("id"), row.getText("zip") + "," + row.getText("city")));
+    }
+    return rows;
+  }
+
+  private static void restartNodes(ClusterFixture fixture) {
+    for (int node = 0; node < fixture.cluster.getNodeCount(); node++) {
+      fixture.cluster.getProcess(node).losePower();
+    }
+    for (int node = 0; node < fixture.cluster.getNodeCount(); node++) {
+      fixture.cluster.startNode(node);
+    }
+    fixture.cluster.awaitReady();
+  }
+}
