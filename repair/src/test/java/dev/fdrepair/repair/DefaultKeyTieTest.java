@@ -42,7 +42,7 @@ class DefaultKeyTieTest {
   }
 
   @Test
-  void idThatResemblesADefaultWinsIfAnotherRuleContradictsItsRival() {
+  void idThatResemblesADefaultWinsIfAnotherRuleContradictsTheOtherValue() {
     VersionedTable table =
         createTable("")
             .addRows(8, row -> "B%d 77777 777.15 1".formatted(800000 + row / 4))

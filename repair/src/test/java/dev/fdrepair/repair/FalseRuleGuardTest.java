@@ -434,6 +434,6 @@ class FalseRuleGuardTest {
         .findSuspectedRules(
             rules.stream().map(Rule::index).toList(),
             counter.findViolations(
-                rules.stream().map(Rule::dependent).distinct().toList(), RowSelection.DISSENTING));
+                rules.stream().map(Rule::dependent).distinct().toList(), RowSelection.MINORITY));
   }
 }

@@ -35,7 +35,7 @@ final class ScreenBenchmark extends Comparison {
                 table,
                 new CountOptions(
                     hashSeed, splitsHeavyGroups, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES))
-            .findViolations(dependents, RowSelection.DISSENTING)
+            .findViolations(dependents, RowSelection.MINORITY)
             .groupCountsByRule());
   }
 }

@@ -12,7 +12,7 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -132,8 +132,8 @@ public final class ConflictLimit {
   }
 
   private static @Nullable Value findMostFrequentValue(ColumnSummary counts) {
-    ValueTally top =
-        Collections.max(counts.topValues(), Comparator.comparingLong(ValueTally::rowCount));
+    ValueAggregate top =
+        Collections.max(counts.topValues(), Comparator.comparingLong(ValueAggregate::rowCount));
     return counts.nullRowCount() > top.rowCount() ? null : top.value();
   }
 

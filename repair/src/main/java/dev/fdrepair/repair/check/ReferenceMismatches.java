@@ -112,7 +112,7 @@ public final class ReferenceMismatches {
             batch ->
                 new ReferenceMismatches(context.batches().get(batch), context.rules(), rule)
                     .addParts(localParts));
-    RuleTally localTally = RuleTally.EMPTY;
+    RuleAggregate localAggregate = RuleAggregate.EMPTY;
     for (Map.Entry<Value, GroupPart> entry :
         GroupPart.UNION.reduceAtOwners(context.exchange(), localParts).entrySet()) {
       var reader = new MessageReader(entry.getKey().getBytes());
@@ -123,14 +123,15 @@ public final class ReferenceMismatches {
         var sample =
             new GroupSample(
                 key, group.rowCount(), List.of(new ValueCount(group.value(), group.rowCount())));
-        localTally =
-            localTally.addTally(new RuleTally(1, group.rowCount(), 0, List.of(sample), List.of()));
+        localAggregate =
+            localAggregate.addAggregate(
+                new RuleAggregate(1, group.rowCount(), 0, List.of(sample), List.of()));
       }
     }
-    RuleTally tally =
-        new Reduction<>(RuleTally.CODEC, RuleTally::addTally)
-            .reduceAll(context.exchange(), localTally);
-    return new UnanimousGroups(tally.groupCount(), tally.rowCount(), tally.samples());
+    RuleAggregate aggregate =
+        new Reduction<>(RuleAggregate.CODEC, RuleAggregate::addAggregate)
+            .reduceAll(context.exchange(), localAggregate);
+    return new UnanimousGroups(aggregate.groupCount(), aggregate.rowCount(), aggregate.samples());
   }
 
   /** Whether {@code rule} has a reference table that decides no row of the table. Collective. */

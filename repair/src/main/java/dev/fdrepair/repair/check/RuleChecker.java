@@ -36,11 +36,11 @@ public final class RuleChecker {
           new RecordCodec<Integer>(
               (worker, writer) -> writer.writeVarint(worker), MessageReader::readInt),
           Math::min);
-  private static final Reduction<List<RuleTally>> TALLY_SUMS =
+  private static final Reduction<List<RuleAggregate>> AGGREGATE_SUMS =
       new Reduction<>(
-          RuleTally.CODEC.toListCodec(),
+          RuleAggregate.CODEC.toListCodec(),
           (left, right) ->
-              Streams.zip(left.stream(), right.stream(), RuleTally::addTally).toList());
+              Streams.zip(left.stream(), right.stream(), RuleAggregate::addAggregate).toList());
 
   /** A group's summary, its key and its entries in a reduction. */
   private static final long HEAP_BYTES_PER_GROUP = 600;
@@ -58,24 +58,24 @@ public final class RuleChecker {
     var table = new WorkingTable(context.schema(), context.rules(), context.batches());
     GroupCounter counter = context.createCounter(table, CountOptions.createDefault(seed));
     List<Integer> dependents = rules.stream().map(Rule::dependent).distinct().toList();
-    Violations violations =
-        counter.findViolations(dependents, RowSelection.DISSENTING_OR_DISPERSED);
+    Violations violations = counter.findViolations(dependents, RowSelection.MINORITY_OR_DISPERSED);
     var defaultKeys =
         DefaultKeyDetector.sampleGroups(table, counter, exchange, violations.localGroups());
 
-    List<RuleTally> tallies;
+    List<RuleAggregate> aggregates;
     try (MemoryAccount memory = exchange.getMemory().openChild()) {
       memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
       List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
-      tallies =
-          TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size(), defaultKeys, memory));
+      aggregates =
+          AGGREGATE_SUMS.reduceAll(
+              exchange, aggregateGroups(groups, rules.size(), defaultKeys, memory));
     }
     long[] rowCounts =
         exchange.sumLongs(
             countApplicableRows(
                 context, counter.getDeterminants(), !table.getExceptedCells().isEmpty()));
     return IntStream.range(0, rules.size())
-        .mapToObj(i -> tallies.get(i).createReport(i, rowCounts[i]))
+        .mapToObj(i -> aggregates.get(i).createReport(i, rowCounts[i]))
         .toList();
   }
 
@@ -87,7 +87,7 @@ public final class RuleChecker {
             == 0;
   }
 
-  /** Several workers may hold dissenting rows of a group. The first of them reports it. */
+  /** Several workers may hold minority rows of a group. The first of them reports it. */
   private static List<GroupRows> selectGroupsToReport(List<GroupRows> groups, Exchange exchange) {
     Integer workerIndex = exchange.getWorkerIndex();
     Map<Value, Integer> reporters = new HashMap<>();
@@ -103,20 +103,21 @@ public final class RuleChecker {
         group.determinant().rules().getFirst().index(), group.key().values());
   }
 
-  private static List<RuleTally> tallyGroups(
+  private static List<RuleAggregate> aggregateGroups(
       List<GroupRows> groups, int ruleCount, DefaultKeyDetector defaultKeys, MemoryAccount memory) {
-    List<RuleTally> tallies = new ArrayList<>(Collections.nCopies(ruleCount, RuleTally.EMPTY));
+    List<RuleAggregate> aggregates =
+        new ArrayList<>(Collections.nCopies(ruleCount, RuleAggregate.EMPTY));
     for (GroupRows group : groups) {
       long growthBytes = 0;
       for (Rule rule : group.determinant().rules()) {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
         if (counts.isViolated()) {
-          RuleTally tally =
-              RuleTally.ofGroup(
+          RuleAggregate aggregate =
+              RuleAggregate.ofGroup(
                   group.key().values(), counts, defaultKeys.isPlaceholder(group, rule));
-          RuleTally oldSum = tallies.get(rule.index());
-          RuleTally newSum = oldSum.addTally(tally);
-          tallies.set(rule.index(), newSum);
+          RuleAggregate oldSum = aggregates.get(rule.index());
+          RuleAggregate newSum = oldSum.addAggregate(aggregate);
+          aggregates.set(rule.index(), newSum);
           growthBytes += newSum.countSampleBytes() - oldSum.countSampleBytes();
         }
       }
@@ -124,7 +125,7 @@ public final class RuleChecker {
         memory.reserveBytes(SAMPLE_COPY_COUNT * growthBytes);
       }
     }
-    return tallies;
+    return aggregates;
   }
 
   private static long[] countApplicableRows(

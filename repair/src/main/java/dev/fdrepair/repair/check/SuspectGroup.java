@@ -124,7 +124,8 @@ record SuspectGroup(
   private static Optional<SuspectGroup> detectPattern(
       WorkingTable table, Rule rule, GroupRows group) {
     ColumnSummary column = group.summary().decodeColumn(rule.dependent());
-    long repeatedCount = column.topValues().stream().filter(tally -> tally.rowCount() > 1).count();
+    long repeatedCount =
+        column.topValues().stream().filter(aggregate -> aggregate.rowCount() > 1).count();
     // A placeholder key has many values under a true rule too, and the pass only clears it.
     boolean mayBeScattered =
         repeatedCount == 0
@@ -136,8 +137,8 @@ record SuspectGroup(
     }
     List<Mode> modes =
         column.topValues().stream()
-            .filter(tally -> isComparable(table, rule.dependent(), tally.value()))
-            .map(tally -> new Mode(tally.value(), tally.rowCount()))
+            .filter(aggregate -> isComparable(table, rule.dependent(), aggregate.value()))
+            .map(aggregate -> new Mode(aggregate.value(), aggregate.rowCount()))
             .sorted(Comparator.comparingLong(Mode::rowCount).reversed())
             .toList();
     return (mayBeScattered ? findScatteredValue(modes) : findSecondMode(modes))

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * distinct values overloads none of them.
  */
 public final class ColumnMerger {
-  /** The keys or tallies of one hash range take this fraction of a job's memory limit. */
+  /** The keys or aggregates of one hash range take this fraction of a job's memory limit. */
   private static final int RANGE_MEMORY_DIVISOR = 4;
 
   private static final long MAX_RANGE_BYTES = 512 << 20;
@@ -46,10 +46,10 @@ public final class ColumnMerger {
   /** A row's index, label and vertex, and its entries in the union-find and in pointer jumping. */
   private static final long BYTES_PER_ROW = 80;
 
-  /** The map entries and tallies of one value or key, on its sender and on its owner. */
+  /** The map entries and aggregates of one value or key, on its sender and on its owner. */
   private static final long BYTES_PER_ENTRY = 500;
 
-  /** A value is in a map's key, a tally and a message, on its sender and on its owner. */
+  /** A value is in a map's key, an aggregate and a message, on its sender and on its owner. */
   private static final long VALUE_COPY_COUNT = 8;
 
   private final WorkingTable table;
@@ -104,7 +104,7 @@ public final class ColumnMerger {
           int[] members = selectMembers(range, rangeCount);
           List<int[]> valueRanges =
               rangeCount == 1 ? List.of(members) : splitByValue(members, memory);
-          applyWinners(members, tallyClasses(valueRanges, states, rangeMemory), states);
+          applyWinners(members, aggregateClasses(valueRanges, states, rangeMemory), states);
         }
       }
     }
@@ -216,31 +216,31 @@ public final class ColumnMerger {
         Hashes.mixBits(labels[member]) + Objects.hashCode(table.getValue(rows[member], column)));
   }
 
-  /** Returns the complete tally of each member's class, by encoded label. */
-  private Map<Value, ClassTally> tallyClasses(
+  /** Returns the complete aggregate of each member's class, by encoded label. */
+  private Map<Value, ClassAggregate> aggregateClasses(
       List<int[]> valueRanges, CellStates states, MemoryAccount memory) {
-    Map<Value, ClassTally> talliesByClass = new HashMap<>();
+    Map<Value, ClassAggregate> aggregatesByClass = new HashMap<>();
     for (int[] members : valueRanges) {
       try (MemoryAccount valueMemory = memory.openChild()) {
-        tallyValues(members, states, valueMemory, talliesByClass);
+        aggregateValues(members, states, valueMemory, aggregatesByClass);
       }
       memory.resizeTo(
-          talliesByClass.values().stream()
-              .mapToLong(tally -> BYTES_PER_ENTRY + tally.countValueBytes())
+          aggregatesByClass.values().stream()
+              .mapToLong(aggregate -> BYTES_PER_ENTRY + aggregate.countValueBytes())
               .sum());
     }
-    new Reduction<>(ClassTally.CODEC, ClassTally::addOtherValues)
-        .reduceByKey(exchange, talliesByClass);
-    return talliesByClass;
+    new Reduction<>(ClassAggregate.CODEC, ClassAggregate::addOtherValues)
+        .reduceByKey(exchange, aggregatesByClass);
+    return aggregatesByClass;
   }
 
   /** Adds the classes of {@code members}, and the values of their range that this worker owns. */
-  private void tallyValues(
+  private void aggregateValues(
       int[] members,
       CellStates states,
       MemoryAccount memory,
-      Map<Value, ClassTally> talliesByClass) {
-    Map<Value, ClassTally> talliesByValue = new HashMap<>();
+      Map<Value, ClassAggregate> aggregatesByClass) {
+    Map<Value, ClassAggregate> aggregatesByValue = new HashMap<>();
     var keyWriter = new MessageWriter();
     for (int member : members) {
       int row = rows[member];
@@ -249,30 +249,30 @@ public final class ColumnMerger {
       keyWriter.writeValue(value);
       long recency =
           switch (states.getState(row, column)) {
-            case FORCED -> ClassTally.FORCED_RECENCY;
-            case CLEARED -> ClassTally.DETACHED_RECENCY;
+            case FORCED -> ClassAggregate.FORCED_RECENCY;
+            case CLEARED -> ClassAggregate.DETACHED_RECENCY;
             case FREE, ASSIGNED -> getRecency(row);
           };
-      int entryCount = talliesByValue.size();
-      talliesByValue.merge(
+      int entryCount = aggregatesByValue.size();
+      aggregatesByValue.merge(
           Value.wrap(keyWriter.drainBytes()),
-          ClassTally.ofCell(
+          ClassAggregate.ofCell(
               value,
               table.isIgnored(column, value),
               table.getWeight(row),
               table.hashPrimaryKey(row),
               recency),
-          ClassTally::addSameValue);
-      if (talliesByValue.size() > entryCount) {
+          ClassAggregate::addSameValue);
+      if (aggregatesByValue.size() > entryCount) {
         memory.reserveBytes(estimateEntryBytes(value));
       }
-      talliesByClass.putIfAbsent(encodeLabel(labels[member]), ClassTally.EMPTY);
+      aggregatesByClass.putIfAbsent(encodeLabel(labels[member]), ClassAggregate.EMPTY);
     }
-    new Reduction<>(ClassTally.CODEC, ClassTally::addSameValue)
-        .reduceAtOwners(exchange, talliesByValue)
-        .forEach((key, tally) -> {
+    new Reduction<>(ClassAggregate.CODEC, ClassAggregate::addSameValue)
+        .reduceAtOwners(exchange, aggregatesByValue)
+        .forEach((key, aggregate) -> {
           long label = new MessageReader(key.getBytes()).readFixedLong();
-          talliesByClass.merge(encodeLabel(label), tally, ClassTally::addOtherValues);
+          aggregatesByClass.merge(encodeLabel(label), aggregate, ClassAggregate::addOtherValues);
         });
   }
 
@@ -282,25 +282,26 @@ public final class ColumnMerger {
   }
 
   private void applyWinners(
-      int[] members, Map<Value, ClassTally> talliesByClass, CellStates states) {
+      int[] members, Map<Value, ClassAggregate> aggregatesByClass, CellStates states) {
     Map<List<Value>, RewriteCause> causesByClassAndGroup = new HashMap<>();
     for (int member : members) {
       Value label = encodeLabel(labels[member]);
-      ClassTally tally = Objects.requireNonNull(talliesByClass.get(label));
-      if (!Objects.equals(table.getValue(rows[member], column), tally.getWinner())
+      ClassAggregate aggregate = Objects.requireNonNull(aggregatesByClass.get(label));
+      if (!Objects.equals(table.getValue(rows[member], column), aggregate.getWinner())
           && states.tryAdvanceState(
               rows[member],
               column,
               CellState.forValue(
-                  tally.getWinner(), tally.preferred().recency() == ClassTally.FORCED_RECENCY))) {
+                  aggregate.getWinner(),
+                  aggregate.preferred().recency() == ClassAggregate.FORCED_RECENCY))) {
         int row = rows[member];
         Rule rule = findRule(row);
         List<Value> key = Objects.requireNonNullElse(table.getKey(row, rule), List.of());
         RewriteCause cause =
             causesByClassAndGroup.computeIfAbsent(
                 List.of(label, GroupIds.encodeGroup(rule.index(), key)),
-                _ -> tally.createCause(rules, rule, key));
-        table.setValue(row, column, tally.getWinner(), cause);
+                _ -> aggregate.createCause(rules, rule, key));
+        table.setValue(row, column, aggregate.getWinner(), cause);
       }
     }
   }

@@ -39,7 +39,7 @@ public final class MergeRepair {
     Map<Integer, ColumnMerger> cycleMergers = new HashMap<>();
     for (int sweep = 0; ; sweep++) {
       long[] groupCounts =
-          counter.findViolations(columns, RowSelection.DISSENTING).groupCountsByRule();
+          counter.findViolations(columns, RowSelection.MINORITY).groupCountsByRule();
       List<Rule> violatedRules =
           table.getRuleSet().rules().stream()
               .filter(rule -> groupCounts[rule.index()] > 0 && !rule.isApproximate())

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the number of counted cells, which have the total trust {@code weight}
  * @param distinctCount the number of distinct non-NULL values
  * @param topValues the first {@link #TOP_VALUE_COUNT} non-NULL values in {@link
- *     ValueTally#RANK_ORDER}
+ *     ValueAggregate#RANK_ORDER}
  * @param preferred null unless a {@code prefer} directive selects a value
  */
 public record ColumnSummary(
@@ -25,7 +25,7 @@ public record ColumnSummary(
     long nullRowCount,
     long nullWeight,
     long distinctCount,
-    List<ValueTally> topValues,
+    List<ValueAggregate> topValues,
     @Nullable PreferredValue preferred) {
   public static final int TOP_VALUE_COUNT = 3;
 
@@ -50,7 +50,7 @@ public record ColumnSummary(
             0,
             0,
             1,
-            List.of(new ValueTally(value, rowCount, weight)),
+            List.of(new ValueAggregate(value, rowCount, weight)),
             null);
   }
 
@@ -60,7 +60,7 @@ public record ColumnSummary(
   }
 
   /** Whether {@code value} outweighs every alternative, NULL included, and also wins the vote. */
-  public boolean isUndisputed(@Nullable Value value) {
+  public boolean isMajorityValue(@Nullable Value value) {
     if (preferred != null && !Objects.equals(preferred.value(), value)) {
       return false;
     }
@@ -77,7 +77,8 @@ public record ColumnSummary(
   /** Returns the top values and NULL with their row counts, in descending order of count. */
   public List<ValueCount> listValueCounts() {
     List<ValueCount> counts = new ArrayList<>(topValues.size() + 1);
-    topValues.forEach(tally -> counts.add(new ValueCount(tally.value(), tally.rowCount())));
+    topValues.forEach(
+        aggregate -> counts.add(new ValueCount(aggregate.value(), aggregate.rowCount())));
     if (nullRowCount > 0) {
       counts.add(new ValueCount(null, nullRowCount));
     }

@@ -115,9 +115,9 @@ public final class GroupSummary {
     return hasFlag(column, SummaryFormat.VIOLATED_FLAG);
   }
 
-  /** Whether {@code column} is violated and {@code value} is not its undisputed value. */
-  public boolean isDissenting(int column, @Nullable Value value) {
-    return isViolated(column) && !getColumn(column).isUndisputed(value);
+  /** Whether {@code column} is violated and {@code value} is not its majority value. */
+  public boolean isMinority(int column, @Nullable Value value) {
+    return isViolated(column) && !getColumn(column).isMajorityValue(value);
   }
 
   /**

@@ -4,12 +4,12 @@ package dev.fdrepair.repair.count;
 public enum RowSelection {
 
   /**
-   * The rows for which {@link GroupSummary#isDissenting} holds in a requested column. In a tie
-   * these are all rows. The cost is proportional to their number, whatever the size of the group.
+   * The rows for which {@link GroupSummary#isMinority} holds in a requested column. In a tie these
+   * are all rows. The cost is proportional to their number, whatever the size of the group.
    */
-  DISSENTING,
-  /** Every row if {@link GroupSummary#hasDispersedColumn} holds, and else the dissenting rows. */
-  DISSENTING_OR_DISPERSED,
+  MINORITY,
+  /** Every row if {@link GroupSummary#hasDispersedColumn} holds, and else the minority rows. */
+  MINORITY_OR_DISPERSED,
   /** Every row of the group. */
   ALL,
   /** Only the rows of the complete groups. The result counts no other group. */
@@ -17,6 +17,6 @@ public enum RowSelection {
 
   /** Whether the rows that do not dissent are selected too in the group with this summary. */
   public boolean selectsAllRows(GroupSummary summary) {
-    return this == ALL || (this == DISSENTING_OR_DISPERSED && summary.hasDispersedColumn());
+    return this == ALL || (this == MINORITY_OR_DISPERSED && summary.hasDispersedColumn());
   }
 }

@@ -78,9 +78,9 @@ public final class SummaryFormat {
     writeCounts(writer, counts.nullRowCount(), counts.nullWeight());
     writer.writeVarint(counts.distinctCount());
     for (int rank = 0; rank < counts.topValues().size(); rank++) {
-      ValueTally tally = counts.topValues().get(rank);
-      writer.writeValue(tally.value());
-      writeCounts(writer, tally.rowCount(), tally.weight());
+      ValueAggregate aggregate = counts.topValues().get(rank);
+      writer.writeValue(aggregate.value());
+      writeCounts(writer, aggregate.rowCount(), aggregate.weight());
     }
     PreferredValue preferred = counts.preferred();
     if (preferred != null) {
@@ -96,11 +96,11 @@ public final class SummaryFormat {
     long nullRowCount = reader.readVarint();
     long nullWeight = readWeight(reader, nullRowCount);
     long distinctCount = reader.readVarint();
-    var topValues = new ValueTally[Math.clamp(distinctCount, 0, ColumnSummary.TOP_VALUE_COUNT)];
+    var topValues = new ValueAggregate[Math.clamp(distinctCount, 0, ColumnSummary.TOP_VALUE_COUNT)];
     for (int rank = 0; rank < topValues.length; rank++) {
       Value value = reader.readNonNullValue();
       long rowCount = reader.readVarint();
-      topValues[rank] = new ValueTally(value, rowCount, readWeight(reader, rowCount));
+      topValues[rank] = new ValueAggregate(value, rowCount, readWeight(reader, rowCount));
     }
     PreferredValue preferred =
         reader.hasRemaining()

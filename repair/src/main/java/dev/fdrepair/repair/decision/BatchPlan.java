@@ -23,7 +23,7 @@ import java.util.function.IntUnaryOperator;
  */
 record BatchPlan(IntList starts, LongList byteCounts) {
   /**
-   * The row, group, disputes, lookups and search result of an entry, without the bytes of cells.
+   * The row, group, violations, lookups and search result of an entry, without the bytes of cells.
    * {@code PassMemoryTest} compares this estimate with the live heap.
    */
   private static final long OBJECT_BYTES_PER_ENTRY = 4000;
@@ -31,19 +31,19 @@ record BatchPlan(IntList starts, LongList byteCounts) {
   /** Without a vote, most rows are garbage as soon as they have been evaluated. */
   private static final long OBJECT_BYTES_PER_UNVOTED_ENTRY = 1200;
 
-  /** {@link #OBJECT_BYTES_PER_ENTRY} covers so many disputes, and each further one adds bytes. */
-  private static final int INCLUDED_DISPUTE_COUNT = 3;
+  /** {@link #OBJECT_BYTES_PER_ENTRY} covers so many violations, and each further one adds bytes. */
+  private static final int INCLUDED_VIOLATION_COUNT = 3;
 
-  private static final long OBJECT_BYTES_PER_DISPUTE = 700;
+  private static final long OBJECT_BYTES_PER_VIOLATION = 700;
 
   /** The estimates per entry cover so many bytes of a row's cell references and histories. */
   private static final long INCLUDED_ROW_BYTES = 600;
 
-  /** A cell is in the row, in the summary of its group and in a side of its dispute. */
+  /** A cell is in the row, in the summary of its group and in a side of its violation. */
   private static final long CELL_COPY_COUNT = 3;
 
   /**
-   * A summary's values are encoded, decoded, in its rows, in the sides of its disputes, and in
+   * A summary's values are encoded, decoded, in its rows, in the sides of its violations, and in
    * requests or rewrites, whose buffers have up to twice their size.
    */
   private static final long SUMMARY_COPY_COUNT = 8;
@@ -56,7 +56,7 @@ record BatchPlan(IntList starts, LongList byteCounts) {
   /** The sample can miss the few groups with a longer summary, so they are measured. */
   private static final int MAX_UNMEASURED_SUMMARY_BYTES = 2 << 10;
 
-  /** Plans the entries below {@code entryCount}, each of which has one dispute and no vote. */
+  /** Plans the entries below {@code entryCount}, each of which has one violation and no vote. */
   static BatchPlan planBatches(
       EngineContext context,
       int entryCount,
@@ -72,13 +72,13 @@ record BatchPlan(IntList starts, LongList byteCounts) {
       int entryCount,
       IntUnaryOperator rowsByEntry,
       IntFunction<GroupRows> groupsByEntry,
-      IntUnaryOperator disputeCountsByEntry) {
+      IntUnaryOperator violationCountsByEntry) {
     return planBatches(
         context,
         entryCount,
         rowsByEntry,
         groupsByEntry,
-        disputeCountsByEntry,
+        violationCountsByEntry,
         OBJECT_BYTES_PER_ENTRY);
   }
 
@@ -87,7 +87,7 @@ record BatchPlan(IntList starts, LongList byteCounts) {
       int entryCount,
       IntUnaryOperator rowsByEntry,
       IntFunction<GroupRows> groupsByEntry,
-      IntUnaryOperator disputeCountsByEntry,
+      IntUnaryOperator violationCountsByEntry,
       long objectBytesPerEntry) {
     int sampleSize = Math.min(entryCount, MAX_SAMPLED_ROW_COUNT);
     long cellBytes = 0;
@@ -122,11 +122,11 @@ record BatchPlan(IntList starts, LongList byteCounts) {
           batchBytes += extraRowBytes;
         }
         int extraCount =
-            Math.max(0, disputeCountsByEntry.applyAsInt(end++) - INCLUDED_DISPUTE_COUNT);
+            Math.max(0, violationCountsByEntry.applyAsInt(end++) - INCLUDED_VIOLATION_COUNT);
         batchBytes +=
             objectBytesPerEntry
                 + copiedCellBytes
-                + extraCount * (OBJECT_BYTES_PER_DISPUTE + copiedCellBytes);
+                + extraCount * (OBJECT_BYTES_PER_VIOLATION + copiedCellBytes);
       }
       plan.starts.add(end);
       plan.byteCounts.add(batchBytes);

@@ -2,13 +2,13 @@ package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
@@ -43,9 +43,10 @@ record Confidence(RuleIndex rules, CostFunction costs) {
   /**
    * Returns the probability that {@code row} was right, instead of or beside the other rows.
    *
-   * @param margin the log odds by which the row lost the closest dispute that {@code best} resolves
+   * @param margin the log odds by which the row lost the closest violation that {@code best}
+   *     resolves
    */
-  double estimateOldValueProbability(DisputedRow row, RepairPlan best, double margin) {
+  double estimateOldValueProbability(ViolatingRow row, RepairPlan best, double margin) {
     double odds = 0;
     Conflict lastBounded = null;
     for (CellRepair repair : best.repairs()) {
@@ -91,21 +92,21 @@ record Confidence(RuleIndex rules, CostFunction costs) {
 
   /** However surely the old value is wrong, a third value of the group may be the right one. */
   private double boundThirdValueOdds(CellRepair repair) {
-    Dispute dispute = repair.conflict().dispute();
-    if (dispute == null
-        || dispute.isPrescribed()
+    Violation violation = repair.conflict().violation();
+    if (violation == null
+        || violation.isPrescribed()
         || repair.isStale()
         || repair.reason() != RewriteReason.VOTE) {
       return 0;
     }
     long rowCount = 0;
-    for (ValueTally tally :
-        dispute.getGroup().getSummary().getColumn(repair.column()).topValues()) {
-      if (tally.rowCount() > Math.max(1, rowCount)
-          && !tally.value().equals(repair.oldValue())
-          && !tally.value().equals(repair.newValue())
-          && NullMarkers.isRealValue(rules.getTable(), repair.column(), tally.value())) {
-        rowCount = tally.rowCount();
+    for (ValueAggregate aggregate :
+        violation.getGroup().getSummary().getColumn(repair.column()).topValues()) {
+      if (aggregate.rowCount() > Math.max(1, rowCount)
+          && !aggregate.value().equals(repair.oldValue())
+          && !aggregate.value().equals(repair.newValue())
+          && NullMarkers.isRealValue(rules.getTable(), repair.column(), aggregate.value())) {
+        rowCount = aggregate.rowCount();
       }
     }
     return MIN_REPEATED_ERROR_ODDS
@@ -124,8 +125,8 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     Value newValue = repair.newValue();
     if (oldValue == null
         || newValue == null
-        || repair.conflict().dispute() == null
-        || repair.conflict().getDispute().isPrescribed()
+        || repair.conflict().violation() == null
+        || repair.conflict().getViolation().isPrescribed()
         || repair.support().isDegraded()
         || !NullMarkers.isRealValue(rules.getTable(), repair.column(), oldValue)) {
       return false;
@@ -139,7 +140,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
         && (repair.support().loadedRowCount() > 0 || values.getAnomalyCost(oldValue) == 0);
   }
 
-  private double boundPlausibleValueOdds(DisputedRow row, CellRepair repair) {
+  private double boundPlausibleValueOdds(ViolatingRow row, CellRepair repair) {
     Conflict conflict = repair.conflict();
     if (repair.reason() != RewriteReason.VOTE
         || !costs.hasAgreement(row, conflict, MIN_CONFIRMING_INFORMATION)) {

@@ -1,13 +1,13 @@
 package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.repair.decision.cost.CostFunction;
-import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.cost.LossFunction;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 
 /** What the engine has learned about a table. Equal on all workers. */
 record DecisionModel(
     TableSample sample,
-    HarmModel harms,
+    LossFunction losses,
     CostFunction costs,
     DecisionWriter writer,
     SharingCosts sharingCosts) {}

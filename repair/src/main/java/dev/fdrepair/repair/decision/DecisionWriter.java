@@ -9,14 +9,14 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.cost.LossFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.Sources;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.ClassIds;
@@ -36,7 +36,11 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 record DecisionWriter(
-    RuleIndex rules, RewriteStates rewrites, HarmModel harms, TableSample sample, Sources sources) {
+    RuleIndex rules,
+    RewriteStates rewrites,
+    LossFunction losses,
+    TableSample sample,
+    Sources sources) {
   /**
    * The true value of a detached cell is seldom NULL, so a detach is at best the least harmful
    * choice.
@@ -102,7 +106,7 @@ record DecisionWriter(
   }
 
   /** The sources of a majority that was only counted are unknown. */
-  private @Nullable Value findOrigin(DisputedRow row, CellRepair repair) {
+  private @Nullable Value findOrigin(ViolatingRow row, CellRepair repair) {
     long mask = repair.getNewSupport().sourceMask();
     return repair.reason() == RewriteReason.VOTE
             && !writesDetachedNull(repair)
@@ -121,7 +125,7 @@ record DecisionWriter(
     RewriteCause previous = rules.getTable().getCause(row, repair.column());
     return previous != null
         && previous.reason() == RewriteReason.DETACH
-        && repair.conflict().dispute() != null;
+        && repair.conflict().violation() != null;
   }
 
   /**
@@ -161,9 +165,9 @@ record DecisionWriter(
         listValues(repairs, true),
         isKeepingSecondBest ? listValues(repairs, false) : listValues(plan.secondBest(), true),
         (float) confidence,
-        (float) ((1 - confidence) * harms.computeHarm(repairs) / repairs.size()),
+        (float) ((1 - confidence) * losses.computeLoss(repairs) / repairs.size()),
         choice.margin() < TIE_MARGIN,
-        cause.rival().support().rowCount() > 1
+        cause.conflicting().support().rowCount() > 1
             || rules.findReferenceValue(cause.group(), cause.column()) != null);
   }
 
@@ -172,24 +176,24 @@ record DecisionWriter(
    * element per cell. The cause of {@code choice} gets the decision of that repair. The confidence
    * of any other is the prevailing value's share of the group.
    */
-  List<Decision> listWithheldDecisions(DisputedRow row, RowEvaluation.@Nullable Choice choice) {
+  List<Decision> listWithheldDecisions(ViolatingRow row, RowEvaluation.@Nullable Choice choice) {
     List<Decision> decisions = new ArrayList<>();
-    for (Dispute dispute : row.getDisputes()) {
-      Rule rule = dispute.getRule();
+    for (Violation violation : row.getViolations()) {
+      Rule rule = violation.getRule();
       if (!rule.isApproximate()) {
         continue;
       }
-      if (choice != null && choice.plan().getCause().dispute() == dispute) {
+      if (choice != null && choice.plan().getCause().violation() == violation) {
         decisions.addAll(
             Collections.nCopies(choice.plan().repairs().size(), createDecision(choice)));
         continue;
       }
-      Group group = dispute.getGroup();
-      int column = dispute.getColumn();
-      Value newValue = dispute.getPrevailingValue();
+      Group group = violation.getGroup();
+      int column = violation.getColumn();
+      Value newValue = violation.getPrevailingValue();
       // The rows of an unread majority are not selected, so a row that beats them lists them.
       Value value =
-          dispute.hasUnreadMajority() && Objects.equals(row.getValue(column), newValue)
+          violation.hasUnreadMajority() && Objects.equals(row.getValue(column), newValue)
               ? group.getPluralityValue(column)
               : row.getValue(column);
       if (!Objects.equals(value, newValue)) {
@@ -230,7 +234,7 @@ record DecisionWriter(
 
   static boolean writesDetachedNull(CellRepair repair) {
     return repair.isDetach()
-        || (repair.newValue() == null && repair.conflict().rival().support().isPinned());
+        || (repair.newValue() == null && repair.conflict().conflicting().support().isPinned());
   }
 
   private boolean isSubstitution(CellRepair repair) {
@@ -238,7 +242,7 @@ record DecisionWriter(
         && !repair.isStale()
         && repair.oldValue() != null
         && repair.newValue() != null
-        && repair.conflict().rival().support().readRowCount() > 0
+        && repair.conflict().conflicting().support().readRowCount() > 0
         && sample.getModel(repair.column()).getSimilarityCost(repair.oldValue(), repair.newValue())
             == 0;
   }
@@ -276,7 +280,7 @@ record DecisionWriter(
     if (decision.isTie()) {
       return "tie, broken by row order";
     }
-    return group.getSummary().isDissenting(repair.column(), repair.newValue())
+    return group.getSummary().isMinority(repair.column(), repair.newValue())
         ? "most probable value, given the row's other cells and the table's errors"
         : "most votes";
   }

@@ -3,10 +3,10 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.ColumnSummary;
-import dev.fdrepair.repair.decision.cost.HarmModel;
-import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.cost.LossFunction;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Violation;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.IntPredicate;
@@ -17,36 +17,37 @@ import java.util.function.IntPredicate;
  * whichever destroys less. A NULL that has spread does not spread again, so a detach affects at
  * most the groups of its own row.
  */
-record DetachCut(RuleIndex rules, HarmModel harms) {
+record DetachCut(RuleIndex rules, LossFunction losses) {
   /**
-   * Decides whether a detached NULL among the sides of {@code dispute} spreads. If it does not, the
-   * other values hold their vote first, and the rows with NULL give way to the one that remains.
+   * Decides whether a detached NULL among the sides of {@code violation} spreads. If it does not,
+   * the other values hold their vote first, and the rows with NULL give way to the one that
+   * remains.
    */
-  void prescribeValue(Dispute dispute) {
-    Dispute.Side nulls = dispute.findSide(null);
-    if (nulls == null || !nulls.support().isPinned() || dispute.isPrescribed()) {
+  void prescribeValue(Violation violation) {
+    Violation.Side nulls = violation.findSide(null);
+    if (nulls == null || !nulls.support().isPinned() || violation.isPrescribed()) {
       return;
     }
-    Group group = dispute.getGroup();
-    int column = dispute.getColumn();
+    Group group = violation.getGroup();
+    int column = violation.getColumn();
     int input = chooseInput(group.getDeterminant());
     long valueCount = group.countCells(column) - group.countRows(column, null);
     boolean spreadsNull =
-        !dispute.getRule().isApproximate()
+        !violation.getRule().isApproximate()
             && (input == RuleIndex.NONE
                 || (isOnlyViolation(group, column)
                     && prefersSpreading(column, valueCount, input, nulls.support().rowCount())
                     && !Iterables.any(
-                        dispute.getSides(),
+                        violation.getSides(),
                         side -> side.value() != null && side.support().isPinned())));
     ColumnSummary counts = group.getSummary().getColumn(column);
     Value topValue = counts.topValues().getFirst().value();
     if (spreadsNull) {
-      dispute.prescribeValue(null);
-    } else if (dispute.getRule().isApproximate() || counts.distinctCount() > 1) {
-      dispute.excludeNull();
+      violation.prescribeValue(null);
+    } else if (violation.getRule().isApproximate() || counts.distinctCount() > 1) {
+      violation.excludeNull();
     } else {
-      dispute.prescribeValue(dispute.isLosingMarker(topValue) ? null : topValue);
+      violation.prescribeValue(violation.isLosingMarker(topValue) ? null : topValue);
     }
   }
 
@@ -74,7 +75,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
   int chooseInput(int determinant, IntPredicate filter) {
     return rules.listDetachableInputs(determinant).stream()
         .filter(filter::test)
-        .min(Comparator.comparingDouble(harms::getWeight))
+        .min(Comparator.comparingDouble(losses::getWeight))
         .orElse(RuleIndex.NONE);
   }
 
@@ -86,7 +87,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
 
   private boolean prefersSpreading(int column, long valueCount, int input, long nullCount) {
     return canSpreadNull(column)
-        && harms.getWeight(column) * valueCount <= harms.getWeight(input) * nullCount;
+        && losses.getWeight(column) * valueCount <= losses.getWeight(input) * nullCount;
   }
 
   /**

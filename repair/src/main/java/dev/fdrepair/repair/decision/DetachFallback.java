@@ -13,11 +13,11 @@ import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.decision.FallbackConstraints.Constraint;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
@@ -127,43 +127,43 @@ final class DetachFallback {
     return new FallbackConstraints(context);
   }
 
-  /** Whether {@code row} can neither leave the group of {@code dispute} nor follow its counts. */
-  boolean isConstraint(DisputedRow row, Dispute dispute) {
-    return !dispute.getRule().isApproximate()
-        && !states.getState(row.getIndex(), dispute.getColumn()).isBefore(CellState.CLEARED)
-        && chooseInput(row, dispute.getGroup().getDeterminant()) == RuleIndex.NONE
-        && findRestorableInput(row, dispute) == RuleIndex.NONE;
+  /** Whether {@code row} can neither leave the group of {@code violation} nor follow its counts. */
+  boolean isConstraint(ViolatingRow row, Violation violation) {
+    return !violation.getRule().isApproximate()
+        && !states.getState(row.getIndex(), violation.getColumn()).isBefore(CellState.CLEARED)
+        && chooseInput(row, violation.getGroup().getDeterminant()) == RuleIndex.NONE
+        && findRestorableInput(row, violation) == RuleIndex.NONE;
   }
 
   /**
    * Takes each row that lacks the winning value of a group out of that group, and out of the
    * upstream groups that its NULLs would then violate. Collective.
    *
-   * @param constraints returns the constraint of a dispute, if it has one
+   * @param constraints returns the constraint of a violation, if it has one
    */
   void detachMinorities(
-      DisputeSet disputes,
-      Function<Dispute, @Nullable Constraint> constraints,
+      ViolationSet violations,
+      Function<Violation, @Nullable Constraint> constraints,
       int iteration,
       PendingRewrites pending,
       VotingIteration.Result result) {
-    var winners = new @Nullable Target[disputes.getDisputes().size()];
-    for (Dispute dispute : disputes.getDisputes()) {
-      if (dispute.getRule().isApproximate()) {
+    var winners = new @Nullable Target[violations.getViolations().size()];
+    for (Violation violation : violations.getViolations()) {
+      if (violation.getRule().isApproximate()) {
         continue;
       }
-      Target winner = chooseWinner(dispute, constraints.apply(dispute));
-      if (dispute.hasUnreadMajority()
+      Target winner = chooseWinner(violation, constraints.apply(violation));
+      if (violation.hasUnreadMajority()
           && !Objects.equals(
-              winner.value, dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
+              winner.value, violation.getGroup().getPluralityValue(violation.getColumn()))) {
         // One of the unread rows may have a stronger constraint.
-        result.groupsToLoad.addKey(dispute.getGroup().getKey());
+        result.groupsToLoad.addKey(violation.getGroup().getKey());
       } else {
-        winners[dispute.getIndex()] = winner;
+        winners[violation.getIndex()] = winner;
       }
     }
     Set<Group> upstreamGroups = new LinkedHashSet<>();
-    for (DisputedRow row : disputes.getRows()) {
+    for (ViolatingRow row : violations.getRows()) {
       var visitedColumns = new BitSet();
       for (ChangedCell cell : listLostCells(row, winners, _ -> {})) {
         addUpstreamGroups(row, cell, visitedColumns, upstreamGroups);
@@ -171,10 +171,10 @@ final class DetachFallback {
     }
     upstreamGroups.removeIf(Group::isKnown);
     var _ = new SearchRunner(context).lookUpGroups(List.copyOf(upstreamGroups));
-    for (DisputedRow row : disputes.getRows()) {
+    for (ViolatingRow row : violations.getRows()) {
       List<ChangedCell> cells =
           listLostCells(
-              row, winners, dispute -> addConflict(row, dispute, constraints.apply(dispute)));
+              row, winners, violation -> addConflict(row, violation, constraints.apply(violation)));
       addForcedCells(row, cells, result::addAffectedGroup);
       for (ChangedCell cell : cells) {
         List<CellRewrite> rewrites = List.of(createRewrite(row, cell));
@@ -202,11 +202,11 @@ final class DetachFallback {
             + SortedLists.LEAST_VALUE.reduceAll(context.exchange(), conflictMessage).getFirst());
   }
 
-  private void addConflict(DisputedRow row, Dispute dispute, @Nullable Constraint constraint) {
-    Rule rule = dispute.getRule();
-    String rival =
+  private void addConflict(ViolatingRow row, Violation violation, @Nullable Constraint constraint) {
+    Rule rule = violation.getRule();
+    String conflicting =
         constraint == null
-                || rules.findReferenceValue(dispute.getGroup(), dispute.getColumn()) != null
+                || rules.findReferenceValue(violation.getGroup(), violation.getColumn()) != null
             ? "table \"%s\"".formatted(rule.referenceTable())
             : "row (%s)".formatted(constraint.primaryKey());
     String message =
@@ -214,40 +214,40 @@ final class DetachFallback {
             .formatted(
                 rule.toMessageSubject(),
                 rules.getTable().formatPrimaryKey(row.getIndex()),
-                rival,
+                conflicting,
                 protectedConflicts.describeRemedy(rule));
     conflictMessage =
         SortedLists.LEAST_VALUE.combiner().apply(conflictMessage, List.of(Value.of(message)));
   }
 
-  private Target chooseWinner(Dispute dispute, @Nullable Constraint constraint) {
-    Value reference = rules.findReferenceValue(dispute.getGroup(), dispute.getColumn());
+  private Target chooseWinner(Violation violation, @Nullable Constraint constraint) {
+    Value reference = rules.findReferenceValue(violation.getGroup(), violation.getColumn());
     if (reference != null) {
       return new Target(reference, true);
     }
     if (constraint != null) {
       return new Target(constraint.value(), constraint.value() != null);
     }
-    Dispute.Verdict verdict = dispute.getVerdict();
-    return new Target(verdict != null ? verdict.value() : dispute.chooseValueByCounts(), false);
+    Violation.Verdict verdict = violation.getVerdict();
+    return new Target(verdict != null ? verdict.value() : violation.chooseValueByCounts(), false);
   }
 
   /**
-   * Returns the distinct cells that {@code row} rewrites for the disputes that it has lost.
+   * Returns the distinct cells that {@code row} rewrites for the violations that it has lost.
    *
-   * @param conflicts receives each of those disputes in which the row can change nothing
+   * @param conflicts receives each of those violations in which the row can change nothing
    */
   private List<ChangedCell> listLostCells(
-      DisputedRow row, @Nullable Target[] winners, Consumer<Dispute> conflicts) {
+      ViolatingRow row, @Nullable Target[] winners, Consumer<Violation> conflicts) {
     Map<Integer, ChangedCell> cellsByColumn = new LinkedHashMap<>();
-    for (Dispute dispute : row.getDisputes()) {
-      Target winner = winners[dispute.getIndex()];
-      if (winner == null || Objects.equals(winner.value, row.getValue(dispute.getColumn()))) {
+    for (Violation violation : row.getViolations()) {
+      Target winner = winners[violation.getIndex()];
+      if (winner == null || Objects.equals(winner.value, row.getValue(violation.getColumn()))) {
         continue;
       }
-      ChangedCell cell = chooseCell(row, dispute, winner);
+      ChangedCell cell = chooseCell(row, violation, winner);
       if (cell == null) {
-        conflicts.accept(dispute);
+        conflicts.accept(violation);
       } else {
         cellsByColumn.merge(
             cell.column,
@@ -259,17 +259,17 @@ final class DetachFallback {
     return new ArrayList<>(cellsByColumn.values());
   }
 
-  private @Nullable ChangedCell chooseCell(DisputedRow row, Dispute dispute, Target winner) {
-    Group group = dispute.getGroup();
-    Rule rule = dispute.getRule();
-    int dependent = dispute.getColumn();
+  private @Nullable ChangedCell chooseCell(ViolatingRow row, Violation violation, Target winner) {
+    Group group = violation.getGroup();
+    Rule rule = violation.getRule();
+    int dependent = violation.getColumn();
     long loserCount = group.countCells(dependent) - group.countRows(dependent, winner.value);
     CellState state = states.getState(row.getIndex(), dependent);
     boolean takesNull =
         winner.value == null
             && state.isBefore(CellState.CLEARED)
-            && ((dispute.isPrescribed() && !dispute.isLostBy(null))
-                || dispute.isLosingMarker(row.getValue(dependent)));
+            && ((violation.isPrescribed() && !violation.isLostBy(null))
+                || violation.isLosingMarker(row.getValue(dependent)));
     int input = chooseInput(row, group.getDeterminant());
     if (input != RuleIndex.NONE && !takesNull) {
       return new ChangedCell(input, Target.NULL, group, rule, loserCount);
@@ -279,7 +279,7 @@ final class DetachFallback {
         return new ChangedCell(dependent, target, group, rule, loserCount);
       }
     }
-    input = findRestorableInput(row, dispute);
+    input = findRestorableInput(row, violation);
     if (input == RuleIndex.NONE) {
       return null;
     }
@@ -287,7 +287,7 @@ final class DetachFallback {
     return new ChangedCell(input, new Target(snapshotValue, true), group, rule, loserCount);
   }
 
-  private int chooseInput(DisputedRow row, int determinant) {
+  private int chooseInput(ViolatingRow row, int determinant) {
     return cut.chooseInput(determinant, column -> !isForced(row, column));
   }
 
@@ -295,11 +295,11 @@ final class DetachFallback {
    * Returns a column under {@code is null} in which the pass has cleared the row's value, or {@link
    * RuleIndex#NONE}. Only a row whose dependent is forced leaves a group by restoring that value.
    */
-  private int findRestorableInput(DisputedRow row, Dispute dispute) {
-    for (int input : rules.getInputs(dispute.getGroup().getDeterminant())) {
+  private int findRestorableInput(ViolatingRow row, Violation violation) {
+    for (int input : rules.getInputs(violation.getGroup().getDeterminant())) {
       if (row.getValue(input) == null
           && rules.getTable().getSnapshot().getValue(row.getIndex(), input) != null
-          && isForced(row, dispute.getColumn())
+          && isForced(row, violation.getColumn())
           && !wouldOverturnVote(row, input)) {
         return input;
       }
@@ -311,7 +311,7 @@ final class DetachFallback {
    * Whether the value of {@code column} has lost a vote, and the row cannot leave a group that
    * determines it.
    */
-  private boolean wouldOverturnVote(DisputedRow row, int column) {
+  private boolean wouldOverturnVote(ViolatingRow row, int column) {
     return states.getState(row.getIndex(), column) == CellState.FREE
         && hasRigidUpstreamGroup(row, column, new BitSet());
   }
@@ -320,7 +320,7 @@ final class DetachFallback {
    * Whether a change of {@code column} reaches a group that {@code row} cannot leave, directly or
    * through the inputs that it clears to leave the others.
    */
-  private boolean hasRigidUpstreamGroup(DisputedRow row, int column, BitSet visitedColumns) {
+  private boolean hasRigidUpstreamGroup(ViolatingRow row, int column, BitSet visitedColumns) {
     visitedColumns.set(column);
     for (int determinant : rules.getDeterminantsOf(column)) {
       if (!rules.getRule(determinant, column).isApproximate()
@@ -335,12 +335,12 @@ final class DetachFallback {
     return false;
   }
 
-  private boolean isForced(DisputedRow row, int column) {
+  private boolean isForced(ViolatingRow row, int column) {
     return states.getState(row.getIndex(), column) == CellState.FORCED;
   }
 
   /** Returns the cell by which {@code row} can leave each group whose dependent is {@code cell}. */
-  private List<ChangedCell> listUpstreamCells(DisputedRow row, ChangedCell cell) {
+  private List<ChangedCell> listUpstreamCells(ViolatingRow row, ChangedCell cell) {
     List<ChangedCell> cells = new ArrayList<>();
     for (int determinant : rules.getDeterminantsOf(cell.column)) {
       Rule rule = rules.getRule(determinant, cell.column);
@@ -354,7 +354,7 @@ final class DetachFallback {
   }
 
   private void addUpstreamGroups(
-      DisputedRow row, ChangedCell cell, BitSet visitedColumns, Set<Group> groups) {
+      ViolatingRow row, ChangedCell cell, BitSet visitedColumns, Set<Group> groups) {
     if (cell.isDetach() && !visitedColumns.get(cell.column)) {
       visitedColumns.set(cell.column);
       for (ChangedCell upstream : listUpstreamCells(row, cell)) {
@@ -366,7 +366,7 @@ final class DetachFallback {
 
   /** Extends {@code cells} by those that later iterations would clear, one rule at a time. */
   private void addForcedCells(
-      DisputedRow row, List<ChangedCell> cells, Consumer<Group> affectedGroups) {
+      ViolatingRow row, List<ChangedCell> cells, Consumer<Group> affectedGroups) {
     for (int index = 0; index < cells.size(); index++) {
       for (ChangedCell upstream : listUpstreamCells(row, cells.get(index))) {
         List<Integer> inputs = rules.listDetachableInputs(upstream.group.getDeterminant());
@@ -383,7 +383,7 @@ final class DetachFallback {
     }
   }
 
-  private CellRewrite createRewrite(DisputedRow row, ChangedCell cell) {
+  private CellRewrite createRewrite(ViolatingRow row, ChangedCell cell) {
     Value newValue = cell.target.value;
     int column = cell.column;
     Value oldValue = row.getValue(column);
@@ -396,7 +396,7 @@ final class DetachFallback {
             List.of(new Decision.ColumnValue(column, newValue)),
             List.of(new Decision.ColumnValue(column, oldValue)),
             0,
-            (float) cut.harms().getWeight(column),
+            (float) cut.losses().getWeight(column),
             false,
             false);
     return new CellRewrite(
@@ -417,7 +417,7 @@ final class DetachFallback {
             0));
   }
 
-  private void recordState(DisputedRow row, ChangedCell cell, int iteration) {
+  private void recordState(ViolatingRow row, ChangedCell cell, int iteration) {
     states.setState(row.getIndex(), cell.column, cell.target.getState());
     var state =
         new RewriteStates.State(iteration, Recency.NONE, false, cell.isDetach(), RuleIndex.NONE);

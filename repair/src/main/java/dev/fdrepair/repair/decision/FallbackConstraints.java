@@ -4,15 +4,15 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Finds, for each dispute, a row that can neither leave its group nor follow the counts. */
+/** Finds, for each violation, a row that can neither leave its group nor follow the counts. */
 final class FallbackConstraints implements AutoCloseable {
   /** The dependent cell of such a row. A value is forced, and NULL has been cleared. */
   record Constraint(@Nullable Value value, Value primaryKey) {}
@@ -38,16 +38,16 @@ final class FallbackConstraints implements AutoCloseable {
   }
 
   /** Adds the cells of the next batch that {@code isConstraint} accepts. */
-  void addBatch(DisputeSet disputes, BiPredicate<DisputedRow, Dispute> isConstraint) {
+  void addBatch(ViolationSet violations, BiPredicate<ViolatingRow, Violation> isConstraint) {
     aggregation.addBatch(
-        disputes,
+        violations,
         (index, collector) -> {
-          DisputedRow row = disputes.getRows().get(index);
-          for (Dispute dispute : row.getDisputes()) {
-            if (isConstraint.test(row, dispute)) {
+          ViolatingRow row = violations.getRows().get(index);
+          for (Violation violation : row.getViolations()) {
+            if (isConstraint.test(row, violation)) {
               Value primaryKey = Value.of(context.getTable().formatPrimaryKey(row.getIndex()));
               collector.accept(
-                  dispute, new Constraint(row.getValue(dispute.getColumn()), primaryKey));
+                  violation, new Constraint(row.getValue(violation.getColumn()), primaryKey));
             }
           }
         },
@@ -60,9 +60,9 @@ final class FallbackConstraints implements AutoCloseable {
     aggregation.receiveReplies(new ReductionBatch());
   }
 
-  /** Returns the constraint of each dispute of {@code batch} that has one. */
-  Function<Dispute, @Nullable Constraint> getConstraints(int batch) {
-    return dispute -> Iterables.getFirst(aggregation.getResult(batch, dispute), null);
+  /** Returns the constraint of each violation of {@code batch} that has one. */
+  Function<Violation, @Nullable Constraint> getConstraints(int batch) {
+    return violation -> Iterables.getFirst(aggregation.getResult(batch, violation), null);
   }
 
   @Override

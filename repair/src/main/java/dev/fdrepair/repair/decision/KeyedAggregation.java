@@ -8,7 +8,7 @@ import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
@@ -32,8 +32,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates lists of records by dispute over all batches and workers, where the result needs all
- * of a dispute's records at once. Requests and replies are kept encoded, so that they can spill.
+ * Aggregates lists of records by violation over all batches and workers, where the result needs all
+ * of a violation's records at once. Requests and replies are kept encoded, so that they can spill.
  * The pass task owns an instance.
  *
  * <p>Few requests are <em>gathered</em> on all workers, within a reduction. Otherwise each goes to
@@ -143,45 +143,47 @@ final class KeyedAggregation<T> implements AutoCloseable {
   }
 
   /**
-   * Adds one request for each dispute of the next batch.
+   * Adds one request for each violation of the next batch.
    *
    * @param emitter passes the records of the row with an index to its second argument
    * @param combiner shortens a list without changing any aggregate that includes it
    */
   void addBatch(
-      DisputeSet disputes,
-      BiConsumer<Integer, BiConsumer<Dispute, T>> emitter,
+      ViolationSet violations,
+      BiConsumer<Integer, BiConsumer<Violation, T>> emitter,
       UnaryOperator<List<T>> combiner) {
     batchStarts.add(requests.getSize());
     List<List<T>> lists =
-        context.mapInParallel(disputes.getDisputes().size(), _ -> new ArrayList<>(2));
-    BiConsumer<Dispute, T> collector =
-        (dispute, record) -> {
-          List<T> records = lists.get(dispute.getIndex());
+        context.mapInParallel(violations.getViolations().size(), _ -> new ArrayList<>(2));
+    BiConsumer<Violation, T> collector =
+        (violation, record) -> {
+          List<T> records = lists.get(violation.getIndex());
           synchronized (records) {
             records.add(record);
           }
         };
-    context.runInParallel(disputes.getRows().size(), row -> emitter.accept(row, collector));
+    context.runInParallel(violations.getRows().size(), row -> emitter.accept(row, collector));
     context
         .mapInParallel(
             lists.size(),
             index ->
                 encodeRequest(
-                    disputes.getDisputes().get(index).getId(), combiner.apply(lists.get(index))))
+                    violations.getViolations().get(index).getId(),
+                    combiner.apply(lists.get(index))))
         .forEach(this::addRequest);
-    disputes
-        .getDisputes()
-        .forEach(dispute -> majorityWorkers.add(dispute.getGroup().getMajorityWorker()));
+    violations
+        .getViolations()
+        .forEach(violation -> majorityWorkers.add(violation.getGroup().getMajorityWorker()));
   }
 
   /**
-   * Adds the records that {@code emitter} passes to its argument, each with a dispute id. They
+   * Adds the records that {@code emitter} passes to its argument, each with a violation id. They
    * belong to no batch and know no resolver, so all workers call this if any may have one.
    */
   void addUnbatchedRecords(Consumer<BiConsumer<Value, T>> emitter) {
     usesHashOwners = true;
-    emitter.accept((disputeId, record) -> addRequest(encodeRequest(disputeId, List.of(record))));
+    emitter.accept(
+        (violationId, record) -> addRequest(encodeRequest(violationId, List.of(record))));
   }
 
   /**
@@ -232,9 +234,9 @@ final class KeyedAggregation<T> implements AutoCloseable {
     }
   }
 
-  /** Returns the aggregate for a dispute of {@code batch}. Any thread may call this. */
-  List<T> getResult(int batch, Dispute dispute) {
-    int reply = (int) replyIndexes.get(batchStarts.getInt(batch) + dispute.getIndex());
+  /** Returns the aggregate for a violation of {@code batch}. Any thread may call this. */
+  List<T> getResult(int batch, Violation violation) {
+    int reply = (int) replyIndexes.get(batchStarts.getInt(batch) + violation.getIndex());
     return codec.decoder().apply(replies.getString(reply).openReader());
   }
 
@@ -346,7 +348,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
   }
 
   /**
-   * Returns the worker that has half of the selected rows of the dispute, or else its hash owner.
+   * Returns the worker that has half of the selected rows of the violation, or else its hash owner.
    * That caps the load: a resolver of the first kind aggregates about twice its own rows at most.
    */
   private int getResolver(int request) {

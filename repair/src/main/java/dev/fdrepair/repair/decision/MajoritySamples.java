@@ -6,10 +6,10 @@ import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -50,13 +50,13 @@ final class MajoritySamples {
 
   /** The rows of one group that have {@code value}. */
   record Majority(int determinant, List<Value> key, int column, @Nullable Value value) {
-    static Majority of(Dispute dispute) {
-      Group group = dispute.getGroup();
+    static Majority of(Violation violation) {
+      Group group = violation.getGroup();
       return new Majority(
           group.getDeterminant(),
           group.getKey().values(),
-          dispute.getColumn(),
-          group.getPluralityValue(dispute.getColumn()));
+          violation.getColumn(),
+          group.getPluralityValue(violation.getColumn()));
     }
 
     static Majority readFrom(MessageReader reader) {
@@ -96,9 +96,9 @@ final class MajoritySamples {
   }
 
   /** Notes the majorities that a row of the next batch may challenge. */
-  void addBatch(DisputeSet disputes) {
+  void addBatch(ViolationSet violations) {
     context.runInParallel(
-        disputes.getRows().size(), index -> addRow(disputes.getRows().get(index)));
+        violations.getRows().size(), index -> addRow(violations.getRows().get(index)));
   }
 
   /** Adds the majorities that any worker has noted, with their sizes, to {@code reduction}. */
@@ -123,7 +123,7 @@ final class MajoritySamples {
     context.runInParallel(
         rows.length,
         index -> {
-          var row = new DisputedRow(context.rules(), context.rewrites(), rows[index]);
+          var row = new ViolatingRow(context.rules(), context.rewrites(), rows[index]);
           row.setSourceMask(errors.getSources().findMask(row));
           for (List<Integer> pair : determinantsAndColumns) {
             int determinant = pair.getFirst();
@@ -141,20 +141,20 @@ final class MajoritySamples {
     sharedSamples = Suppliers.memoize(reduction.addRecord(SUM, supports)::get);
   }
 
-  /** Gives each dispute of a batch the sample of its majority, if there is one. */
-  void setSamples(DisputeSet disputes) {
+  /** Gives each violation of a batch the sample of its majority, if there is one. */
+  void setSamples(ViolationSet violations) {
     Map<Majority, Support> samples = sharedSamples.get();
-    for (int index = 0; !samples.isEmpty() && index < disputes.getDisputes().size(); index++) {
-      Dispute dispute = disputes.getDisputes().get(index);
-      dispute.setMajoritySample(samples.get(Majority.of(dispute)));
+    for (int index = 0; !samples.isEmpty() && index < violations.getViolations().size(); index++) {
+      Violation violation = violations.getViolations().get(index);
+      violation.setMajoritySample(samples.get(Majority.of(violation)));
     }
   }
 
-  private void addRow(DisputedRow row) {
+  private void addRow(ViolatingRow row) {
     long maxUnsampledRowCount = getMaxUnsampledRowCount(context.counter().getTableRowCount());
-    for (Dispute dispute : row.getDisputes()) {
-      Group group = dispute.getGroup();
-      int column = dispute.getColumn();
+    for (Violation violation : row.getViolations()) {
+      Group group = violation.getGroup();
+      int column = violation.getColumn();
       Value plurality = group.getPluralityValue(column);
       Value value = row.getValue(column);
       long rowCount = group.countRows(column, plurality);
@@ -163,13 +163,13 @@ final class MajoritySamples {
             new Conflict(
                 group,
                 column,
-                new Dispute.Side(value, row.createSupport(group.getDeterminant(), column)),
-                new Dispute.Side(plurality, group.getCountedSupport(column, plurality)),
-                dispute,
+                new Violation.Side(value, row.createSupport(group.getDeterminant(), column)),
+                new Violation.Side(plurality, group.getCountedSupport(column, plurality)),
+                violation,
                 false);
         if (row.getTimeline().isAccepted(group.getDeterminant(), column)
             || new LoadedChanges(context.rules(), errors).mayBeDegraded(conflict, false)) {
-          localRowCounts.put(Majority.of(dispute), rowCount);
+          localRowCounts.put(Majority.of(violation), rowCount);
         }
       }
     }

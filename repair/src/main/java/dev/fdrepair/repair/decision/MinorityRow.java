@@ -4,10 +4,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.cost.CostFunction;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,42 +20,43 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
    * @param row as the {@code MinorityRowReader} has returned it, with its groups
    */
   @Nullable RowEvaluation createEvaluation(
-      DisputedRow row, CostFunction costs, int maxLookupBatchCount) {
+      ViolatingRow row, CostFunction costs, int maxLookupBatchCount) {
     row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
     int start = cells.getFirstEntry(position);
     for (int entry = start, groupIndex = 0; entry < cells.getFirstEntry(position + 1); entry++) {
       groupIndex += entry == start || cells.continuesGroup(entry) ? 0 : 1;
       Group group = row.getViolatingGroup(groupIndex);
-      Dispute dispute = createDispute(row, group, cells.getColumn(entry));
-      if (dispute.getRule().referenceTable() != null) {
+      Violation violation = createViolation(row, group, cells.getColumn(entry));
+      if (violation.getRule().referenceTable() != null) {
         return null;
       }
-      if (dispute.hasUnreadMajority()) {
-        row.addDispute(dispute);
+      if (violation.hasUnreadMajority()) {
+        row.addViolation(violation);
       }
     }
-    return row.getDisputes().isEmpty()
+    return row.getViolations().isEmpty()
         ? null
         : new RowEvaluation(context, costs, row, false, maxLookupBatchCount);
   }
 
   /**
-   * Whether {@code choice} takes the row out of each tie that is not among its disputes. In a large
-   * table, unrelated rows have the same mistyped key. Their ties end when they get the right ones.
+   * Whether {@code choice} takes the row out of each tie that is not among its violations. In a
+   * large table, unrelated rows have the same mistyped key. Their ties end when they get the right
+   * ones.
    */
   boolean leavesTiedGroups(RowEvaluation.Choice choice) {
     int start = cells.getFirstEntry(position);
     int end = cells.getFirstEntry(position + 1);
     for (int entry = start;
-        choice.row().getDisputes().size() < end - start && entry < end;
+        choice.row().getViolations().size() < end - start && entry < end;
         entry++) {
       int determinant = cells.getGroup(entry).determinant().index();
       int column = cells.getColumn(entry);
       if (!Iterables.any(
-              choice.row().getDisputes(),
-              dispute ->
-                  dispute.getGroup().getDeterminant() == determinant
-                      && dispute.getColumn() == column)
+              choice.row().getViolations(),
+              violation ->
+                  violation.getGroup().getDeterminant() == determinant
+                      && violation.getColumn() == column)
           && !Iterables.any(
               choice.plan().repairs(),
               repair -> Ints.contains(context.rules().getInputs(determinant), repair.column()))) {
@@ -65,7 +66,7 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
     return true;
   }
 
-  private Dispute createDispute(DisputedRow row, Group group, int column) {
+  private Violation createViolation(ViolatingRow row, Group group, int column) {
     int determinant = group.getDeterminant();
     Value value = row.getValue(column);
     boolean isReloaded = row.getTimeline().hasNewLoadedValue(determinant, column);
@@ -76,15 +77,15 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
       own = group.getCountedSupport(column, value).withSource(row.getSourceMask());
       own = isReloaded ? own.asLoadedChange() : own;
     }
-    var dispute = new Dispute(context.rules(), group, column);
-    dispute.setSides(List.of(new Dispute.Side(value, own)), context.parameters());
-    if (isReloaded && !dispute.hasUnreadMajority() && group.countCells(column) == 2) {
+    var violation = new Violation(context.rules(), group, column);
+    violation.setSides(List.of(new Violation.Side(value, own)), context.parameters());
+    if (isReloaded && !violation.hasUnreadMajority() && group.countCells(column) == 2) {
       // The other row of a pair is still what the last pass accepted if it has the previous value.
       Value previousValue = row.getTimeline().findPreviousValue(column);
       if (previousValue != null && group.countRows(column, previousValue) == 1) {
-        dispute.addUnreadMajority(previousValue);
+        violation.addUnreadMajority(previousValue);
       }
     }
-    return dispute;
+    return violation;
   }
 }

@@ -10,7 +10,7 @@ import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.cost.LossFunction;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.placeholder.KeyLists;
@@ -49,7 +49,7 @@ final class Placeholders {
 
   private final Map<Integer, BitSet> rowsByKeyColumn = new TreeMap<>();
 
-  /** Takes the groups that {@link RowSelection#DISSENTING_OR_DISPERSED} has selected. */
+  /** Takes the groups that {@link RowSelection#MINORITY_OR_DISPERSED} has selected. */
   Placeholders(WorkingTable table, List<GroupRows> groups, DefaultKeyDetector defaultKeys) {
     this.table = table;
     this.defaultKeys = defaultKeys;
@@ -123,14 +123,14 @@ final class Placeholders {
   }
 
   /** Sets the placeholders to NULL, and adds the first ones of all workers to {@code reduction}. */
-  Supplier<List<Condition>> clearKeys(HarmModel harms, ReductionBatch reduction) {
+  Supplier<List<Condition>> clearKeys(LossFunction losses, ReductionBatch reduction) {
     List<Condition> keys = new ArrayList<>();
     for (int index : dispersedIndexes.toIntArray()) {
       GroupRows group = groups.get(index);
       for (Rule rule : listDispersedRules(group)) {
         var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
         keys.add(key);
-        RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
+        RewriteCause cause = createCause(group, rule, losses.getWeight(key.column()));
         Arrays.stream(group.rows())
             .filter(row -> table.getValue(row, key.column()) != null && !table.isExempt(row, rule))
             .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
@@ -150,7 +150,7 @@ final class Placeholders {
         .toList();
   }
 
-  private static RewriteCause createCause(GroupRows group, Rule rule, double harm) {
+  private static RewriteCause createCause(GroupRows group, Rule rule, double loss) {
     List<Value> key = group.key().values();
     int column = rule.determinant().getFirst();
     long id = ClassIds.forGroup(rule, key, null);
@@ -167,7 +167,7 @@ final class Placeholders {
             List.of(new Decision.ColumnValue(column, null)),
             List.of(new Decision.ColumnValue(column, key.getFirst())),
             1 - doubt,
-            (float) (doubt * harm),
+            (float) (doubt * loss),
             false,
             false);
     return new RewriteCause(

@@ -2,7 +2,7 @@ package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 import java.util.Locale;
@@ -24,10 +24,10 @@ final class ProtectedDetachLimit {
     maxRowCountsByRule = new long[rules.size()];
   }
 
-  void addLosingSides(Dispute dispute) {
-    int index = dispute.getRule().index();
-    for (Dispute.Side side : dispute.getSides()) {
-      if (isLimited(dispute.getRule()) && dispute.isLostBy(side.value())) {
+  void addLosingSides(Violation violation) {
+    int index = violation.getRule().index();
+    for (Violation.Side side : violation.getSides()) {
+      if (isLimited(violation.getRule()) && violation.isLostBy(side.value())) {
         maxRowCountsByRule[index] = Math.max(maxRowCountsByRule[index], side.support().rowCount());
       }
     }

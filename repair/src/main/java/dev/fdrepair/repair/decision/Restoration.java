@@ -7,12 +7,12 @@ import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class Restoration implements RowCells {
   private final RuleIndex rules;
   private final ErrorModel errors;
-  private final DisputedRow row;
+  private final ViolatingRow row;
   private final RowTimeline timeline;
   private final List<Conflict> conflicts;
   private final int[] reloadedColumns;
@@ -49,7 +49,7 @@ final class Restoration implements RowCells {
   /** For each block, the index after its last element of {@link #repairs}. */
   private final IntArrayList blockEnds = new IntArrayList(1);
 
-  Restoration(RuleIndex rules, ErrorModel errors, DisputedRow row, List<Conflict> conflicts) {
+  Restoration(RuleIndex rules, ErrorModel errors, ViolatingRow row, List<Conflict> conflicts) {
     this.rules = rules;
     this.errors = errors;
     this.row = row;
@@ -121,7 +121,7 @@ final class Restoration implements RowCells {
   /** Returns false if a cell of a block cannot be restored. */
   private boolean addBlocks() {
     for (Conflict conflict : conflicts) {
-      if (!conflict.getDispute().hasUnreadMajority() || rules.getRule(conflict).isApproximate()) {
+      if (!conflict.getViolation().hasUnreadMajority() || rules.getRule(conflict).isApproximate()) {
         return false;
       }
     }
@@ -214,7 +214,7 @@ final class Restoration implements RowCells {
   /** Whether the row has stayed in a group whose majority has the cell's previous value. */
   private boolean isRestorable(Conflict conflict) {
     int column = conflict.column();
-    Value value = conflict.rival().value();
+    Value value = conflict.conflicting().value();
     return isReloaded(column)
         && row.isRewritable(column)
         && !hasReloadedInput(conflict.group().getDeterminant(), false)
@@ -256,14 +256,16 @@ final class Restoration implements RowCells {
           return false;
         }
         Support own = row.withCellHistory(keyRepair.support(), determinant, column);
-        Support rivals = keyRepair.getNewSupport();
+        Support conflictingRows = keyRepair.getNewSupport();
         addRepair(
             new Conflict(
                 group,
                 column,
-                new Dispute.Side(row.getValue(column), own),
-                new Dispute.Side(
-                    value, Support.ofUnreadRows(rivals.rowCount(), rivals.weight(), Recency.NONE)),
+                new Violation.Side(row.getValue(column), own),
+                new Violation.Side(
+                    value,
+                    Support.ofUnreadRows(
+                        conflictingRows.rowCount(), conflictingRows.weight(), Recency.NONE)),
                 null,
                 false));
       }
@@ -275,7 +277,7 @@ final class Restoration implements RowCells {
   private boolean isMisspelled(CellRepair repair) {
     Value oldValue = repair.oldValue();
     Value newValue = repair.newValue();
-    return repair.conflict().dispute() != null
+    return repair.conflict().violation() != null
         && oldValue != null
         && newValue != null
         && errors.getValueModel(repair.column()).getSimilarityCost(oldValue, newValue)
@@ -283,7 +285,7 @@ final class Restoration implements RowCells {
   }
 
   private void addRepair(Conflict conflict) {
-    addRepair(CellRepair.ofVote(conflict, conflict.own(), conflict.rival(), false));
+    addRepair(CellRepair.ofVote(conflict, conflict.own(), conflict.conflicting(), false));
   }
 
   private void addRepair(CellRepair repair) {

@@ -71,8 +71,8 @@ final class RetractionCheck implements AutoCloseable {
    */
   static boolean mayBeRetracted(RowTimeline timeline, Conflict conflict) {
     return conflict.own().value() != null
-        && conflict.rival().value() != null
-        && conflict.rival().support().rowCount()
+        && conflict.conflicting().value() != null
+        && conflict.conflicting().support().rowCount()
             <= MAX_COPY_RATIO * conflict.own().support().rowCount()
         && timeline.retractsValue(conflict.group().getDeterminant(), conflict.column());
   }
@@ -82,13 +82,13 @@ final class RetractionCheck implements AutoCloseable {
     List<Majority> majorities = new ArrayList<>(0);
     for (CellRepair repair : choice.plan().repairs()) {
       Conflict conflict = repair.conflict();
-      if (conflict.dispute() != null && mayBeRetracted(choice.row().getTimeline(), conflict)) {
+      if (conflict.violation() != null && mayBeRetracted(choice.row().getTimeline(), conflict)) {
         GroupKey key = conflict.group().getKey();
-        Value value = conflict.rival().value();
+        Value value = conflict.conflicting().value();
         majorities.add(
             new Majority(
                 key,
-                ClassIds.forGroup(conflict.dispute().getRule(), key.values(), value),
+                ClassIds.forGroup(conflict.violation().getRule(), key.values(), value),
                 (int) conflict.group().countRows(conflict.column(), value)));
       }
     }

@@ -10,13 +10,13 @@ import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.cost.NewValueTerm;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.ArrayList;
@@ -35,11 +35,11 @@ final class RowEvaluation {
   /**
    * A repair that a row makes.
    *
-   * @param margin the log odds by which the row lost the dispute that causes the repair
+   * @param margin the log odds by which the row lost the violation that causes the repair
    * @param oldValueProbability the probability that the row was right, instead of or beside its
-   *     rivals
+   *     conflicting rows
    */
-  record Choice(DisputedRow row, RepairPlan plan, double margin, double oldValueProbability) {
+  record Choice(ViolatingRow row, RepairPlan plan, double margin, double oldValueProbability) {
     double getConfidence() {
       return (1 - oldValueProbability) * plan.probability();
     }
@@ -54,7 +54,7 @@ final class RowEvaluation {
   private final InferenceParameters parameters;
   private final CostFunction costs;
   private final MemoryAccount memory;
-  private final DisputedRow row;
+  private final ViolatingRow row;
   private final boolean allowsReverseLookups;
   private final int maxLookupBatchCount;
   private final long maxUnsampledRowCount;
@@ -77,7 +77,7 @@ final class RowEvaluation {
   RowEvaluation(
       EngineContext context,
       CostFunction costs,
-      DisputedRow row,
+      ViolatingRow row,
       boolean allowsReverseLookups,
       int maxLookupBatchCount) {
     rules = context.rules();
@@ -103,7 +103,7 @@ final class RowEvaluation {
     return requests;
   }
 
-  /** Reopens the search if the sides of the row's disputes have changed. */
+  /** Reopens the search if the sides of the row's violations have changed. */
   void refreshConflicts() {
     List<Conflict> current = listConflicts(_ -> true);
     if (!current.equals(conflicts)) {
@@ -117,7 +117,7 @@ final class RowEvaluation {
     }
   }
 
-  DisputedRow getRow() {
+  ViolatingRow getRow() {
     return row;
   }
 
@@ -146,7 +146,7 @@ final class RowEvaluation {
   }
 
   /**
-   * Whether the conflict with {@code index} is with a {@linkplain Dispute#isTiedDefault tied
+   * Whether the conflict with {@code index} is with a {@linkplain Violation#isTiedDefault tied
    * default}, and no other conflict questions the row's real value. The rows that share a default
    * are no witnesses for it.
    */
@@ -164,7 +164,7 @@ final class RowEvaluation {
   }
 
   private static boolean isWithTiedDefault(Conflict conflict) {
-    return conflict.getDispute().isTiedDefault(conflict.rival().value());
+    return conflict.getViolation().isTiedDefault(conflict.conflicting().value());
   }
 
   /**
@@ -176,7 +176,8 @@ final class RowEvaluation {
     if (isLeftToVote) {
       return false;
     }
-    if (conflict.getDispute().isOutranked(conflict.rival().value()) || outranksDefault(index)) {
+    if (conflict.getViolation().isOutranked(conflict.conflicting().value())
+        || outranksDefault(index)) {
       return true;
     }
     RowTimeline timeline = row.getTimeline();
@@ -195,14 +196,14 @@ final class RowEvaluation {
             parameters.get(Parameter.DECISIVE_MARGIN)
                 - costs.getErrorModel().getErrorCost(conflict.column(), 0));
 
-    long rowCount = conflict.rival().support().rowCount();
+    long rowCount = conflict.conflicting().support().rowCount();
     boolean mayDifferFromCounts =
         rowCount <= parameters.get(Parameter.MAX_READ_MAJORITY_ROW_COUNT)
             && (noise > 0
                 || (rowCount
                         <= parameters.get(Parameter.MAX_READ_MAJORITY_RATIO)
                             * conflict.own().support().rowCount()
-                    && !hasAcceptedRival(conflict)));
+                    && !hasAcceptedConflictingValue(conflict)));
     double margin = mayDifferFromCounts ? parameters.get(Parameter.DECISIVE_MARGIN) + 2 * noise : 0;
     return wasConsistent
         || leads[index] > -margin
@@ -213,9 +214,9 @@ final class RowEvaluation {
    * Whether a load has changed only this row away from the majority's value. The row's history then
    * shows what reading the majority would: the last pass accepted that value.
    */
-  private boolean hasAcceptedRival(Conflict conflict) {
+  private boolean hasAcceptedConflictingValue(Conflict conflict) {
     RowTimeline timeline = row.getTimeline();
-    Value value = conflict.rival().value();
+    Value value = conflict.conflicting().value();
     return conflict.own().support().loadedRowCount() == 1
         && value != null
         && value.equals(timeline.findPreviousValue(conflict.column()))
@@ -228,7 +229,7 @@ final class RowEvaluation {
     if (!loadedChanges.mayBeDegraded(conflict, isAccepted)) {
       return false;
     }
-    Dispute sampled = conflict.getDispute().createSampledDispute(conflict.own());
+    Violation sampled = conflict.getViolation().createSampledViolation(conflict.own());
     if (sampled == null) {
       return true;
     }
@@ -238,7 +239,7 @@ final class RowEvaluation {
   }
 
   private boolean isSampled(Conflict conflict) {
-    return conflict.rival().support().rowCount() > maxUnsampledRowCount;
+    return conflict.conflicting().support().rowCount() > maxUnsampledRowCount;
   }
 
   /**
@@ -246,7 +247,7 @@ final class RowEvaluation {
    * Each further row of a majority adds to its cost, so this bounds the rows that a loser selects.
    */
   private boolean exceedsChallengeBound(int index) {
-    return conflicts.get(index).rival().support().rowCount() > LARGE_MAJORITY_ROW_COUNT
+    return conflicts.get(index).conflicting().support().rowCount() > LARGE_MAJORITY_ROW_COUNT
         && leads[index] < -parameters.get(Parameter.MAX_CHALLENGER_DEFICIT);
   }
 
@@ -259,13 +260,13 @@ final class RowEvaluation {
       return false;
     }
     Value value = conflict.own().value();
-    Value rival = conflict.rival().value();
+    Value conflicting = conflict.conflicting().value();
     ValueModel values = costs.getErrorModel().getValueModel(conflict.column());
     int[] keyColumns = rules.getKeyColumns(conflict.group().getDeterminant());
     return value != null
         && keyColumns.length == 1
         && SharedValues.mayBeExclusive(values, costs.getErrorModel().getValueModel(keyColumns[0]))
-        && (rival == null || values.getSimilarityCost(value, rival) == 0)
+        && (conflicting == null || values.getSimilarityCost(value, conflicting) == 0)
         && values.getAnomalyCost(value, true) == 0;
   }
 
@@ -297,7 +298,7 @@ final class RowEvaluation {
       return null;
     }
     for (Conflict conflict : conflicts) {
-      conflict.getDispute().setVerdict(new Dispute.Verdict(conflict.rival().value(), 0));
+      conflict.getViolation().setVerdict(new Violation.Verdict(conflict.conflicting().value(), 0));
     }
     Choice best = createChoice(plan);
     return isWithheld(best) ? null : best;
@@ -376,27 +377,28 @@ final class RowEvaluation {
     search.releaseMemory();
   }
 
-  /** Chooses the repair of the disputes that the row has lost. */
+  /** Chooses the repair of the violations that the row has lost. */
   void chooseRepair(boolean defersDetach) {
-    // A close dispute waits for the row's clear ones, whose repair may settle it.
+    // A close violation waits for the row's clear ones, whose repair may settle it.
     double maxMargin = 0;
-    for (Conflict conflict : listConflicts(dispute -> dispute.getVerdict() != null)) {
+    for (Conflict conflict : listConflicts(violation -> violation.getVerdict() != null)) {
       maxMargin =
           Math.max(
               maxMargin,
-              rules.getRule(conflict).isApproximate() ? 0 : computeMargin(conflict.getDispute()));
+              rules.getRule(conflict).isApproximate() ? 0 : computeMargin(conflict.getViolation()));
     }
     double minMargin =
         maxMargin >= parameters.get(Parameter.DECISIVE_MARGIN)
             ? CLOSE_MARGIN
             : Double.NEGATIVE_INFINITY;
-    Predicate<Dispute> isClear =
-        dispute -> dispute.getVerdict() != null && computeMargin(dispute) >= minMargin;
+    Predicate<Violation> isClear =
+        violation -> violation.getVerdict() != null && computeMargin(violation) >= minMargin;
     Choice best = findChoice(listConflicts(isClear));
     if (best == null) {
       return;
     }
-    // The rivals that the row has beaten may follow it, which makes the detach unnecessary.
+    // The conflicting rows that the row has beaten may follow it, which makes the detach
+    // unnecessary.
     if (defersDetach
         && Iterables.any(
             best.plan().repairs(), repair -> repair.isDetach() || repair.overrulesEdit())
@@ -406,7 +408,7 @@ final class RowEvaluation {
     }
     if (isWithheld(best)) {
       choice =
-          findChoice(listConflicts(isClear.and(dispute -> !dispute.getRule().isApproximate())));
+          findChoice(listConflicts(isClear.and(violation -> !violation.getRule().isApproximate())));
       withheldChoice = choice == null ? best : null;
     } else {
       choice = best;
@@ -414,8 +416,8 @@ final class RowEvaluation {
   }
 
   private static boolean isWon(Conflict conflict) {
-    Dispute dispute = conflict.getDispute();
-    return dispute.getVerdict() == null || !dispute.isLostBy(conflict.own().value());
+    Violation violation = conflict.getViolation();
+    return violation.getVerdict() == null || !violation.isLostBy(conflict.own().value());
   }
 
   private boolean isWithheld(Choice best) {
@@ -434,7 +436,7 @@ final class RowEvaluation {
       return false;
     }
     boolean replacesNull =
-        conflict.rival().value() == null
+        conflict.conflicting().value() == null
             && NullMarkers.isMarker(rules.getTable(), conflict.column(), conflict.own().value());
     for (int input : rules.getInputs(conflict.group().getDeterminant())) {
       if (rules.getDeterminantsOf(input).length > 0
@@ -462,9 +464,9 @@ final class RowEvaluation {
   private Choice createChoice(RepairPlan best) {
     double margin = Double.POSITIVE_INFINITY;
     for (CellRepair repair : best.repairs()) {
-      Dispute dispute = repair.conflict().dispute();
-      if (dispute != null) {
-        margin = Math.min(margin, computeMargin(dispute));
+      Violation violation = repair.conflict().violation();
+      if (violation != null) {
+        margin = Math.min(margin, computeMargin(violation));
       }
     }
     return new Choice(
@@ -474,32 +476,32 @@ final class RowEvaluation {
         new Confidence(rules, costs).estimateOldValueProbability(row, best, margin));
   }
 
-  private double computeMargin(Dispute dispute) {
+  private double computeMargin(Violation violation) {
     int index = 0;
-    while (index < conflicts.size() && conflicts.get(index).dispute() != dispute) {
+    while (index < conflicts.size() && conflicts.get(index).violation() != violation) {
       index++;
     }
-    return VoteAggregator.computeMargin(dispute, index < leads.length ? leads[index] : 0);
+    return VoteAggregator.computeMargin(violation, index < leads.length ? leads[index] : 0);
   }
 
-  private List<Conflict> listConflicts(Predicate<Dispute> filter) {
-    List<Conflict> result = new ArrayList<>(row.getDisputes().size());
-    for (Dispute dispute : row.getDisputes()) {
-      int column = dispute.getColumn();
+  private List<Conflict> listConflicts(Predicate<Violation> filter) {
+    List<Conflict> result = new ArrayList<>(row.getViolations().size());
+    for (Violation violation : row.getViolations()) {
+      int column = violation.getColumn();
       Value value = row.getValue(column);
-      Dispute.Side rival = dispute.findRival(value);
-      if (rival != null && filter.test(dispute)) {
-        Dispute.Side own = dispute.findSide(value);
+      Violation.Side conflicting = violation.findConflictingSide(value);
+      if (conflicting != null && filter.test(violation)) {
+        Violation.Side own = violation.findSide(value);
         result.add(
             new Conflict(
-                dispute.getGroup(),
+                violation.getGroup(),
                 column,
                 own != null
                     ? own
-                    : new Dispute.Side(
-                        value, row.createSupport(dispute.getGroup().getDeterminant(), column)),
-                rival,
-                dispute,
+                    : new Violation.Side(
+                        value, row.createSupport(violation.getGroup().getDeterminant(), column)),
+                conflicting,
+                violation,
                 false));
       }
     }

@@ -5,10 +5,10 @@ import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.Sources;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
@@ -34,7 +34,7 @@ final class SelectedRows implements AutoCloseable {
   private final SlabPool pool;
   private final MemoryAccount memory;
   private int loadedBatch = -1;
-  private @Nullable DisputeSet loadedDisputes;
+  private @Nullable ViolationSet loadedViolations;
 
   private SelectedRows(
       EngineContext context,
@@ -66,7 +66,7 @@ final class SelectedRows implements AutoCloseable {
             entries.getSize(),
             entries::getHighInt,
             entry -> groups.get(entries.getLowInt(entry)),
-            entry -> countDisputes(context.rules(), groups.get(entries.getLowInt(entry))));
+            entry -> countViolations(context.rules(), groups.get(entries.getLowInt(entry))));
     return new SelectedRows(context, groups, entries, plan, pool);
   }
 
@@ -75,35 +75,35 @@ final class SelectedRows implements AutoCloseable {
   }
 
   /**
-   * Returns the rows and disputes of {@code batch}, and releases those of any other batch. Each
-   * load of a batch has the same disputes in the same order.
+   * Returns the rows and violations of {@code batch}, and releases those of any other batch. Each
+   * load of a batch has the same violations in the same order.
    */
-  DisputeSet loadBatch(int batch, Sources sources) {
-    if (loadedDisputes == null || loadedBatch != batch) {
-      loadedDisputes = null;
+  ViolationSet loadBatch(int batch, Sources sources) {
+    if (loadedViolations == null || loadedBatch != batch) {
+      loadedViolations = null;
       memory.resizeTo(plan.getByteCount(batch));
-      loadedDisputes = readEntries(plan.getStart(batch), plan.getStart(batch + 1), sources);
+      loadedViolations = readEntries(plan.getStart(batch), plan.getStart(batch + 1), sources);
       loadedBatch = batch;
     }
-    return loadedDisputes;
+    return loadedViolations;
   }
 
   /** Releases the loaded batch before an aggregation, unless it is the only one. */
   void releaseBatch() {
     if (getBatchCount() > 1) {
-      loadedDisputes = null;
+      loadedViolations = null;
       memory.resizeTo(0);
     }
   }
 
   @Override
   public void close() {
-    loadedDisputes = null;
+    loadedViolations = null;
     memory.close();
     pool.releaseAll();
   }
 
-  private DisputeSet readEntries(int start, int end, Sources sources) {
+  private ViolationSet readEntries(int start, int end, Sources sources) {
     var rowStarts = new IntArrayList();
     var groupSet = new BitSet();
     for (int entry = start; entry < end; entry++) {
@@ -114,45 +114,46 @@ final class SelectedRows implements AutoCloseable {
     }
     rowStarts.add(end);
     int[] groupIndexes = groupSet.stream().toArray();
-    List<GroupDisputes> batchGroups =
+    List<GroupViolations> batchGroups =
         context.mapInParallel(
-            groupIndexes.length, index -> createDisputes(groups.get(groupIndexes[index])));
-    List<DisputedRow> rows =
+            groupIndexes.length, index -> createViolations(groups.get(groupIndexes[index])));
+    List<ViolatingRow> rows =
         context.mapInParallel(
             rowStarts.size() - 1,
             index -> {
               var row =
-                  new DisputedRow(
+                  new ViolatingRow(
                       context.rules(),
                       context.rewrites(),
                       entries.getHighInt(rowStarts.getInt(index)));
               for (int entry = rowStarts.getInt(index);
                   entry < rowStarts.getInt(index + 1);
                   entry++) {
-                GroupDisputes group =
+                GroupViolations group =
                     batchGroups.get(Arrays.binarySearch(groupIndexes, entries.getLowInt(entry)));
                 row.addGroup(group.group());
-                group.disputes().forEach(row::addDispute);
+                group.violations().forEach(row::addViolation);
               }
               row.setSourceMask(sources.findMask(row));
               return row;
             });
-    return DisputeSet.numberDisputes(Lists.transform(batchGroups, GroupDisputes::disputes), rows);
+    return ViolationSet.numberViolations(
+        Lists.transform(batchGroups, GroupViolations::violations), rows);
   }
 
-  /** Omits the disputes that only a reference table causes. */
-  private static int countDisputes(RuleIndex rules, GroupRows group) {
+  /** Omits the violations that only a reference table causes. */
+  private static int countViolations(RuleIndex rules, GroupRows group) {
     int determinant = group.determinant().index();
     int count = 0;
     for (int column : rules.getDependents(determinant)) {
-      count += rules.isDisputed(determinant, column, group.summary()) ? 1 : 0;
+      count += rules.requiresDecision(determinant, column, group.summary()) ? 1 : 0;
     }
     return count;
   }
 
-  private record GroupDisputes(Group group, List<Dispute> disputes) {}
+  private record GroupViolations(Group group, List<Violation> violations) {}
 
-  private GroupDisputes createDisputes(GroupRows groupRows) {
+  private GroupViolations createViolations(GroupRows groupRows) {
     RuleIndex rules = context.rules();
     int determinant = groupRows.determinant().index();
     var group = new Group(determinant, groupRows.key(), groupRows.summary());
@@ -160,18 +161,18 @@ final class SelectedRows implements AutoCloseable {
     if (Iterables.all(groupRows.determinant().rules(), rule -> rule.referenceTable() == null)) {
       group.setMajorityWorker(groupRows.majorityWorker());
     }
-    List<Dispute> disputes = new ArrayList<>(1);
+    List<Violation> violations = new ArrayList<>(1);
     for (int column : rules.getDependents(determinant)) {
       Value reference = rules.findReferenceValue(group, column);
-      if (rules.isDisputed(determinant, column, group.getSummary())
+      if (rules.requiresDecision(determinant, column, group.getSummary())
           || (reference != null && group.countRows(column, reference) == 0)) {
-        var dispute = new Dispute(rules, group, column);
+        var violation = new Violation(rules, group, column);
         if (reference != null) {
-          dispute.prescribeValue(reference);
+          violation.prescribeValue(reference);
         }
-        disputes.add(dispute);
+        violations.add(violation);
       }
     }
-    return new GroupDisputes(group, disputes);
+    return new GroupViolations(group, violations);
   }
 }

@@ -5,8 +5,8 @@ import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.cost.DirectiveTerm;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives each dispute to the value of the row that has the greatest lead. */
+/** Gives each violation to the value of the row that has the greatest lead. */
 final class VoteAggregator implements AutoCloseable {
   /** Leads are rounded to this many parts of 1, so that equal evidence is a tie. */
   private static final double LEAD_SCALE = 1024;
@@ -24,7 +24,8 @@ final class VoteAggregator implements AutoCloseable {
       Math.round(LEAD_SCALE * DirectiveTerm.DIRECTIVE_COST / 4);
 
   /**
-   * A tie goes to the row with the least primary key hash, which is the same row in every dispute.
+   * A tie goes to the row with the least primary key hash, which is the same row in every
+   * violation.
    */
   private static final Comparator<Vote> ORDER =
       Comparator.<Vote>comparingLong(vote -> -vote.computeRank()).thenComparingLong(Vote::rowHash);
@@ -55,8 +56,8 @@ final class VoteAggregator implements AutoCloseable {
     }
   }
 
-  /** A dispute all of whose rows have voted. */
-  private record Ballot(Dispute dispute, Vote winner, double margin) {}
+  /** A violation all of whose rows have voted. */
+  private record Ballot(Violation violation, Vote winner, double margin) {}
 
   private final EngineContext context;
   private final KeyedAggregation<Vote> aggregation;
@@ -66,20 +67,22 @@ final class VoteAggregator implements AutoCloseable {
     aggregation = new KeyedAggregation<>(context, CODEC, (_, votes) -> selectTopVotes(votes));
   }
 
-  /** Returns the log odds by which a row with {@code lead} has lost the decided {@code dispute}. */
-  static double computeMargin(Dispute dispute, double lead) {
+  /**
+   * Returns the log odds by which a row with {@code lead} has lost the decided {@code violation}.
+   */
+  static double computeMargin(Violation violation, double lead) {
     // Both sides estimate the same odds, each with the evidence of its own other cells.
-    return dispute.hasUnreadMajority() && !dispute.isPrescribed()
+    return violation.hasUnreadMajority() && !violation.isPrescribed()
         ? -lead
-        : (Objects.requireNonNull(dispute.getVerdict()).lead()
+        : (Objects.requireNonNull(violation.getVerdict()).lead()
                 - Math.round(lead * LEAD_SCALE) / LEAD_SCALE)
             / 2;
   }
 
   /** Adds the votes of the next batch, whose rows have {@code evaluations}. */
-  void addBatch(DisputeSet disputes, List<RowEvaluation> evaluations) {
+  void addBatch(ViolationSet violations, List<RowEvaluation> evaluations) {
     aggregation.addBatch(
-        disputes,
+        violations,
         (index, collector) -> castVotes(evaluations.get(index), collector),
         VoteAggregator::selectTopVotes);
   }
@@ -91,32 +94,35 @@ final class VoteAggregator implements AutoCloseable {
   }
 
   /**
-   * Returns the verdict of each dispute of {@code batch} by index, or null if it is not yet clear.
+   * Returns the verdict of each violation of {@code batch} by index, or null if it is not yet
+   * clear.
    *
    * @param defersColumns whether a group's close columns wait for its clearest one, and the
    *     contested columns of an isolated key wait too
    */
-  Dispute.@Nullable Verdict[] listVerdicts(int batch, DisputeSet disputes, boolean defersColumns) {
-    var verdicts = new Dispute.@Nullable Verdict[disputes.getDisputes().size()];
+  Violation.@Nullable Verdict[] listVerdicts(
+      int batch, ViolationSet violations, boolean defersColumns) {
+    var verdicts = new Violation.@Nullable Verdict[violations.getViolations().size()];
     context.runInParallel(
-        disputes.getDisputesByGroup().size(),
+        violations.getViolationsByGroup().size(),
         group -> {
           List<Ballot> contested = new ArrayList<>();
-          for (Dispute dispute : disputes.getDisputesByGroup().get(group)) {
+          for (Violation violation : violations.getViolationsByGroup().get(group)) {
 
-            List<Vote> votes = aggregation.getResult(batch, dispute);
-            if (dispute.isPrescribed()) {
-              verdicts[dispute.getIndex()] = dispute.getVerdict();
+            List<Vote> votes = aggregation.getResult(batch, violation);
+            if (violation.isPrescribed()) {
+              verdicts[violation.getIndex()] = violation.getVerdict();
             } else if (votes.isEmpty()) {
-              verdicts[dispute.getIndex()] = new Dispute.Verdict(dispute.chooseValueByCounts(), 0);
-            } else if (!dispute.hasUnreadMajority()) {
+              verdicts[violation.getIndex()] =
+                  new Violation.Verdict(violation.chooseValueByCounts(), 0);
+            } else if (!violation.hasUnreadMajority()) {
               // Any vote against an unread majority is close enough for the next iteration to read
               // it.
-              contested.add(new Ballot(dispute, votes.getFirst(), computeTopMargin(votes)));
+              contested.add(new Ballot(violation, votes.getFirst(), computeTopMargin(votes)));
             }
           }
           // The votes on an isolated key may move the rows out of its group.
-          contested.removeIf(ballot -> defersColumns && hasIsolatedKey(ballot.dispute()));
+          contested.removeIf(ballot -> defersColumns && hasIsolatedKey(ballot.violation()));
           decideColumns(contested, defersColumns, verdicts);
         });
     return verdicts;
@@ -132,7 +138,7 @@ final class VoteAggregator implements AutoCloseable {
    * that lose the clearest column then no longer vote, so that the values come from one record.
    */
   private void decideColumns(
-      List<Ballot> contested, boolean defersColumns, Dispute.@Nullable Verdict[] verdicts) {
+      List<Ballot> contested, boolean defersColumns, Violation.@Nullable Verdict[] verdicts) {
     contested.sort(Comparator.comparingDouble(ballot -> -ballot.margin()));
     for (Ballot ballot : contested) {
       Vote winner = ballot.winner();
@@ -140,26 +146,26 @@ final class VoteAggregator implements AutoCloseable {
           defersColumns && winner.rowHash() != contested.getFirst().winner().rowHash();
       if (!mayMixRecords
           || ballot.margin() >= context.parameters().get(Parameter.MIXED_RECORD_MARGIN)) {
-        verdicts[ballot.dispute().getIndex()] =
-            new Dispute.Verdict(winner.value(), winner.getLead());
+        verdicts[ballot.violation().getIndex()] =
+            new Violation.Verdict(winner.value(), winner.getLead());
       }
     }
   }
 
-  private static void castVotes(RowEvaluation evaluation, BiConsumer<Dispute, Vote> collector) {
+  private static void castVotes(RowEvaluation evaluation, BiConsumer<Violation, Vote> collector) {
     for (int index = 0;
         evaluation.isComplete() && index < evaluation.getConflicts().size();
         index++) {
       Conflict conflict = evaluation.getConflicts().get(index);
-      Dispute dispute = conflict.getDispute();
-      if (!dispute.hasUnreadMajority() || evaluation.requiresMajorityRows(index)) {
+      Violation violation = conflict.getViolation();
+      if (!violation.hasUnreadMajority() || evaluation.requiresMajorityRows(index)) {
         // Such a value loses even to a row that could cheaply leave the group.
         double lead =
-            dispute.isOutranked(conflict.own().value())
+            violation.isOutranked(conflict.own().value())
                 ? Math.min(evaluation.getLead(index), -DirectiveTerm.DIRECTIVE_COST)
                 : evaluation.getLead(index);
         collector.accept(
-            dispute,
+            violation,
             new Vote(
                 conflict.own().value(),
                 Math.round(lead * LEAD_SCALE),
@@ -169,12 +175,12 @@ final class VoteAggregator implements AutoCloseable {
     }
   }
 
-  private boolean hasIsolatedKey(Dispute dispute) {
-    List<Integer> columns = dispute.getRule().determinant();
+  private boolean hasIsolatedKey(Violation violation) {
+    List<Integer> columns = violation.getRule().determinant();
     return columns.size() == 1
         && context
             .getTable()
-            .isIsolatedKey(columns.getFirst(), dispute.getGroup().getKey().values().getFirst());
+            .isIsolatedKey(columns.getFirst(), violation.getGroup().getKey().values().getFirst());
   }
 
   /** Returns the best vote, and the best one for another value. */

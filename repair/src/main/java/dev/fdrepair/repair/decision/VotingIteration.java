@@ -4,9 +4,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.table.DecisionList;
 import java.util.BitSet;
 import java.util.List;
@@ -27,8 +27,8 @@ final class VotingIteration implements AutoCloseable {
   private static final int MAX_PREFETCHED_ROW_COUNT = 64;
 
   /**
-   * In so many iterations, a close column waits for a clearer one, and a row that wins one dispute
-   * gives up no key and no edit in another.
+   * In so many iterations, a close column waits for a clearer one, and a row that wins one
+   * violation gives up no key and no edit in another.
    */
   static final int DEFERRING_ITERATION_COUNT = 2;
 
@@ -58,13 +58,13 @@ final class VotingIteration implements AutoCloseable {
    *
    * @param progress that of the previous iteration
    * @param hasNewChange whether a selected row has changed since the last pass
-   * @param rulesWithNewValues the indexes of the rules under which a new value is disputed
+   * @param rulesWithNewValues the indexes of the rules under which a new value is conflicting
    * @param hasNonVoter whether a selected row is outside the sample of its majorities
    */
   record Status(
       IterationProgress progress,
-      boolean hasDispute,
-      boolean hasExactDispute,
+      boolean hasViolation,
+      boolean hasExactViolation,
       boolean hasNewChange,
       BitSet rulesWithNewValues,
       boolean hasNonVoter,
@@ -91,7 +91,7 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /** A batch with one evaluation for each row. */
-  private record EvaluatedBatch(DisputeSet disputes, List<RowEvaluation> evaluations) {}
+  private record EvaluatedBatch(ViolationSet violations, List<RowEvaluation> evaluations) {}
 
   private final EngineContext context;
   private final DecisionModel model;
@@ -118,25 +118,26 @@ final class VotingIteration implements AutoCloseable {
    */
   Status shareStatus(IterationProgress progress, long selectedRowCount) {
     long[] editFilter = new long[OverruledEdits.FILTER_LENGTH];
-    boolean hasDispute = false;
-    boolean hasExactDispute = false;
+    boolean hasViolation = false;
+    boolean hasExactViolation = false;
     boolean hasNewChange = false;
     boolean hasNonVoter = false;
     for (int batch = 0; batch < rows.getBatchCount(); batch++) {
-      DisputeSet disputes = loadBatch(batch);
-      supports.addBatch(disputes);
-      samples.addBatch(disputes);
-      OverruledEdits.addDisputedEdits(disputes, editFilter);
-      hasDispute |= !disputes.getDisputes().isEmpty();
-      hasExactDispute |=
-          Iterables.any(disputes.getDisputes(), dispute -> !dispute.getRule().isApproximate());
-      hasNewChange |= Iterables.any(disputes.getRows(), row -> row.getTimeline().hasNewChange());
-      hasNonVoter |= !Iterables.all(disputes.getRows(), this::isVoter);
+      ViolationSet violations = loadBatch(batch);
+      supports.addBatch(violations);
+      samples.addBatch(violations);
+      OverruledEdits.addConflictingEdits(violations, editFilter);
+      hasViolation |= !violations.getViolations().isEmpty();
+      hasExactViolation |=
+          Iterables.any(
+              violations.getViolations(), violation -> !violation.getRule().isApproximate());
+      hasNewChange |= Iterables.any(violations.getRows(), row -> row.getTimeline().hasNewChange());
+      hasNonVoter |= !Iterables.all(violations.getRows(), this::isVoter);
     }
     var reduction = new ReductionBatch();
     Supplier<IterationProgress> anyProgress = progress.shareProgress(reduction);
-    Supplier<Boolean> anyDispute = reduction.addDisjunction(hasDispute);
-    Supplier<Boolean> anyExactDispute = reduction.addDisjunction(hasExactDispute);
+    Supplier<Boolean> anyViolation = reduction.addDisjunction(hasViolation);
+    Supplier<Boolean> anyExactViolation = reduction.addDisjunction(hasExactViolation);
     Supplier<Boolean> anyNewChange = reduction.addDisjunction(hasNewChange);
     Supplier<BitSet> rulesWithNewValues = supports.shareRulesWithNewValues(reduction);
     Supplier<Boolean> anyNonVoter = reduction.addDisjunction(hasNonVoter);
@@ -146,8 +147,8 @@ final class VotingIteration implements AutoCloseable {
     supports.getAggregation().sendRequests(reduction, selectedRowCount <= MAX_GATHERED_ROW_COUNT);
     return new Status(
         anyProgress.get(),
-        anyDispute.get(),
-        anyExactDispute.get(),
+        anyViolation.get(),
+        anyExactViolation.get(),
         anyNewChange.get(),
         rulesWithNewValues.get(),
         anyNonVoter.get(),
@@ -157,7 +158,7 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /** Searches, votes and rewrites. Without {@code appliesRepairs}, it withholds every repair. */
-  Result decideDisputes(Status status, ProtectedDetachLimit detachLimit, boolean appliesRepairs) {
+  Result decideViolations(Status status, ProtectedDetachLimit detachLimit, boolean appliesRepairs) {
     var reduction = new ReductionBatch();
     samples.drawSamples(status.sampledMajorities, reduction);
     aggregateSupport(status, reduction);
@@ -167,9 +168,9 @@ final class VotingIteration implements AutoCloseable {
         var pending = new PendingRewrites(context)) {
       EvaluatedBatch onlyBatch = null;
       for (int batch = 0; batch < status.batchCount; batch++) {
-        DisputeSet disputes = loadSides(batch, result);
-        EvaluatedBatch evaluated = searchRows(disputes, status, this::isVoter);
-        votes.addBatch(disputes, evaluated.evaluations);
+        ViolationSet violations = loadSides(batch, result);
+        EvaluatedBatch evaluated = searchRows(violations, status, this::isVoter);
+        votes.addBatch(violations, evaluated.evaluations);
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
       endPhase("search");
@@ -177,23 +178,25 @@ final class VotingIteration implements AutoCloseable {
       votes.countVotes(supports.getAggregation().isGathered());
       boolean defersColumns = appliesRepairs && iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
-        DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
-        Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
+        ViolationSet violations =
+            onlyBatch != null ? onlyBatch.violations : loadSides(batch, result);
+        Violation.@Nullable Verdict[] verdicts =
+            votes.listVerdicts(batch, violations, defersColumns);
         EvaluatedBatch evaluated =
             onlyBatch != null
                 ? onlyBatch
-                : searchRows(disputes, status, row -> isVoter(row) && hasLost(row, verdicts));
+                : searchRows(violations, status, row -> isVoter(row) && hasLost(row, verdicts));
         if (status.hasNonVoter) {
           List<RowEvaluation> losers =
               selectRows(evaluated.evaluations, row -> !isVoter(row) && hasLost(row, verdicts));
           searches.advanceSearches(losers, _ -> {});
           searches.completeSearches(losers, context.getMaxLookupBatchCount(), _ -> {});
         }
-        for (Dispute dispute : disputes.getDisputes()) {
-          dispute.setVerdict(verdicts[dispute.getIndex()]);
-          detachLimit.addLosingSides(dispute);
-          if (dispute.getVerdict() == null) {
-            result.groupsToLoad.addKey(dispute.getGroup().getKey());
+        for (Violation violation : violations.getViolations()) {
+          violation.setVerdict(verdicts[violation.getIndex()]);
+          detachLimit.addLosingSides(violation);
+          if (violation.getVerdict() == null) {
+            result.groupsToLoad.addKey(violation.getGroup().getKey());
           }
         }
         chooseRepairs(evaluated.evaluations, appliesRepairs, pending, result);
@@ -243,7 +246,7 @@ final class VotingIteration implements AutoCloseable {
 
   /** Adds the overruled edits to the support, aggregates it, and runs {@code reduction}. */
   private void aggregateSupport(Status status, ReductionBatch reduction) {
-    KeyedAggregation<Dispute.Side> aggregation = supports.getAggregation();
+    KeyedAggregation<Violation.Side> aggregation = supports.getAggregation();
     if (Longs.max(status.editFilter) != 0) {
       aggregation.addUnbatchedRecords(consumer ->
           OverruledEdits.emitEdits(
@@ -254,24 +257,24 @@ final class VotingIteration implements AutoCloseable {
     aggregation.receiveReplies(reduction);
   }
 
-  private DisputeSet loadBatch(int batch) {
+  private ViolationSet loadBatch(int batch) {
     return rows.loadBatch(batch, model.costs().getErrorModel().getSources());
   }
 
-  /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
-  private DisputeSet loadSides(int batch, Result result) {
-    DisputeSet disputes = loadBatch(batch);
-    supports.setSides(batch, disputes);
-    samples.setSamples(disputes);
-    var cut = new DetachCut(context.rules(), model.harms());
-    for (Dispute dispute : disputes.getDisputes()) {
-      cut.prescribeValue(dispute);
-      if (dispute.hasUnreadMajority()
-          && dispute.isLostBy(dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
-        result.groupsToLoad.addKey(dispute.getGroup().getKey());
+  /** Gives each violation its sides, and decides those in which one side is a detached NULL. */
+  private ViolationSet loadSides(int batch, Result result) {
+    ViolationSet violations = loadBatch(batch);
+    supports.setSides(batch, violations);
+    samples.setSamples(violations);
+    var cut = new DetachCut(context.rules(), model.losses());
+    for (Violation violation : violations.getViolations()) {
+      cut.prescribeValue(violation);
+      if (violation.hasUnreadMajority()
+          && violation.isLostBy(violation.getGroup().getPluralityValue(violation.getColumn()))) {
+        result.groupsToLoad.addKey(violation.getGroup().getKey());
       }
     }
-    return disputes;
+    return violations;
   }
 
   /**
@@ -280,22 +283,22 @@ final class VotingIteration implements AutoCloseable {
    * affects.
    */
   private EvaluatedBatch searchRows(
-      DisputeSet disputes, Status status, Predicate<DisputedRow> filter) {
+      ViolationSet violations, Status status, Predicate<ViolatingRow> filter) {
     if (iteration >= PROPAGATING_ITERATION_COUNT) {
-      disputes.getRows().forEach(DisputedRow::stopPropagation);
+      violations.getRows().forEach(ViolatingRow::stopPropagation);
     }
     var loadedChanges = new LoadedChanges(context.rules(), model.costs().getErrorModel());
-    List<Dispute> disputeList = disputes.getDisputes();
+    List<Violation> violationList = violations.getViolations();
     context.runInParallel(
-        disputeList.size(), index -> loadedChanges.markDegradedCopies(disputeList.get(index)));
+        violationList.size(), index -> loadedChanges.markDegradedCopies(violationList.get(index)));
     List<RowEvaluation> evaluations =
         context.mapInParallel(
-            disputes.getRows().size(),
+            violations.getRows().size(),
             index ->
                 new RowEvaluation(
                     context,
                     model.costs(),
-                    disputes.getRows().get(index),
+                    violations.getRows().get(index),
                     true,
                     context.getMaxLookupBatchCount()));
     List<RowEvaluation> waiting = selectRows(evaluations, filter);
@@ -304,17 +307,18 @@ final class VotingIteration implements AutoCloseable {
     if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
       List<Group> groups = SearchRunner.listRequests(waiting);
-      groups.addAll(sharedValues.listLookups(disputeList, status.rulesWithNewValues));
+      groups.addAll(sharedValues.listLookups(violationList, status.rulesWithNewValues));
       var _ = searches.lookUpGroups(groups);
       remainingBatchCount--;
       sharedValues.markNewValues();
       context.runInParallel(
-          disputeList.size(), index -> loadedChanges.markMajorityChange(disputeList.get(index)));
+          violationList.size(),
+          index -> loadedChanges.markMajorityChange(violationList.get(index)));
       context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
       searches.advanceSearches(waiting, _ -> {});
     }
     searches.completeSearches(waiting, remainingBatchCount, _ -> {});
-    return new EvaluatedBatch(disputes, evaluations);
+    return new EvaluatedBatch(violations, evaluations);
   }
 
   private void chooseRepairs(
@@ -350,17 +354,17 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /**
-   * Returns false if the row is in the majority of each of its disputes, and outside the sample of
-   * each group. A sample has the least primary key hashes, which also win a tied vote.
+   * Returns false if the row is in the majority of each of its violations, and outside the sample
+   * of each group. A sample has the least primary key hashes, which also win a tied vote.
    */
-  private boolean isVoter(DisputedRow row) {
-    for (Dispute dispute : row.getDisputes()) {
-      Group group = dispute.getGroup();
-      int column = dispute.getColumn();
+  private boolean isVoter(ViolatingRow row) {
+    for (Violation violation : row.getViolations()) {
+      Group group = violation.getGroup();
+      int column = violation.getColumn();
       long rowCount = group.countRows(column, row.getValue(column));
       if (rowCount <= (iteration == 0 ? VOTER_SAMPLE_SIZE : MAX_LATE_UNSAMPLED_ROW_COUNT)
-          || dispute.getRule().referenceTable() != null
-          || group.getSummary().isDissenting(column, row.getValue(column))
+          || violation.getRule().referenceTable() != null
+          || group.getSummary().isMinority(column, row.getValue(column))
           || Long.compareUnsigned(
                   row.hashPrimaryKey() - Long.MIN_VALUE,
                   Long.divideUnsigned(-1L, rowCount) * VOTER_SAMPLE_SIZE)
@@ -368,13 +372,14 @@ final class VotingIteration implements AutoCloseable {
         return true;
       }
     }
-    return row.getDisputes().isEmpty();
+    return row.getViolations().isEmpty();
   }
 
-  private static boolean hasLost(DisputedRow row, Dispute.@Nullable Verdict[] verdicts) {
-    for (Dispute dispute : row.getDisputes()) {
-      Dispute.Verdict verdict = verdicts[dispute.getIndex()];
-      if (verdict != null && !Objects.equals(verdict.value(), row.getValue(dispute.getColumn()))) {
+  private static boolean hasLost(ViolatingRow row, Violation.@Nullable Verdict[] verdicts) {
+    for (Violation violation : row.getViolations()) {
+      Violation.Verdict verdict = verdicts[violation.getIndex()];
+      if (verdict != null
+          && !Objects.equals(verdict.value(), row.getValue(violation.getColumn()))) {
         return true;
       }
     }
@@ -382,7 +387,7 @@ final class VotingIteration implements AutoCloseable {
   }
 
   private static List<RowEvaluation> selectRows(
-      List<RowEvaluation> evaluations, Predicate<DisputedRow> filter) {
+      List<RowEvaluation> evaluations, Predicate<ViolatingRow> filter) {
     return Lists.newArrayList(
         Iterables.filter(evaluations, evaluation -> filter.test(evaluation.getRow())));
   }

@@ -8,15 +8,15 @@
  *
  * <ol>
  *   <li>{@code SelectedRows} loads the rows of the violating groups, one batch at a time.
- *   <li>{@code SupportAggregator} adds up the support and the history of each disputed value, and
- *       {@code MajoritySamples} samples the large majorities that are in doubt.
+ *   <li>{@code SupportAggregator} adds up the support and the history of each conflicting value,
+ *       and {@code MajoritySamples} samples the large majorities that are in doubt.
  *   <li>{@code RowSearch} computes the costs of the repairs that {@code CandidateGenerator}
  *       proposes for a row, and {@code SearchRunner} looks up the groups that they lead into.
- *   <li>{@code VoteAggregator} gives each dispute to the value that is most expensive to give up.
+ *   <li>{@code VoteAggregator} gives each violation to the value that is most expensive to give up.
  *   <li>{@code DecisionWriter} turns each losing row's cheapest repair into rewrites.
  * </ol>
  *
  * <p>{@code DetachFallback} removes any violation that the iterations leave. Rows never travel: the
- * workers exchange one record of bounded size per disputed value.
+ * workers exchange one record of bounded size per conflicting value.
  */
 package dev.fdrepair.repair.decision;

@@ -117,7 +117,7 @@ public final class RepairPass {
   /** Returns the messages of the guards that need only the first count, or throws like a pass. */
   public static List<String> checkFirstCount(WorkerContext context, RepairOptions options) {
     var pass = new RepairPass(context, options, null, null);
-    Violations violations = pass.findViolations(RowSelection.DISSENTING_OR_DISPERSED);
+    Violations violations = pass.findViolations(RowSelection.MINORITY_OR_DISPERSED);
     List<String> messages = new ArrayList<>(pass.checkConflictLimit(violations));
     messages.addAll(pass.findSuspectedRules(violations));
     pass.planner.releaseMemory();
@@ -129,7 +129,7 @@ public final class RepairPass {
     LatestValueDomains.sampleColumns(table, exchange);
     counter.screenSnapshot();
     context.phaseListener().accept(Phase.COUNT);
-    Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
+    Violations violations = findViolations(RowSelection.MINORITY_OR_DISPERSED);
     List<String> earlyBreaches = checkConflictLimit(violations);
     List<String> suspectedRules = findSuspectedRules(violations);
     try (var classCounter = new ReservingCounter(counter, exchange.getMemory())) {

@@ -110,7 +110,7 @@ public final class DefaultKeyDetector {
    * Samples the rules under which one of {@code groups} may be a history. Collective. It takes one
    * round if there is none and no key resembles a default, and no round without a directive.
    *
-   * @param groups this worker's groups under {@code RowSelection.DISSENTING_OR_DISPERSED}
+   * @param groups this worker's groups under {@code RowSelection.MINORITY_OR_DISPERSED}
    */
   public static DefaultKeyDetector sampleGroups(
       WorkingTable table, GroupCounter counter, Exchange exchange, List<GroupRows> groups) {

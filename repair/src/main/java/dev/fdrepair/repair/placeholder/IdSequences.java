@@ -14,7 +14,7 @@ import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -130,7 +130,7 @@ public final class IdSequences {
       return List.of();
     }
     return summary.decodeColumn(column).topValues().stream()
-        .map(ValueTally::value)
+        .map(ValueAggregate::value)
         .filter(value -> NullMarkers.isDefaultNumber(value) && !NullMarkers.isMissingValue(value))
         .toList();
   }

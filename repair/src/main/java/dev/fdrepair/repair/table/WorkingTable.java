@@ -420,7 +420,9 @@ public final class WorkingTable {
     return realKeys.contains(new Condition(column, value));
   }
 
-  /** Sets the disputed markers, such as 99999, that lie far from the other ids of a determinant. */
+  /**
+   * Sets the conflicting markers, such as 99999, that lie far from the other ids of a determinant.
+   */
   public void setIsolatedKeys(Set<Condition> keys) {
     isolatedKeys = keys;
   }

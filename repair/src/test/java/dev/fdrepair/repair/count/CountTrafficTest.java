@@ -42,12 +42,12 @@ final class CountTrafficTest {
     CounterComparison comparison =
         createComparison("a -> b", row -> List.of("hot", dependent.apply(row), "", ""));
 
-    Violations violations = comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    Violations violations = comparison.findViolations(DEPENDENTS, RowSelection.MINORITY);
 
     assertThat(violations.localGroups().getFirst().summary().getColumn(1).topValues())
         .startsWith(
-            new ValueTally(Value.of("winner"), 1_501, 1_501),
-            new ValueTally(Value.of("loser"), 1_500, 1_500));
+            new ValueAggregate(Value.of("winner"), 1_501, 1_501),
+            new ValueAggregate(Value.of("loser"), 1_500, 1_500));
     assertThat(getImbalance(replayCalls(comparison, true))).isLessThan(1.2);
     assertThat(getImbalance(replayCalls(comparison, false))).isGreaterThan(8);
   }
@@ -56,7 +56,7 @@ final class CountTrafficTest {
   void uniformGroupsShipAFewBytesPerEntryAndNoValues() {
     CounterComparison comparison =
         createComparison("a -> b", row -> List.of("key " + row % 8_000, "x".repeat(100), "", ""));
-    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    comparison.findViolations(DEPENDENTS, RowSelection.MINORITY);
 
     assertThat(replayCalls(comparison, true).getTotalByteCount()).isLessThan(5L * ROW_COUNT);
   }
@@ -112,7 +112,7 @@ final class CountTrafficTest {
     CounterComparison comparison =
         createComparison(
             rules, row -> List.of("a" + row % 3_000, "b" + row % 3_000, "c" + row % 3_000, "d"));
-    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    comparison.findViolations(DEPENDENTS, RowSelection.MINORITY);
     return comparison;
   }
 

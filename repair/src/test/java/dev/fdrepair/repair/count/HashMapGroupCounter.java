@@ -79,7 +79,7 @@ final class HashMapGroupCounter implements GroupCounter {
             rules.stream().filter(rule -> summary.isViolated(rule.dependent())).toList();
         violatedRules.forEach(rule -> groupCounts[rule.index()]++);
         boolean isComplete = completeKeys.contains(key) || selection.selectsAllRows(summary);
-        IntPredicate isSelected = row -> isComplete || isDissenting(row, summary, violatedRules);
+        IntPredicate isSelected = row -> isComplete || isMinority(row, summary, violatedRules);
         if (!violatedRules.isEmpty()) {
           groups.add(selectRows(determinant, key, isSelected));
         }
@@ -140,11 +140,11 @@ final class HashMapGroupCounter implements GroupCounter {
     }
   }
 
-  private boolean isDissenting(int row, GroupSummary summary, List<Rule> rules) {
+  private boolean isMinority(int row, GroupSummary summary, List<Rule> rules) {
     return rules.stream()
         .map(Rule::dependent)
         .anyMatch(column ->
-            !isExcepted(row, column) && summary.isDissenting(column, table.getValue(row, column)));
+            !isExcepted(row, column) && summary.isMinority(column, table.getValue(row, column)));
   }
 
   private GroupRows selectRows(Determinant determinant, GroupKey key, IntPredicate isSelected) {
@@ -169,15 +169,15 @@ final class HashMapGroupCounter implements GroupCounter {
         rowsByValue.computeIfAbsent(table.getValue(row, column), _ -> new ArrayList<>()).add(row);
       }
     }
-    List<ValueTally> tallies = new ArrayList<>();
+    List<ValueAggregate> aggregates = new ArrayList<>();
     for (Map.Entry<@Nullable Value, List<Integer>> holders : rowsByValue.entrySet()) {
       Value value = holders.getKey();
       if (value != null) {
         List<Integer> rows = holders.getValue();
-        tallies.add(new ValueTally(value, rows.size(), sumWeights(key, rows)));
+        aggregates.add(new ValueAggregate(value, rows.size(), sumWeights(key, rows)));
       }
     }
-    tallies.sort(ValueTally.RANK_ORDER);
+    aggregates.sort(ValueAggregate.RANK_ORDER);
     List<Integer> nullRows = rowsByValue.getOrDefault(null, List.of());
     List<Integer> countedRows = rowsByValue.values().stream().flatMap(List::stream).toList();
     return new ColumnSummary(
@@ -186,8 +186,8 @@ final class HashMapGroupCounter implements GroupCounter {
         sumWeights(key, countedRows),
         nullRows.size(),
         sumWeights(key, nullRows),
-        tallies.size(),
-        tallies.stream().limit(ColumnSummary.TOP_VALUE_COUNT).toList(),
+        aggregates.size(),
+        aggregates.stream().limit(ColumnSummary.TOP_VALUE_COUNT).toList(),
         findPreferredValue(key, column, rowsByValue.keySet()));
   }
 

@@ -78,7 +78,7 @@ final class LargeCountTest {
             SCHEMA,
             RulesParser.parseRules("rules", "a -> b\nb -> c\nc -> d\ne -> f", SCHEMA),
             batches);
-    comparison.findViolations(List.of(1, 2, 3), RowSelection.DISSENTING);
+    comparison.findViolations(List.of(1, 2, 3), RowSelection.MINORITY);
     comparison.findViolations(List.of(5), RowSelection.ALL);
     comparison.findViolations(List.of(1, 2, 3), RowSelection.ALL);
     return comparison;

@@ -94,7 +94,7 @@ final class LookupCostTest {
 
     assertThat(
             countAddedRounds(
-                comparison, () -> comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING)))
+                comparison, () -> comparison.findViolations(DEPENDENTS, RowSelection.MINORITY)))
         .isEqualTo(2);
   }
 
@@ -106,7 +106,7 @@ final class LookupCostTest {
     for (int row = 0; row < 4 * ROWS_PER_WORKER; row += 3) {
       comparison.setValue(row, STREET, Value.of("wrong" + row));
     }
-    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    comparison.findViolations(DEPENDENTS, RowSelection.MINORITY);
 
     assertThat(replayCalls(comparison, budgetBytes).getRoundCount() - previousRoundCount)
         .isBetween(12, 60);
@@ -119,7 +119,7 @@ final class LookupCostTest {
         .forEach(row -> comparison.setValue(row, CUSTOMER, Value.of("customer0")));
     List.of(4_000, 6_000, 7_000)
         .forEach(row -> comparison.setValue(row, CUSTOMER, Value.of("customer1")));
-    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    comparison.findViolations(DEPENDENTS, RowSelection.MINORITY);
 
     var _ = replayCalls(comparison, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
 
@@ -198,7 +198,7 @@ final class LookupCostTest {
     var comparison =
         new CounterComparison(
             SCHEMA, RULES, createBatches(workerCount, row -> row / ROWS_PER_CUSTOMER, streets));
-    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    comparison.findViolations(DEPENDENTS, RowSelection.MINORITY);
     return comparison;
   }
 

@@ -69,7 +69,7 @@ final class RandomCountScenario {
     for (int step = 0; step < 10; step++) {
       scenario.recordRandomStep();
     }
-    scenario.comparison.findViolations(ALL_COLUMNS, RowSelection.DISSENTING);
+    scenario.comparison.findViolations(ALL_COLUMNS, RowSelection.MINORITY);
     scenario.comparison.recheckTable();
     scenario.detachMinorityRows();
     scenario.comparison.recheckTable();
@@ -80,7 +80,7 @@ final class RandomCountScenario {
   private void detachMinorityRows() {
     for (int iteration = 0; iteration < 3; iteration++) {
       for (GroupRows group :
-          comparison.findViolations(ALL_COLUMNS, RowSelection.DISSENTING).localGroups()) {
+          comparison.findViolations(ALL_COLUMNS, RowSelection.MINORITY).localGroups()) {
         for (int row : group.rows()) {
           comparison.setValue(row, group.key().grouping().getKeyColumns().getFirst(), null);
         }
@@ -95,8 +95,8 @@ final class RandomCountScenario {
               drawColumns(6),
               drawElement(
                   List.of(
-                      RowSelection.DISSENTING,
-                      RowSelection.DISSENTING_OR_DISPERSED,
+                      RowSelection.MINORITY,
+                      RowSelection.MINORITY_OR_DISPERSED,
                       RowSelection.ALL)));
       case 1 -> {
         List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
@@ -105,7 +105,7 @@ final class RandomCountScenario {
       case 2 ->
           comparison.findViolations(
               drawColumns(6),
-              RowSelection.DISSENTING,
+              RowSelection.MINORITY,
               drawList(10, () -> drawKey(drawDeterminantGrouping())));
       default -> rewriteCells();
     }

@@ -9,7 +9,7 @@ import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.repair.VersionedTable;
 import dev.fdrepair.repair.decision.cost.CostFunction;
-import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.cost.LossFunction;
 import dev.fdrepair.repair.decision.cost.TermFixture;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
@@ -69,7 +69,7 @@ class SearchMemoryTest {
     return new RowSearch(
         rules,
         InferenceParameters.DEFAULT,
-        new CostFunction(rules, fixture.getErrors(), new HarmModel(rules, fixture.getSample())),
+        new CostFunction(rules, fixture.getErrors(), new LossFunction(rules, fixture.getSample())),
         account,
         unchanged.getRow(),
         unchanged.getConflicts());

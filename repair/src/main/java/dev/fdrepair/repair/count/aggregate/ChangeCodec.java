@@ -10,15 +10,15 @@ final class ChangeCodec {
   private final GroupingChannel channel;
   private final MessageWriter encodedChanges = new MessageWriter();
   private final MessageWriter lastEncodedValues = new MessageWriter();
-  private final long[] decodedTally;
+  private final long[] decodedAggregate;
 
   ChangeCodec(GroupingChannel channel) {
     this.channel = channel;
-    decodedTally = new long[channel.getTallyFormat().getWidth()];
+    decodedAggregate = new long[channel.getAggregateFormat().getWidth()];
   }
 
   /** Adds a change to the next message. {@code address} may be {@link ChangeSender#NO_ADDRESS}. */
-  void appendChange(ByteSlice values, long[] tally, long address) {
+  void appendChange(ByteSlice values, long[] aggregate, long address) {
     ByteSlice previous = lastEncodedValues.asSlice();
     int prefixLength = values.getCommonPrefixLength(previous);
     int suffixLength =
@@ -27,7 +27,7 @@ final class ChangeCodec {
     encodedChanges.writeVarint(suffixLength);
     encodedChanges.writeByteString(
         values.getRange(prefixLength, values.getLength() - suffixLength));
-    GroupingChannel.writeTally(tally, encodedChanges);
+    GroupingChannel.writeAggregate(aggregate, encodedChanges);
     encodedChanges.writeBoolean(address != ChangeSender.NO_ADDRESS);
     if (address != ChangeSender.NO_ADDRESS) {
       RowAddresses.writeAddress(address, encodedChanges);
@@ -54,8 +54,8 @@ final class ChangeCodec {
     ByteSlice values = ByteSlice.EMPTY;
     while (reader.hasRemaining()) {
       values = readDifference(reader, values);
-      GroupingChannel.readTally(reader, decodedTally);
-      int variant = store.addTally(group, values, decodedTally);
+      GroupingChannel.readAggregate(reader, decodedAggregate);
+      int variant = store.addAggregate(group, values, decodedAggregate);
       if (reader.readBoolean()) {
         store.addAddress(variant, RowAddresses.readAddress(reader, sender));
       }

@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends changes to the tallies of variants to the resolvers. Successive changes of one key share a
- * message. Those of a key that has occurred recently are added up first, so that a frequent key
+ * Sends changes to the aggregates of variants to the resolvers. Successive changes of one key share
+ * a message. Those of a key that has occurred recently are added up first, so that a frequent key
  * takes few messages. Many rewrites take several rounds. One thread at a time uses it.
  */
 final class ChangeSender {
@@ -38,7 +38,7 @@ final class ChangeSender {
   private final @Nullable RowLocator locator;
   private final @Nullable SplitGroups splitGroups;
   private final LongArrayList addresses = new LongArrayList();
-  private final long[] tally;
+  private final long[] aggregate;
   private final ChangeCodec codec;
   private GroupStore changes;
   private Consumer<ByteSlice> keyListener = _ -> {};
@@ -75,21 +75,21 @@ final class ChangeSender {
     this.channel = channel;
     this.locator = locator;
     this.splitGroups = splitGroups;
-    tally = new long[channel.getTallyFormat().getWidth()];
+    aggregate = new long[channel.getAggregateFormat().getWidth()];
     codec = new ChangeCodec(channel);
     changes = new GroupStore(channel);
   }
 
   /** Queues a change. {@code address} locates the rows that it adds, or is {@link #NO_ADDRESS}. */
-  void addChange(ByteSlice key, ByteSlice values, long[] changeTally, long address) {
+  void addChange(ByteSlice key, ByteSlice values, long[] changeAggregate, long address) {
     if (!key.hasSameBytes(currentKey.asSlice())) {
       selectKey(key);
     }
     if (currentGroup == GroupStore.NONE) {
-      codec.appendChange(values, changeTally, locator == null ? NO_ADDRESS : address);
+      codec.appendChange(values, changeAggregate, locator == null ? NO_ADDRESS : address);
       return;
     }
-    int variant = changes.addTally(currentGroup, values, changeTally);
+    int variant = changes.addAggregate(currentGroup, values, changeAggregate);
     if (address != NO_ADDRESS && locator != null) {
       changes.addAddress(variant, address);
     }
@@ -214,8 +214,8 @@ final class ChangeSender {
       int[] rows, long maxTupleBytes, int oldVersion, Predicate<ByteSlice> filter) {
     WorkingTable table = channel.getContext().table();
     ChangeLog log = table.getChangeLog();
-    TallyFormat format = channel.getTallyFormat();
-    long[] rowTally = new long[format.getWidth()];
+    AggregateFormat format = channel.getAggregateFormat();
+    long[] rowAggregate = new long[format.getWidth()];
     TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
     int rowCount = 0;
     for (long tupleBytes = 0; tupleBytes < maxTupleBytes && cursor.advanceRow(); rowCount++) {
@@ -224,15 +224,15 @@ final class ChangeSender {
       long address = locator == null ? NO_ADDRESS : locator.getRewrittenAddress(latestChange);
       if (cursor.encodeTuple(log.findChangeInVersion(latestChange, oldVersion))
           && filter.test(cursor.getKey())) {
-        rowTally[TallyFormat.ROW_COUNT] = -1;
-        rowTally[format.getWeightMeasure()] = -weight;
-        addChange(cursor.getKey(), cursor.getValues(), rowTally, NO_ADDRESS);
+        rowAggregate[AggregateFormat.ROW_COUNT] = -1;
+        rowAggregate[format.getWeightMeasure()] = -weight;
+        addChange(cursor.getKey(), cursor.getValues(), rowAggregate, NO_ADDRESS);
         tupleBytes += (long) cursor.getKey().getLength() + cursor.getValues().getLength();
       }
       if (cursor.encodeTuple(latestChange) && filter.test(cursor.getKey())) {
-        rowTally[TallyFormat.ROW_COUNT] = 1;
-        rowTally[format.getWeightMeasure()] = weight;
-        addChange(cursor.getKey(), cursor.getValues(), rowTally, address);
+        rowAggregate[AggregateFormat.ROW_COUNT] = 1;
+        rowAggregate[format.getWeightMeasure()] = weight;
+        addChange(cursor.getKey(), cursor.getValues(), rowAggregate, address);
         tupleBytes += (long) cursor.getKey().getLength() + cursor.getValues().getLength();
       }
     }
@@ -270,8 +270,8 @@ final class ChangeSender {
     for (int variant = changes.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = changes.getNextVariant(variant)) {
-      changes.readTally(variant, tally);
-      target.addChange(key, changes.getValues(variant), tally, getAddress(variant));
+      changes.readAggregate(variant, aggregate);
+      target.addChange(key, changes.getValues(variant), aggregate, getAddress(variant));
     }
   }
 
@@ -279,8 +279,8 @@ final class ChangeSender {
     for (int variant = changes.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = changes.getNextVariant(variant)) {
-      changes.readTally(variant, tally);
-      codec.appendChange(changes.getValues(variant), tally, getAddress(variant));
+      changes.readAggregate(variant, aggregate);
+      codec.appendChange(changes.getValues(variant), aggregate, getAddress(variant));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.fdrepair.repair.count.aggregate;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.PreferredValue;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Adds up a {@link ColumnSummary} from parts that have no value in common. Not thread-safe. */
 final class ColumnSummaryBuilder {
   private final int column;
-  private final List<ValueTally> topValues = new ArrayList<>(ColumnSummary.TOP_VALUE_COUNT + 1);
+  private final List<ValueAggregate> topValues = new ArrayList<>(ColumnSummary.TOP_VALUE_COUNT + 1);
   private long totalRowCount;
   private long totalWeight;
   private long nullRowCount;
@@ -32,7 +32,7 @@ final class ColumnSummaryBuilder {
       nullWeight += weight;
     } else {
       distinctCount++;
-      rankValue(new ValueTally(value, rowCount, weight));
+      rankValue(new ValueAggregate(value, rowCount, weight));
     }
     if (recency != Recency.NONE) {
       rankPreferredValue(new PreferredValue(value, recency));
@@ -63,12 +63,12 @@ final class ColumnSummaryBuilder {
         preferred);
   }
 
-  private void rankValue(ValueTally tally) {
+  private void rankValue(ValueAggregate aggregate) {
     int rank = topValues.size();
-    while (rank > 0 && ValueTally.RANK_ORDER.compare(tally, topValues.get(rank - 1)) < 0) {
+    while (rank > 0 && ValueAggregate.RANK_ORDER.compare(aggregate, topValues.get(rank - 1)) < 0) {
       rank--;
     }
-    topValues.add(rank, tally);
+    topValues.add(rank, aggregate);
     if (topValues.size() > ColumnSummary.TOP_VALUE_COUNT) {
       topValues.removeLast();
     }

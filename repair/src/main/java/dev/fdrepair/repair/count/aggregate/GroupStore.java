@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count.aggregate;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableArena;
 import dev.fdrepair.repair.spill.SpillableLongList;
@@ -11,8 +11,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * Groups, which are numbered from 0, and their variants, in memory that can spill. A variant has
- * encoded values, a tally and row addresses. It stays when its rows leave. A group and the variants
- * that arrive with it are adjacent, so that reading them takes few cache misses. Not thread-safe.
+ * encoded values, an aggregate and row addresses. It stays when its rows leave. A group and the
+ * variants that arrive with it are adjacent, so that reading them takes few cache misses. Not
+ * thread-safe.
  */
 final class GroupStore {
   static final int NONE = SlotTable.NO_ID;
@@ -27,10 +28,10 @@ final class GroupStore {
   private static final int VARIANT_COUNT = FIRST_VARIANT + Integer.BYTES;
   private static final int KEY = VARIANT_COUNT + Integer.BYTES;
 
-  // The fields of a variant's record, whose handle is the variant. Its values follow the tally.
+  // The fields of a variant's record, whose handle is the variant. Its values follow the aggregate.
   private static final int NEXT_VARIANT = 0;
   private static final int FIRST_ADDRESS = NEXT_VARIANT + Integer.BYTES;
-  private static final int TALLY = FIRST_ADDRESS + Integer.BYTES;
+  private static final int AGGREGATE = FIRST_ADDRESS + Integer.BYTES;
 
   // The fields of an address's record.
   private static final int ADDRESS = 0;
@@ -39,7 +40,7 @@ final class GroupStore {
   /** Odd, so equal values have equal hashes only in the same group. */
   private static final int GROUP_MULTIPLIER = 0x9E3779B9;
 
-  private final TallyFormat format;
+  private final AggregateFormat format;
   private final ToLongFunction<ByteSlice> keyHasher;
   private final int valuesField;
   private final SpillableArena records;
@@ -51,19 +52,19 @@ final class GroupStore {
   private int lastGroup = NONE;
   private int lastGroupRecord;
 
-  GroupStore(TallyFormat format, SlabPool pool) {
+  GroupStore(AggregateFormat format, SlabPool pool) {
     this(format, pool, ByteSlice::hashBytes);
   }
 
   /** Creates a store in which {@link #getKeyHash} is the hash that selects a key's owner. */
   GroupStore(GroupingChannel channel) {
-    this(channel.getTallyFormat(), channel.getContext().slabs(), channel::hashKey);
+    this(channel.getAggregateFormat(), channel.getContext().slabs(), channel::hashKey);
   }
 
-  private GroupStore(TallyFormat format, SlabPool pool, ToLongFunction<ByteSlice> keyHasher) {
+  private GroupStore(AggregateFormat format, SlabPool pool, ToLongFunction<ByteSlice> keyHasher) {
     this.format = format;
     this.keyHasher = keyHasher;
-    valuesField = TALLY + Long.BYTES * format.getWidth();
+    valuesField = AGGREGATE + Long.BYTES * format.getWidth();
     records = new SpillableArena(pool);
     groupRecords = new SpillableLongList(pool);
     groupSlots = new SlotTable(pool);
@@ -100,24 +101,24 @@ final class GroupStore {
     return lastGroup;
   }
 
-  /** Adds {@code tally} to the variant with {@code encodedValues}, and returns that variant. */
+  /** Adds {@code aggregate} to the variant with {@code encodedValues}, and returns that variant. */
   @CanIgnoreReturnValue
-  int addTally(int group, ByteSlice encodedValues, long[] tally) {
+  int addAggregate(int group, ByteSlice encodedValues, long[] aggregate) {
     int groupRecord = getRecord(group);
     int variant = findVariant(groupRecord, encodedValues);
     if (variant == NONE) {
-      return addVariant(groupRecord, encodedValues, tally);
+      return addVariant(groupRecord, encodedValues, aggregate);
     }
-    addToTally(variant, tally);
+    addToAggregate(variant, aggregate);
     return variant;
   }
 
-  void addToTally(int variant, long[] tally) {
-    for (int measure = 0; measure < tally.length; measure++) {
+  void addToAggregate(int variant, long[] aggregate) {
+    for (int measure = 0; measure < aggregate.length; measure++) {
       setMeasure(
           variant,
           measure,
-          format.combineMeasures(measure, getMeasure(variant, measure), tally[measure]));
+          format.combineMeasures(measure, getMeasure(variant, measure), aggregate[measure]));
     }
   }
 
@@ -152,16 +153,16 @@ final class GroupStore {
   }
 
   long getMeasure(int variant, int measure) {
-    return records.getLong(variant, TALLY + Long.BYTES * measure);
+    return records.getLong(variant, AGGREGATE + Long.BYTES * measure);
   }
 
   long getRowCount(int variant) {
-    return getMeasure(variant, TallyFormat.ROW_COUNT);
+    return getMeasure(variant, AggregateFormat.ROW_COUNT);
   }
 
-  void readTally(int variant, long[] tally) {
-    for (int measure = 0; measure < tally.length; measure++) {
-      tally[measure] = getMeasure(variant, measure);
+  void readAggregate(int variant, long[] aggregate) {
+    for (int measure = 0; measure < aggregate.length; measure++) {
+      aggregate[measure] = getMeasure(variant, measure);
     }
   }
 
@@ -235,12 +236,12 @@ final class GroupStore {
     }
   }
 
-  private int addVariant(int groupRecord, ByteSlice values, long[] tally) {
+  private int addVariant(int groupRecord, ByteSlice values, long[] aggregate) {
     int variant = records.allocateRecord(valuesField + Integer.BYTES + values.getLength());
     records.setInt(variant, NEXT_VARIANT, records.getInt(groupRecord, FIRST_VARIANT));
     records.setInt(variant, FIRST_ADDRESS, NONE);
-    for (int measure = 0; measure < tally.length; measure++) {
-      setMeasure(variant, measure, tally[measure]);
+    for (int measure = 0; measure < aggregate.length; measure++) {
+      setMeasure(variant, measure, aggregate[measure]);
     }
     records.setString(variant, valuesField, values);
     int oldCount = records.getInt(groupRecord, VARIANT_COUNT);
@@ -257,7 +258,7 @@ final class GroupStore {
   }
 
   private void setMeasure(int variant, int measure, long value) {
-    records.setLong(variant, TALLY + Long.BYTES * measure, value);
+    records.setLong(variant, AGGREGATE + Long.BYTES * measure, value);
   }
 
   private static int hashValues(int groupRecord, ByteSlice values) {

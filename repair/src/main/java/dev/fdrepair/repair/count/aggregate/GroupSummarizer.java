@@ -4,7 +4,7 @@ import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.SummaryFormat;
 import dev.fdrepair.repair.count.SummaryWriter;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -20,7 +20,7 @@ final class GroupSummarizer {
   private static final int MAX_CELL_HEADER_BYTES = 5;
 
   private final List<Integer> columns;
-  private final TallyFormat format;
+  private final AggregateFormat format;
   private final SummaryWriter writer;
 
   /** The variants of the current group that have rows or a recency. */
@@ -34,7 +34,7 @@ final class GroupSummarizer {
   private final IntArrayList sortedIndexes = new IntArrayList();
 
   @FunctionalInterface
-  private interface Tallies {
+  private interface Aggregates {
     long getMeasure(int variant, int measure);
   }
 
@@ -43,7 +43,7 @@ final class GroupSummarizer {
     ByteSlice getBytes(int variant, int offset, int maxLength);
   }
 
-  GroupSummarizer(Grouping grouping, TallyFormat format, LongConsumer memoryReserver) {
+  GroupSummarizer(Grouping grouping, AggregateFormat format, LongConsumer memoryReserver) {
     columns = grouping.getValueColumns();
     this.format = format;
     writer = new SummaryWriter(new SummaryFormat(grouping), memoryReserver);
@@ -62,11 +62,11 @@ final class GroupSummarizer {
   }
 
   /** Returns the summary of a group that has only one variant. */
-  ByteSlice summarizeVariant(ByteSlice values, long[] tally) {
+  ByteSlice summarizeVariant(ByteSlice values, long[] aggregate) {
     clearVariants();
     addVariant(0);
     return summarizeCursors(
-        (_, measure) -> tally[measure],
+        (_, measure) -> aggregate[measure],
         (_, offset, maxLength) ->
             values.getRange(offset, Math.min(values.getLength(), offset + maxLength)));
   }
@@ -90,12 +90,12 @@ final class GroupSummarizer {
     return values.getBytes(variants.getInt(index), start, cellEnds.getInt(index) - start);
   }
 
-  private ByteSlice summarizeCursors(Tallies tallies, EncodedValues values) {
+  private ByteSlice summarizeCursors(Aggregates aggregates, EncodedValues values) {
     long rowCount = 0;
     long weight = 0;
     for (int i = 0; i < variants.size(); i++) {
-      rowCount += tallies.getMeasure(variants.getInt(i), TallyFormat.ROW_COUNT);
-      weight += tallies.getMeasure(variants.getInt(i), format.getWeightMeasure());
+      rowCount += aggregates.getMeasure(variants.getInt(i), AggregateFormat.ROW_COUNT);
+      weight += aggregates.getMeasure(variants.getInt(i), format.getWeightMeasure());
     }
     if (rowCount == 0) {
       // A variant without rows stays for its recency, but its cells are no values of the group.
@@ -103,10 +103,11 @@ final class GroupSummarizer {
     }
     for (int position = 0; position < columns.size(); position++) {
       int column = columns.get(position);
-      if (advanceCursors(values) && format.findRecencyMeasure(column) == TallyFormat.NO_MEASURE) {
+      if (advanceCursors(values)
+          && format.findRecencyMeasure(column) == AggregateFormat.NO_MEASURE) {
         writer.addUniformColumns(variants.isEmpty() ? NULL_CELL : getCell(values, 0));
       } else {
-        writer.addColumn(summarizeColumn(tallies, values, column));
+        writer.addColumn(summarizeColumn(aggregates, values, column));
       }
     }
     return writer.finishSummary(rowCount, weight);
@@ -135,7 +136,7 @@ final class GroupSummarizer {
     return isUniform;
   }
 
-  private ColumnSummary summarizeColumn(Tallies tallies, EncodedValues values, int column) {
+  private ColumnSummary summarizeColumn(Aggregates aggregates, EncodedValues values, int column) {
     boolean mayRepeatCells = columns.size() > 1;
     if (mayRepeatCells) {
       sortedIndexes.sort(
@@ -150,12 +151,13 @@ final class GroupSummarizer {
       long recency = Recency.NONE;
       do {
         int variant = variants.getInt(sortedIndexes.getInt(index++));
-        rowCount += tallies.getMeasure(variant, TallyFormat.ROW_COUNT);
-        weight += tallies.getMeasure(variant, format.getWeightMeasure());
-        if (recencyMeasure != TallyFormat.NO_MEASURE) {
+        rowCount += aggregates.getMeasure(variant, AggregateFormat.ROW_COUNT);
+        weight += aggregates.getMeasure(variant, format.getWeightMeasure());
+        if (recencyMeasure != AggregateFormat.NO_MEASURE) {
           recency =
               Math.max(
-                  recency, TallyFormat.decodeRecency(tallies.getMeasure(variant, recencyMeasure)));
+                  recency,
+                  AggregateFormat.decodeRecency(aggregates.getMeasure(variant, recencyMeasure)));
         }
       } while (mayRepeatCells
           && index < variants.size()

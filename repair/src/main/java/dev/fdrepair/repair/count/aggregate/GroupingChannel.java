@@ -2,7 +2,7 @@ package dev.fdrepair.repair.count.aggregate;
 
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.SummaryFormat;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -25,7 +25,7 @@ final class GroupingChannel {
   private final CountContext context;
   private final Grouping grouping;
   private final ToLongFunction<ByteSlice> keyHasher;
-  private final TallyFormat tallyFormat;
+  private final AggregateFormat aggregateFormat;
   private final SummaryFormat summaryFormat;
   private final AtomicLong summaryBufferBytes = new AtomicLong();
   private final Channel channel = new Channel();
@@ -44,7 +44,7 @@ final class GroupingChannel {
     this.keyHasher = keyHasher;
     this.context = context;
     this.grouping = grouping;
-    tallyFormat = new TallyFormat(context.table().getRuleSet(), grouping);
+    aggregateFormat = new AggregateFormat(context.table().getRuleSet(), grouping);
     summaryFormat = new SummaryFormat(grouping);
   }
 
@@ -56,8 +56,8 @@ final class GroupingChannel {
     return grouping;
   }
 
-  TallyFormat getTallyFormat() {
-    return tallyFormat;
+  AggregateFormat getAggregateFormat() {
+    return aggregateFormat;
   }
 
   SummaryFormat getSummaryFormat() {
@@ -116,15 +116,15 @@ final class GroupingChannel {
     });
   }
 
-  static void writeTally(long[] tally, MessageWriter writer) {
-    for (long measure : tally) {
+  static void writeAggregate(long[] aggregate, MessageWriter writer) {
+    for (long measure : aggregate) {
       writer.writeSignedVarint(measure);
     }
   }
 
-  static void readTally(MessageReader reader, long[] tally) {
-    for (int measure = 0; measure < tally.length; measure++) {
-      tally[measure] = reader.readSignedVarint();
+  static void readAggregate(MessageReader reader, long[] aggregate) {
+    for (int measure = 0; measure < aggregate.length; measure++) {
+      aggregate[measure] = reader.readSignedVarint();
     }
   }
 

@@ -6,14 +6,14 @@ import java.util.List;
 
 /**
  * The records in a grouping's channel. Each starts with its type's code. A key, values and a
- * summary are byte strings, a tally is a signed varint for each measure, and other numbers are
+ * summary are byte strings, an aggregate is a signed varint for each measure, and other numbers are
  * varints.
  */
 enum MessageType {
   /**
    * To the owner: a key and a byte string of changes. Each has the lengths of the prefix and the
-   * suffix that its values share with the previous change, the bytes between those, a tally, and a
-   * flag that an address follows.
+   * suffix that its values share with the previous change, the bytes between those, an aggregate,
+   * and a flag that an address follows.
    */
   CHANGES(0),
   /** To the owner: a key and a request id. An odd id asks only for the size of the group. */
@@ -22,7 +22,7 @@ enum MessageType {
   ANSWER(2),
   /**
    * To a holder: the address of a representative, and a byte string with its variant, a flag that
-   * it is a candidate, and its tally.
+   * it is a candidate, and its aggregate.
    */
   TUPLE_REQUEST(3),
   /**
@@ -31,7 +31,7 @@ enum MessageType {
   TUPLE(4),
   /**
    * To the holder of a uniform group: an address, a requester, a key, its request id, the variant's
-   * tally, and the tally of the key's changes.
+   * aggregate, and the aggregate of the key's changes.
    */
   FORWARDED_LOOKUP(5),
   /** To all workers: the index hashes of a key's cells, whose rows they send to the owner. */
@@ -45,7 +45,7 @@ enum MessageType {
   SELECTION(8),
   /**
    * To the worker that counts some values of a split group: a key, a position, and a byte string
-   * with each value and its tally.
+   * with each value and its aggregate.
    */
   SPLIT_VALUES(9),
   /**

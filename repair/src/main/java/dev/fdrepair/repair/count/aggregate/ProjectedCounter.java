@@ -4,7 +4,7 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -120,14 +120,14 @@ final class ProjectedCounter implements LookupCounter {
     int valueColumn = channel.getGrouping().getValueColumns().getFirst();
     var cells = new ByteSlice[table.getSchema().getColumnCount()];
     var key = new MessageWriter();
-    long[] tally = new long[1];
+    long[] aggregate = new long[1];
     for (int group = 0; group < store.getGroupCount(); group++) {
       readCells(store.getKey(group), sourceKeyColumns, cells);
       for (int variant = store.getFirstVariant(group);
           variant != GroupStore.NONE;
           variant = store.getNextVariant(variant)) {
-        tally[TallyFormat.ROW_COUNT] = store.getRowCount(variant);
-        if (tally[TallyFormat.ROW_COUNT] == 0) {
+        aggregate[AggregateFormat.ROW_COUNT] = store.getRowCount(variant);
+        if (aggregate[AggregateFormat.ROW_COUNT] == 0) {
           continue;
         }
         readCells(store.getValues(variant), sourceValueColumns, cells);
@@ -138,7 +138,7 @@ final class ProjectedCounter implements LookupCounter {
           key.writeRawBytes(cells[column]);
         }
         if (isInGroup) {
-          sender.addChange(key.asSlice(), cells[valueColumn], tally, ChangeSender.NO_ADDRESS);
+          sender.addChange(key.asSlice(), cells[valueColumn], aggregate, ChangeSender.NO_ADDRESS);
         }
       }
     }

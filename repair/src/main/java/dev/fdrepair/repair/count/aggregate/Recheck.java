@@ -7,7 +7,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.RecheckException;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.TupleHasher;
 import dev.fdrepair.repair.table.ChangeLog;
@@ -164,7 +164,7 @@ final class Recheck {
       MessageReader cells = store.getValues(variant).openReader();
       for (int position = 0; rowCount != 0 && position < columns.size(); position++) {
         ByteSlice cell = cells.readEncodedValue();
-        List<ValueTally> topValues = summary.getColumn(columns.get(position)).topValues();
+        List<ValueAggregate> topValues = summary.getColumn(columns.get(position)).topValues();
         Value expected = topValues.isEmpty() ? null : topValues.getFirst().value();
         if (exactPositions.get(position)
             && !TupleCursor.isExcepted(cell)

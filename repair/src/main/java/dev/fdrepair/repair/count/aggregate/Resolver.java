@@ -29,7 +29,7 @@ final class Resolver {
     summarizer =
         new GroupSummarizer(
             channel.getGrouping(),
-            channel.getTallyFormat(),
+            channel.getAggregateFormat(),
             byteCount ->
                 channel.getContext().slabs().reserveBytes(HEAP_BYTES_PER_BUFFER_BYTE * byteCount));
   }

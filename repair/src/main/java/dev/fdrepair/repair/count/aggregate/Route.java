@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.count.aggregate;
 
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.RowAddresses;
-import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.count.index.KeyIndex;
@@ -120,10 +120,10 @@ final class Route {
     if (isUpdating) {
       var countsByKeyHash = new Long2IntOpenHashMap();
       if (trackedColumns.isEmpty()) {
-        index.visitChangedKeys((key, _, tally, row) ->
+        index.visitChangedKeys((key, _, aggregate, row) ->
             sendRow(
                 hashKey(key),
-                tally[TallyFormat.ROW_COUNT] < 0 ? Change.REMOVED : Change.ADDED,
+                aggregate[AggregateFormat.ROW_COUNT] < 0 ? Change.REMOVED : Change.ADDED,
                 row,
                 countsByKeyHash));
       }

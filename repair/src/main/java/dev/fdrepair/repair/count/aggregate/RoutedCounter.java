@@ -38,7 +38,7 @@ final class RoutedCounter implements LookupCounter {
   private final ByteStringInterner rejectedKeys;
 
   // The state of the current call as a requester.
-  private final long[] tally = new long[1];
+  private final long[] aggregate = new long[1];
   private GroupStore parts;
   private Lookups lookups;
 
@@ -67,8 +67,8 @@ final class RoutedCounter implements LookupCounter {
             grouping,
             context.hasher().createKeyHasher(grouping, route.getIndex().getGrouping()));
     summarizer =
-        new GroupSummarizer(grouping, channel.getTallyFormat(), channel::reserveSummaryBytes);
-    parts = new GroupStore(channel.getTallyFormat(), context.slabs());
+        new GroupSummarizer(grouping, channel.getAggregateFormat(), channel::reserveSummaryBytes);
+    parts = new GroupStore(channel.getAggregateFormat(), context.slabs());
     rejectedKeys = new ByteStringInterner(context.slabs());
     lookups = new Lookups(channel);
   }
@@ -136,7 +136,7 @@ final class RoutedCounter implements LookupCounter {
                 : ByteSlice.of(
                     summarizer.summarizeGroup(parts, parts.findGroup(key)).toByteArray()));
     parts.releaseMemory();
-    parts = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
+    parts = new GroupStore(channel.getAggregateFormat(), channel.getContext().slabs());
     lookups = new Lookups(channel);
     return summaries;
   }
@@ -182,8 +182,8 @@ final class RoutedCounter implements LookupCounter {
               Lookups.Request.readForwarded(reader));
       case PARTIAL_ANSWER -> {
         int group = parts.findOrAddGroup(lookups.getKey(reader.readInt()));
-        GroupingChannel.readTally(reader, tally);
-        parts.addTally(group, reader.readEncodedValue(), tally);
+        GroupingChannel.readAggregate(reader, aggregate);
+        parts.addAggregate(group, reader.readEncodedValue(), aggregate);
       }
       case REJECTED_KEY -> {
         var _ = rejectedKeys.internString(reader.readSlice());

@@ -9,7 +9,7 @@ import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.SummaryFormat;
 import dev.fdrepair.repair.count.SummaryWriter;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.KeyIndex;
 import dev.fdrepair.repair.table.ChangeLog;
@@ -60,12 +60,12 @@ final class SplitGroups {
   /** The counts of one value column. */
   private final class ValueCounter {
     final int position;
-    final TallyFormat format;
+    final AggregateFormat format;
     final SummaryFormat summaryFormat;
     final GroupSummarizer summarizer;
     final GroupStore counts;
     final BitSet changedGroups = new BitSet();
-    final long[] tally;
+    final long[] aggregate;
     GroupStore unsentChanges;
 
     /** The earlier changes, which are sent from {@code nextVariant} of {@code nextGroup} on. */
@@ -81,20 +81,21 @@ final class SplitGroups {
       Grouping grouping = channel.getGrouping();
       Grouping columnGrouping =
           grouping.withValueColumns(List.of(grouping.getValueColumns().get(position)));
-      format = new TallyFormat(channel.getContext().table().getRuleSet(), columnGrouping);
+      format = new AggregateFormat(channel.getContext().table().getRuleSet(), columnGrouping);
       summaryFormat = new SummaryFormat(columnGrouping);
       summarizer = new GroupSummarizer(columnGrouping, format, channel::reserveSummaryBytes);
       unsentChanges = new GroupStore(format, channel.getContext().slabs());
       outgoingChanges = new GroupStore(format, channel.getContext().slabs());
       counts = new GroupStore(format, channel.getContext().slabs());
-      tally = new long[format.getWidth()];
+      aggregate = new long[format.getWidth()];
     }
 
-    void addChange(ByteSlice key, ByteSlice cell, long[] variantTally) {
-      for (int measure = 0; measure < tally.length; measure++) {
-        tally[measure] = variantTally[format.mapMeasure(measure, channel.getTallyFormat())];
+    void addChange(ByteSlice key, ByteSlice cell, long[] variantAggregate) {
+      for (int measure = 0; measure < aggregate.length; measure++) {
+        aggregate[measure] =
+            variantAggregate[format.mapMeasure(measure, channel.getAggregateFormat())];
       }
-      unsentChanges.addTally(unsentChanges.findOrAddGroup(key), cell, tally);
+      unsentChanges.addAggregate(unsentChanges.findOrAddGroup(key), cell, aggregate);
     }
 
     boolean hasUnsentChanges() {
@@ -133,15 +134,15 @@ final class SplitGroups {
       for (;
           nextVariant != GroupStore.NONE && byteCount < maxBytes;
           nextVariant = outgoingChanges.getNextVariant(nextVariant)) {
-        outgoingChanges.readTally(nextVariant, tally);
-        if (Longs.min(tally) != 0 || Longs.max(tally) != 0) {
+        outgoingChanges.readAggregate(nextVariant, aggregate);
+        if (Longs.min(aggregate) != 0 || Longs.max(aggregate) != 0) {
           ByteSlice cell = outgoingChanges.getValues(nextVariant);
           MessageWriter values =
               valuesByWorker.computeIfAbsent(
                   channel.getContext().getOwner(keyHash + cell.hashBytes()),
                   _ -> new MessageWriter());
           values.writeRawBytes(cell);
-          GroupingChannel.writeTally(tally, values);
+          GroupingChannel.writeAggregate(aggregate, values);
           byteCount += cell.getLength();
         }
       }
@@ -155,8 +156,8 @@ final class SplitGroups {
       changedGroups.set(group);
       while (values.hasRemaining()) {
         ByteSlice cell = values.readEncodedValue();
-        GroupingChannel.readTally(values, tally);
-        counts.addTally(group, cell, tally);
+        GroupingChannel.readAggregate(values, aggregate);
+        counts.addAggregate(group, cell, aggregate);
       }
     }
 
@@ -186,7 +187,7 @@ final class SplitGroups {
     this.channel = channel;
     this.index = index;
     summaryWriter = new SummaryWriter(channel.getSummaryFormat(), channel::reserveSummaryBytes);
-    localVariants = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
+    localVariants = new GroupStore(channel.getAggregateFormat(), channel.getContext().slabs());
     if (index != null && index.hasSplitKeys()) {
       for (int position = 0;
           position < channel.getGrouping().getValueColumns().size();
@@ -213,7 +214,7 @@ final class SplitGroups {
     ByteSlice summary = summariesByGroup.get(group);
     return summary == null
         ? new GroupSummarizer(
-                channel.getGrouping(), channel.getTallyFormat(), channel::reserveSummaryBytes)
+                channel.getGrouping(), channel.getAggregateFormat(), channel::reserveSummaryBytes)
             .summarizeAbsentGroup()
         : summary;
   }
@@ -223,14 +224,14 @@ final class SplitGroups {
   }
 
   /** Applies a change of this worker's rows, which {@link #sendMessages} passes on. */
-  void addChange(ByteSlice key, ByteSlice values, long[] tally, long address) {
-    int variant = localVariants.addTally(localVariants.findOrAddGroup(key), values, tally);
+  void addChange(ByteSlice key, ByteSlice values, long[] aggregate, long address) {
+    int variant = localVariants.addAggregate(localVariants.findOrAddGroup(key), values, aggregate);
     if (address != ChangeSender.NO_ADDRESS) {
       localVariants.addAddress(variant, address);
     }
     MessageReader cells = values.openReader();
     for (ValueCounter counter : valueCounters) {
-      counter.addChange(key, cells.readEncodedValue(), tally);
+      counter.addChange(key, cells.readEncodedValue(), aggregate);
     }
   }
 
@@ -310,12 +311,12 @@ final class SplitGroups {
     long[] entries = entryIndex.listSplitEntries();
     RowOrder order = RowOrder.sortRows(entryIndex.getRows(entries));
     TupleCursor cursor = entryIndex.openCursor(order.rows());
-    long[] tally = new long[channel.getTallyFormat().getWidth()];
+    long[] aggregate = new long[channel.getAggregateFormat().getWidth()];
     while (cursor.advanceRow()) {
       checkState(cursor.encodeTuple(ChangeLog.NO_CHANGE), "an indexed row is in no group");
       long entry = entries[order.originalIndexes()[cursor.getIndex()]];
-      entryIndex.readSplitTally(entry, tally);
-      addChange(cursor.getKey(), cursor.getValues(), tally, entry);
+      entryIndex.readSplitAggregate(entry, aggregate);
+      addChange(cursor.getKey(), cursor.getValues(), aggregate, entry);
     }
   }
 

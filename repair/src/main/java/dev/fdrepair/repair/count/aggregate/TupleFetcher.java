@@ -28,7 +28,7 @@ final class TupleFetcher {
   private final GroupingChannel channel;
   private final KeyIndex index;
   private final GroupSummarizer summarizer;
-  private final long[] tally;
+  private final long[] aggregate;
   private final MessageWriter fields = new MessageWriter();
   private RequestBatch newRequests = new RequestBatch();
   private final Queue<RequestBatch> unansweredRequests = new ArrayDeque<>();
@@ -38,19 +38,19 @@ final class TupleFetcher {
    * request, so that the owner need not read its index again.
    */
   record Tuple(int variant, boolean isCandidate, ByteSlice key, ByteSlice values) {
-    /** Also reads the variant's {@code tally}. */
-    static Tuple decodeTuple(ByteSlice message, long[] tally) {
+    /** Also reads the variant's {@code aggregate}. */
+    static Tuple decodeTuple(ByteSlice message, long[] aggregate) {
       MessageReader reader = message.openReader();
       int variant = reader.readInt();
       boolean isCandidate = reader.readBoolean();
-      GroupingChannel.readTally(reader, tally);
+      GroupingChannel.readAggregate(reader, aggregate);
       return new Tuple(variant, isCandidate, reader.readSlice(), reader.readRemainingBytes());
     }
   }
 
-  /** {@code changeTally} is what the key's group has gained since the indexed snapshot. */
+  /** {@code changeAggregate} is what the key's group has gained since the indexed snapshot. */
   private record ForwardedLookup(
-      Lookups.Request request, long[] variantTally, long[] changeTally) {}
+      Lookups.Request request, long[] variantAggregate, long[] changeAggregate) {}
 
   /** The requests of one round, which are answered in the order of their rows. */
   private final class RequestBatch {
@@ -105,29 +105,30 @@ final class TupleFetcher {
     this.index = index;
     summarizer =
         new GroupSummarizer(
-            channel.getGrouping(), channel.getTallyFormat(), channel::reserveSummaryBytes);
-    tally = new long[channel.getTallyFormat().getWidth()];
+            channel.getGrouping(), channel.getAggregateFormat(), channel::reserveSummaryBytes);
+    aggregate = new long[channel.getAggregateFormat().getWidth()];
   }
 
   void requestTuple(int variant, boolean isCandidate) {
     fields.clear();
     fields.writeVarint(variant);
     fields.writeBoolean(isCandidate);
-    index.readTally(variant, tally);
-    GroupingChannel.writeTally(tally, fields);
+    index.readAggregate(variant, aggregate);
+    GroupingChannel.writeAggregate(aggregate, fields);
     startRequest(MessageType.TUPLE_REQUEST, variant).writeByteString(fields);
   }
 
   /**
    * Makes the holder of {@code variant}, the only one with the prefix of the key, answer {@code
-   * request}. Only a grouping without value columns may have a {@code changeTally} other than 0.
+   * request}. Only a grouping without value columns may have a {@code changeAggregate} other than
+   * 0.
    */
-  void forwardLookup(Lookups.Request request, int variant, long[] changeTally) {
+  void forwardLookup(Lookups.Request request, int variant, long[] changeAggregate) {
     MessageWriter writer = startRequest(MessageType.FORWARDED_LOOKUP, variant);
     request.forwardTo(writer);
-    index.readTally(variant, tally);
-    GroupingChannel.writeTally(tally, writer);
-    GroupingChannel.writeTally(changeTally, writer);
+    index.readAggregate(variant, aggregate);
+    GroupingChannel.writeAggregate(aggregate, writer);
+    GroupingChannel.writeAggregate(changeAggregate, writer);
   }
 
   /** Reads the rest of a {@link MessageType#TUPLE_REQUEST} or a forwarded lookup. */
@@ -139,9 +140,11 @@ final class TupleFetcher {
     }
     var lookup =
         new ForwardedLookup(
-            Lookups.Request.readForwarded(reader), new long[tally.length], new long[tally.length]);
-    GroupingChannel.readTally(reader, lookup.variantTally);
-    GroupingChannel.readTally(reader, lookup.changeTally);
+            Lookups.Request.readForwarded(reader),
+            new long[aggregate.length],
+            new long[aggregate.length]);
+    GroupingChannel.readAggregate(reader, lookup.variantAggregate);
+    GroupingChannel.readAggregate(reader, lookup.changeAggregate);
     newRequests.addRequest(entry, ~newRequests.lookups.size(), ByteSlice.EMPTY);
     newRequests.lookups.add(lookup);
   }
@@ -181,10 +184,12 @@ final class TupleFetcher {
   }
 
   private void answerLookup(ForwardedLookup lookup, TupleCursor cursor) {
-    long[] groupTally = lookup.changeTally;
+    long[] groupAggregate = lookup.changeAggregate;
     if (cursor.getKey().hasSameBytes(lookup.request.key())) {
-      Arrays.setAll(groupTally, measure -> groupTally[measure] + lookup.variantTally[measure]);
+      Arrays.setAll(
+          groupAggregate, measure -> groupAggregate[measure] + lookup.variantAggregate[measure]);
     }
-    lookup.request.sendAnswer(channel, summarizer.summarizeVariant(cursor.getValues(), groupTally));
+    lookup.request.sendAnswer(
+        channel, summarizer.summarizeVariant(cursor.getValues(), groupAggregate));
   }
 }

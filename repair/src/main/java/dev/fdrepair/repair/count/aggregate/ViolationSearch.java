@@ -137,7 +137,7 @@ final class ViolationSearch {
       ColumnSummary counts = violatedColumns[position];
       if (counts != null
           && !TupleCursor.isExcepted(cell)
-          && !counts.isUndisputed(cell.openReader().readValue())) {
+          && !counts.isMajorityValue(cell.openReader().readValue())) {
         return true;
       }
     }

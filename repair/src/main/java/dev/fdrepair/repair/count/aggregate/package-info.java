@@ -7,13 +7,13 @@
  *   <li><em>Not loaded.</em> The group is uniform, and no rewrite or lookup has touched it. No
  *       worker has its values in memory.
  *   <li><em>Loaded.</em> The owner of its key, as its <em>resolver</em>, keeps the key and the
- *       variants: each distinct tuple with a tally and the addresses of its rows. A rewrite reaches
- *       it as a change to two variants.
+ *       variants: each distinct tuple with an aggregate and the addresses of its rows. A rewrite
+ *       reaches it as a change to two variants.
  *   <li><em>Split.</em> The key has too many variants for one resolver. Every worker keeps its own,
  *       and each value is counted by the worker that its hash selects.
  * </ul>
  *
- * <p>Tallies only add up, so changes and snapshot rows may reach a resolver in any order.
+ * <p>Aggregates only add up, so changes and snapshot rows may reach a resolver in any order.
  *
  * <h2>Calls</h2>
  *

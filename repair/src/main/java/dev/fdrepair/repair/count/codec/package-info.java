@@ -1,2 +1,2 @@
-/** The encodings of tuples, tallies, groupings, row addresses and bit streams. */
+/** The encodings of tuples, aggregates, groupings, row addresses and bit streams. */
 package dev.fdrepair.repair.count.codec;

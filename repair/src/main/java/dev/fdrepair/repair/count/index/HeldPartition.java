@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
-import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -28,10 +28,10 @@ final class HeldPartition {
   private int[] firstEntriesByOwner = IntArrays.EMPTY_ARRAY;
   private long[] checksumsByOwner = LongArrays.EMPTY_ARRAY;
 
-  /** Receives an entry that represents its variant. {@code tally} is valid during the call. */
+  /** Receives an entry that represents its variant. {@code aggregate} is valid during the call. */
   @FunctionalInterface
   interface RepresentativeVisitor {
-    void visitEntry(int owner, int entry, long[] tally);
+    void visitEntry(int owner, int entry, long[] aggregate);
   }
 
   HeldPartition(CountContext context, IndexSpec spec, IndexLayout layout) {
@@ -41,7 +41,7 @@ final class HeldPartition {
   }
 
   /**
-   * Groups the records of {@code partition}, and leaves the entries' tallies in {@code buffers}.
+   * Groups the records of {@code partition}, and leaves the entries' aggregates in {@code buffers}.
    */
   void buildEntries(
       ScanOutput output, int partition, PartitionBuffers buffers, SpillableStore store) {
@@ -51,9 +51,9 @@ final class HeldPartition {
     sources = store.storeInts(sorter.getPayloads(), sorter.getRecordCount());
     entryStarts = store.storeInts(sorter.getRunStarts(), sorter.getRunCount() + 1);
     long[] values = buffers.getLongs(sorter.getRecordCount());
-    for (int measure = 0; measure < spec.tallyFormat().getWidth(); measure++) {
+    for (int measure = 0; measure < spec.aggregateFormat().getWidth(); measure++) {
       output.gatherMeasures(measure, sorter.getPayloads(), sorter.getRecordCount(), values);
-      buffers.aggregateMeasure(spec.tallyFormat(), measure, values);
+      buffers.aggregateMeasure(spec.aggregateFormat(), measure, values);
     }
   }
 
@@ -200,7 +200,7 @@ final class HeldPartition {
     buffers.writer.writeGamma(end - start);
     buffers.writer.writeGamma(start + 1L);
     checksumsByOwner[owner] = writeHashes(buffers, owner, start, end);
-    for (int measure = 0; measure < spec.tallyFormat().getWidth(); measure++) {
+    for (int measure = 0; measure < spec.aggregateFormat().getWidth(); measure++) {
       writeMeasures(buffers.writer, measure, buffers.getRunMeasures(measure), start, end);
     }
   }
@@ -209,7 +209,7 @@ final class HeldPartition {
   private long writeHashes(PartitionBuffers buffers, int owner, int start, int end) {
     long[] prefixes = buffers.sorter.getRunKeys();
     long[] entryFingerprints = buffers.sorter.getRunFingerprints();
-    long[] rowCounts = buffers.getRunMeasures(TallyFormat.ROW_COUNT);
+    long[] rowCounts = buffers.getRunMeasures(AggregateFormat.ROW_COUNT);
     int riceBits = layout.countRiceBits(layout.countPrefixes(context, owner), end - start);
     int fingerprintBits = layout.fingerprintBits();
     long previousPrefix = layout.getFirstPrefix(context, owner);
@@ -245,21 +245,22 @@ final class HeldPartition {
       long[] entryFingerprints,
       @Nullable RepresentativeVisitor visitor) {
     long[] checksums = new long[2];
-    long[] tally = new long[spec.findsDuplicates() ? spec.tallyFormat().getWidth() : 1];
+    long[] aggregate = new long[spec.findsDuplicates() ? spec.aggregateFormat().getWidth() : 1];
     int end = firstEntriesByOwner[owner + 1];
     for (int start = firstEntriesByOwner[owner]; start < end; start += OwnedPartition.BITMAP_SIZE) {
       long bitmap = reader.readBits(Math.min(OwnedPartition.BITMAP_SIZE, end - start));
       for (; bitmap != 0; bitmap &= bitmap - 1) {
         int entry = start + Long.numberOfTrailingZeros(bitmap);
         int candidateFlag = (int) reader.readBits(1);
-        tally[TallyFormat.ROW_COUNT] = reader.readGamma();
-        for (int measure = TallyFormat.ROW_COUNT + 1; measure < tally.length; measure++) {
-          tally[measure] = IndexLayout.readMeasure(reader, measure);
+        aggregate[AggregateFormat.ROW_COUNT] = reader.readGamma();
+        for (int measure = AggregateFormat.ROW_COUNT + 1; measure < aggregate.length; measure++) {
+          aggregate[measure] = IndexLayout.readMeasure(reader, measure);
         }
         checksums[candidateFlag] +=
-            TupleHasher.computeChecksum(entryFingerprints[entry], tally[TallyFormat.ROW_COUNT]);
+            TupleHasher.computeChecksum(
+                entryFingerprints[entry], aggregate[AggregateFormat.ROW_COUNT]);
         if (visitor != null) {
-          visitor.visitEntry(owner, entry, tally);
+          visitor.visitEntry(owner, entry, aggregate);
         }
       }
     }

@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.spill.SpillableStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ public final class IndexBuilder {
   private final StepTimer timer;
   private final IndexRounds rounds;
 
-  /** The weights and recencies of all rows, by their measure in a tally of all columns. */
+  /** The weights and recencies of all rows, by their measure in an aggregate of all columns. */
   private final Map<Integer, long[]> rowMeasures = new HashMap<>();
 
   private IndexBuilder(CountContext context, long maxHeapBytes) {
@@ -106,19 +106,19 @@ public final class IndexBuilder {
     return indexes;
   }
 
-  private TallyFormat createFormat(Grouping grouping) {
-    return new TallyFormat(context.table().getRuleSet(), grouping);
+  private AggregateFormat createFormat(Grouping grouping) {
+    return new AggregateFormat(context.table().getRuleSet(), grouping);
   }
 
   private IndexSpec createSpec(
       Grouping grouping, KeyStatistics statistics, boolean findsDuplicates) {
-    TallyFormat format = createFormat(grouping);
-    TallyFormat widestFormat =
+    AggregateFormat format = createFormat(grouping);
+    AggregateFormat widestFormat =
         createFormat(
             grouping.withValueColumns(
                 IntStream.range(0, context.table().getSchema().getColumnCount()).boxed().toList()));
     long[] @Nullable [] measures = new long[format.getWidth()][];
-    for (int measure = TallyFormat.ROW_COUNT + 1; measure < measures.length; measure++) {
+    for (int measure = AggregateFormat.ROW_COUNT + 1; measure < measures.length; measure++) {
       measures[measure] =
           rowMeasures.computeIfAbsent(
               format.mapMeasure(measure, widestFormat), index -> measureRows(widestFormat, index));
@@ -126,7 +126,7 @@ public final class IndexBuilder {
     return new IndexSpec(grouping, format, statistics, findsDuplicates, allRows, null, measures);
   }
 
-  private long[] measureRows(TallyFormat format, int measure) {
+  private long[] measureRows(AggregateFormat format, int measure) {
     long[] values = new long[allRows.getCount()];
     List<Sources.Range> ranges = allRows.listRanges(ROWS_PER_MEASURE_TASK);
     context

@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
-import dev.fdrepair.repair.count.codec.TallyFormat;
 
 /** The hash bits that one {@link KeyIndex} uses, and its bit codes. It is equal on all workers. */
 record IndexLayout(int partitionBits, int prefixBits, int fingerprintBits) {
@@ -75,7 +75,7 @@ record IndexLayout(int partitionBits, int prefixBits, int fingerprintBits) {
 
   /** Writes a positive row count, or any value of another measure. */
   static void writeMeasure(BitWriter writer, int measure, long value) {
-    if (measure == TallyFormat.ROW_COUNT) {
+    if (measure == AggregateFormat.ROW_COUNT) {
       writer.writeGamma(value);
     } else if (value >>> Integer.SIZE == 0) {
       writer.writeBits(0, 1);
@@ -87,7 +87,7 @@ record IndexLayout(int partitionBits, int prefixBits, int fingerprintBits) {
   }
 
   static long readMeasure(BitReader reader, int measure) {
-    if (measure == TallyFormat.ROW_COUNT) {
+    if (measure == AggregateFormat.ROW_COUNT) {
       return reader.readGamma();
     }
     return reader.readBits(1) == 0 ? reader.readGamma() - 1 : reader.readLong();

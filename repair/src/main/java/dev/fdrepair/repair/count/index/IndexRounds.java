@@ -295,12 +295,12 @@ final class IndexRounds {
         replies,
         corrections,
         buffers,
-        (owner, entry, tally) ->
+        (owner, entry, aggregate) ->
             Representatives.appendRepresentative(
                 rows[entry],
                 RowAddresses.createAddress(
                     owner, RowAddresses.Kind.REPRESENTATIVE, partition.number, entry),
-                tally,
+                aggregate,
                 fields));
     return representativeStore.storeLongs(fields.elements(), fields.size());
   }

@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param findsDuplicates whether the index is keyed by the whole tuple
  * @param representatives the origin of the sources, or null if they are all rows
- * @param sourceMeasures for each measure of {@code tallyFormat} its value by source, or null if
+ * @param sourceMeasures for each measure of {@code aggregateFormat} its value by source, or null if
  *     that is always 1
  */
 record IndexSpec(
     Grouping grouping,
-    TallyFormat tallyFormat,
+    AggregateFormat aggregateFormat,
     KeyStatistics statistics,
     boolean findsDuplicates,
     Sources sources,

@@ -3,10 +3,10 @@ package dev.fdrepair.repair.count.index;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
 import dev.fdrepair.repair.count.codec.RowAddresses;
-import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Ranges;
@@ -58,7 +58,7 @@ final class OwnedPartition {
     prefixCount = layout.countPrefixes(context, context.getWorkerIndex());
     firstEntriesByHolder = new int[context.getWorkerCount() + 1];
     holderOffsets = new int[context.getWorkerCount()];
-    measures = new StoredArray[spec.tallyFormat().getWidth()];
+    measures = new StoredArray[spec.aggregateFormat().getWidth()];
   }
 
   /**
@@ -84,7 +84,7 @@ final class OwnedPartition {
     long[] values = buffers.getLongs(entryCount);
     for (int measure = 0; measure < measures.length; measure++) {
       gatherValues(buffers.getInputMeasures(measure), sorter.getPayloads(), entryCount, values);
-      buffers.aggregateMeasure(spec.tallyFormat(), measure, values);
+      buffers.aggregateMeasure(spec.aggregateFormat(), measure, values);
     }
     int[] indexes = buffers.getInts(entryCount);
     linkEntries(sorter, indexes);
@@ -333,7 +333,7 @@ final class OwnedPartition {
 
   private void writeReply(int holder, int[] variantsByEntry, PartitionBuffers buffers) {
     BitWriter writer = buffers.writer;
-    long[] rowCounts = buffers.getRunMeasures(TallyFormat.ROW_COUNT);
+    long[] rowCounts = buffers.getRunMeasures(AggregateFormat.ROW_COUNT);
     int measureCount = spec.findsDuplicates() ? measures.length : 1;
     int end = firstEntriesByHolder[holder + 1];
     for (int start = firstEntriesByHolder[holder]; start < end; start += BITMAP_SIZE) {
@@ -347,7 +347,7 @@ final class OwnedPartition {
         int variant = variantsByEntry[start + Long.numberOfTrailingZeros(bitmap)];
         writer.writeBits(isCandidate(buffers.sorter, variant) ? 1 : 0, 1);
         writer.writeGamma(rowCounts[variant]);
-        for (int measure = TallyFormat.ROW_COUNT + 1; measure < measureCount; measure++) {
+        for (int measure = AggregateFormat.ROW_COUNT + 1; measure < measureCount; measure++) {
           IndexLayout.writeMeasure(writer, measure, buffers.getRunMeasures(measure)[variant]);
         }
       }

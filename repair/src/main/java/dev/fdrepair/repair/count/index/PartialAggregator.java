@@ -3,7 +3,7 @@ package dev.fdrepair.repair.count.index;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -87,9 +87,9 @@ final class PartialAggregator {
                 MAX_RUN_LENGTH)
             : MAX_RUN_LENGTH;
     memory.reserveBytes(
-        (long) Long.BYTES * slotCount * (SLOT_LENGTH + spec.tallyFormat().getWidth()));
+        (long) Long.BYTES * slotCount * (SLOT_LENGTH + spec.aggregateFormat().getWidth()));
     slots = new long[slotCount * SLOT_LENGTH];
-    otherMeasures = new long[slotCount * (spec.tallyFormat().getWidth() - 1)];
+    otherMeasures = new long[slotCount * (spec.aggregateFormat().getWidth() - 1)];
     for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
       slots[slot] = 1;
       slots[slot + 1] = -1;
@@ -115,7 +115,7 @@ final class PartialAggregator {
     int[] sources = hasher.getBlock().getSources();
     int start = hasher.getChunkStart();
     int size = hasher.getChunkSize();
-    long[] rowCountsBySource = spec.sourceMeasures()[TallyFormat.ROW_COUNT];
+    long[] rowCountsBySource = spec.sourceMeasures()[AggregateFormat.ROW_COUNT];
     if (rowCountsBySource != null) {
       gatherRowCounts(rowCountsBySource, sources, start, size);
     }
@@ -136,16 +136,17 @@ final class PartialAggregator {
   /** Adds the counted tuples and the checksum of all sources to {@code output}. */
   void finishScan(ScanOutput output) {
     output.addChecksum(checksum);
-    long[] tally = new long[spec.tallyFormat().getWidth()];
+    long[] aggregate = new long[spec.aggregateFormat().getWidth()];
     for (int slot = 0; slot < keyHashesBySlot.length; slot++) {
       long word = slots[SLOT_LENGTH * slot + 1];
-      tally[TallyFormat.ROW_COUNT] = word >> SOURCE_BITS;
-      if (tally[TallyFormat.ROW_COUNT] > 0) {
-        System.arraycopy(otherMeasures, slot * (tally.length - 1), tally, 1, tally.length - 1);
+      aggregate[AggregateFormat.ROW_COUNT] = word >> SOURCE_BITS;
+      if (aggregate[AggregateFormat.ROW_COUNT] > 0) {
+        System.arraycopy(
+            otherMeasures, slot * (aggregate.length - 1), aggregate, 1, aggregate.length - 1);
         output.addCountedTuple(
             keyHashesBySlot[slot],
             slots[SLOT_LENGTH * slot] - keyHashesBySlot[slot],
-            tally,
+            aggregate,
             (int) word & NO_SOURCE);
       }
     }
@@ -236,7 +237,7 @@ final class PartialAggregator {
 
   /** Adds the other measures of a counted source, links it, and returns its slot's new word. */
   private long addSource(int offset, long word, int source) {
-    TallyFormat format = spec.tallyFormat();
+    AggregateFormat format = spec.aggregateFormat();
     for (int measure = 1; measure < format.getWidth(); measure++) {
       int index = offset / SLOT_LENGTH * (format.getWidth() - 1) + measure - 1;
       otherMeasures[index] =

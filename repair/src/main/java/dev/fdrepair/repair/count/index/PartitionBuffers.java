@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitWriter;
-import dev.fdrepair.repair.count.codec.TallyFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -42,7 +42,7 @@ final class PartitionBuffers {
   }
 
   /** Combines {@code values}, which are in sorted order and are overwritten, over each run. */
-  void aggregateMeasure(TallyFormat format, int measure, long[] values) {
+  void aggregateMeasure(AggregateFormat format, int measure, long[] values) {
     long[] results = getRunMeasures(measure);
     int[] starts = sorter.getRunStarts();
     if (measure <= format.getWeightMeasure()) {

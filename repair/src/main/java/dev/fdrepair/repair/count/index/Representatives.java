@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -17,7 +17,7 @@ final class Representatives {
   // The fields of a representative in the arrays from which an instance is built.
   private static final int ROW = 0;
   private static final int ADDRESS = 1;
-  private static final int TALLY = 2;
+  private static final int AGGREGATE = 2;
 
   private final KeyIndex duplicateIndex;
   private final Sources sources;
@@ -29,9 +29,9 @@ final class Representatives {
   Representatives(CountContext context, KeyIndex duplicateIndex, List<StoredArray> parts) {
     Snapshot snapshot = context.getSnapshot();
     this.duplicateIndex = duplicateIndex;
-    int width = duplicateIndex.getSpec().tallyFormat().getWidth();
+    int width = duplicateIndex.getSpec().aggregateFormat().getWidth();
     long[] rowBitmap = new long[Math.ceilDiv(snapshot.getRowLimit(), Long.SIZE)];
-    parts.forEach(part -> markRows(part, TALLY + width, rowBitmap));
+    parts.forEach(part -> markRows(part, AGGREGATE + width, rowBitmap));
     int[] ranks = new int[rowBitmap.length + 1];
     for (int word = 0; word < rowBitmap.length; word++) {
       ranks[word + 1] = ranks[word] + Long.bitCount(rowBitmap[word]);
@@ -46,10 +46,10 @@ final class Representatives {
         .runInParallel(parts.size(), index -> copyFields(parts.get(index), rowBitmap, ranks));
   }
 
-  static void appendRepresentative(int row, long address, long[] tally, LongList part) {
+  static void appendRepresentative(int row, long address, long[] aggregate, LongList part) {
     part.add(row);
     part.add(address);
-    for (long measure : tally) {
+    for (long measure : aggregate) {
       part.add(measure);
     }
   }
@@ -71,11 +71,11 @@ final class Representatives {
   }
 
   /** Returns the input of an index of {@code grouping}, whose columns are in the closure. */
-  IndexSpec createSpec(Grouping grouping, TallyFormat format, KeyStatistics statistics) {
+  IndexSpec createSpec(Grouping grouping, AggregateFormat format, KeyStatistics statistics) {
     long[] @Nullable [] sourceMeasures = new long[format.getWidth()][];
     for (int measure = 0; measure < sourceMeasures.length; measure++) {
       sourceMeasures[measure] =
-          measures[format.mapMeasure(measure, duplicateIndex.getSpec().tallyFormat())];
+          measures[format.mapMeasure(measure, duplicateIndex.getSpec().aggregateFormat())];
     }
     return new IndexSpec(grouping, format, statistics, false, sources, this, sourceMeasures);
   }
@@ -83,7 +83,7 @@ final class Representatives {
   /** Visits this worker's duplicates of {@code source}, and adds an address if there are others. */
   void resolveSource(int source, IntConsumer rowVisitor, LongList remoteAddresses) {
     if (duplicateIndex.visitSources(addresses[source], rowVisitor)
-        < measures[TallyFormat.ROW_COUNT][source]) {
+        < measures[AggregateFormat.ROW_COUNT][source]) {
       remoteAddresses.add(addresses[source]);
     }
   }
@@ -107,15 +107,15 @@ final class Representatives {
   }
 
   private void copyFields(StoredArray part, long[] rowBitmap, int[] ranks) {
-    for (int start = 0; start < part.getLength(); start += TALLY + measures.length) {
+    for (int start = 0; start < part.getLength(); start += AGGREGATE + measures.length) {
       int row = (int) part.getLong(start + ROW);
       int source =
           ranks[row / Long.SIZE] + Long.bitCount(rowBitmap[row / Long.SIZE] & ((1L << row) - 1));
       addresses[source] = part.getLong(start + ADDRESS);
       for (int measure = 0; measure < measures.length; measure++) {
-        measures[measure][source] = part.getLong(start + TALLY + measure);
+        measures[measure][source] = part.getLong(start + AGGREGATE + measure);
       }
-      long rowCount = measures[TallyFormat.ROW_COUNT][source];
+      long rowCount = measures[AggregateFormat.ROW_COUNT][source];
       smallRowCounts[source] = rowCount > Byte.MAX_VALUE ? 0 : (byte) rowCount;
     }
   }

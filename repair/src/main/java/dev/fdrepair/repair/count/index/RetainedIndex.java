@@ -4,8 +4,8 @@ import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.GroupingCodec;
-import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.table.RowMapping;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -47,8 +47,8 @@ public final class RetainedIndex {
                 Determinant.listDeterminants(context.table().getRuleSet()).stream()
                     .map(Determinant::grouping),
                 SizeIndexes.listGroupings(context).stream())
-            .filter(
-                grouping -> !new TallyFormat(context.table().getRuleSet(), grouping).hasRecencies())
+            .filter(grouping ->
+                !new AggregateFormat(context.table().getRuleSet(), grouping).hasRecencies())
             .toList();
     Map<Grouping, KeyIndex> indexes =
         IndexBuilder.buildIndexes(context, groupings, /* maxHeapBytes= */ 0);

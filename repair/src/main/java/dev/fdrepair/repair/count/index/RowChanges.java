@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
 import java.util.Arrays;
@@ -47,18 +47,18 @@ record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedR
   private static final class ChangeCursor {
     private final CountContext context;
     private final Grouping grouping;
-    private final TallyFormat format;
+    private final AggregateFormat format;
     private final TupleCursor cursor;
     private final int sign;
-    private final long[] tally;
+    private final long[] aggregate;
 
     ChangeCursor(CountContext context, Grouping grouping, TupleCursor cursor, int sign) {
       this.context = context;
       this.grouping = grouping;
-      format = new TallyFormat(context.table().getRuleSet(), grouping);
+      format = new AggregateFormat(context.table().getRuleSet(), grouping);
       this.sign = sign;
       this.cursor = cursor;
-      tally = new long[format.getWidth()];
+      aggregate = new long[format.getWidth()];
     }
 
     /** Returns the checksum term of the next row, or 0 if there is none or it is in no group. */
@@ -66,10 +66,10 @@ record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedR
       if (!cursor.advanceRow() || !cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
         return 0;
       }
-      for (int measure = 0; measure < tally.length; measure++) {
-        tally[measure] = sign * format.measureRow(measure, context.table(), cursor.getRow());
+      for (int measure = 0; measure < aggregate.length; measure++) {
+        aggregate[measure] = sign * format.measureRow(measure, context.table(), cursor.getRow());
       }
-      visitor.visitChange(cursor.getKey(), cursor.getValues(), tally, cursor.getRow());
+      visitor.visitChange(cursor.getKey(), cursor.getValues(), aggregate, cursor.getRow());
       return grouping.getValueColumns().isEmpty()
           ? 0
           : TupleHasher.computeChecksum(

@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
-import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -24,7 +24,7 @@ final class ScanOutput {
   private final List<Run> runs = new ArrayList<>();
   private final LongArrayList countedKeyHashes = new LongArrayList();
   private final LongArrayList countedFingerprints = new LongArrayList();
-  private final LongArrayList countedTallies = new LongArrayList();
+  private final LongArrayList countedAggregates = new LongArrayList();
   private final IntArrayList lastCountedSources = new IntArrayList();
   private int @Nullable [] previousSources;
   private long recordCount;
@@ -80,7 +80,7 @@ final class ScanOutput {
     long[] realValues = spec.sourceMeasures()[measure];
     Representatives representatives = spec.representatives();
     byte[] smallValues =
-        representatives != null && measure == TallyFormat.ROW_COUNT
+        representatives != null && measure == AggregateFormat.ROW_COUNT
             ? representatives.getSmallRowCounts()
             : ByteArrays.EMPTY_ARRAY;
     for (int i = 0; i < count; i++) {
@@ -91,7 +91,8 @@ final class ScanOutput {
         values[i] = realValues == null ? 1 : realValues[source];
       } else {
         values[i] =
-            countedTallies.getLong((source - realCount) * spec.tallyFormat().getWidth() + measure);
+            countedAggregates.getLong(
+                (source - realCount) * spec.aggregateFormat().getWidth() + measure);
       }
     }
   }
@@ -120,11 +121,12 @@ final class ScanOutput {
     checksum += partialChecksum;
   }
 
-  synchronized void addCountedTuple(long keyHash, long fingerprint, long[] tally, int lastSource) {
+  synchronized void addCountedTuple(
+      long keyHash, long fingerprint, long[] aggregate, int lastSource) {
     lastCountedSources.add(lastSource);
     countedKeyHashes.add(keyHash);
     countedFingerprints.add(fingerprint);
-    countedTallies.addElements(countedTallies.size(), tally);
+    countedAggregates.addElements(countedAggregates.size(), aggregate);
   }
 
   /** Adds the records of the counted sources, after all threads have finished. */

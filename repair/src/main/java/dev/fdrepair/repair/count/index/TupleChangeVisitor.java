@@ -8,8 +8,8 @@ public interface TupleChangeVisitor {
   /**
    * Receives one row's tuple. The arguments are valid during the call.
    *
-   * @param tally negative for a removed tuple
+   * @param aggregate negative for a removed tuple
    * @param row for an added tuple, its row in the pass's snapshot
    */
-  void visitChange(ByteSlice key, ByteSlice values, long[] tally, int row);
+  void visitChange(ByteSlice key, ByteSlice values, long[] aggregate, int row);
 }

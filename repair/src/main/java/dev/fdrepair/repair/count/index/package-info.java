@@ -28,8 +28,8 @@
  * <ol>
  *   <li>Holder to owner: the gamma codes of the entry count and of 1 plus the index of the first
  *       entry. For each entry, the Rice code of the gap to the previous prefix above the short
- *       fingerprint. For each measure of the tally, a 1 and its value if that is constant, or else
- *       a 0 and its value for each entry.
+ *       fingerprint. For each measure of the aggregate, a 1 and its value if that is constant, or
+ *       else a 0 and its value for each entry.
  *   <li>Owner to holder: for every 32 entries a bitmap of the representatives, and for each of
  *       those a bit that marks a candidate, and the variant's row count. A deduplication adds the
  *       other measures.

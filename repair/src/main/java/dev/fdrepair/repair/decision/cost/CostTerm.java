@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.decision.cost;
 
 /**
- * One kind of evidence. The same term prices a row's own errors and those of its rivals, so both
- * sides of a dispute see the same gap. Implementations are thread-safe.
+ * One kind of evidence. The same term prices a row's own errors and those of its conflicting rows,
+ * so both sides of a violation see the same gap. Implementations are thread-safe.
  */
 interface CostTerm {
-  double computeCost(Claim claim);
+  double computeCost(ErrorHypothesis hypothesis);
 }

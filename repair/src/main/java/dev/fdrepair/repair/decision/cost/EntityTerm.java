@@ -28,18 +28,18 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
   private static final double MIN_COPY_INFORMATION = 2;
 
   @Override
-  public double computeCost(Claim claim) {
-    List<CellRepair> repairs = claim.repairs();
+  public double computeCost(ErrorHypothesis hypothesis) {
+    List<CellRepair> repairs = hypothesis.repairs();
     double cost = 0;
     // A block is the values of one violated group, followed by their consequences.
-    for (int start = 0, end; claim.isOwn() && start < repairs.size() - 1; start = end) {
+    for (int start = 0, end; hypothesis.isOwn() && start < repairs.size() - 1; start = end) {
       CellRepair first = repairs.get(start);
       end = start + 1;
       while (end < repairs.size() && continuesBlock(first, repairs.get(end))) {
         end++;
       }
       if (end - start > 1 && replacesEntity(rules, first)) {
-        cost += computeBlockCost(claim.candidate(), start, end);
+        cost += computeBlockCost(hypothesis.candidate(), start, end);
       }
     }
     return cost;
@@ -48,7 +48,7 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
   private static boolean continuesBlock(CellRepair first, CellRepair repair) {
     return repair.reason() == RewriteReason.VOTE
         && (repair.conflict().group() == first.conflict().group()
-            || repair.conflict().dispute() == null);
+            || repair.conflict().violation() == null);
   }
 
   /**
@@ -57,7 +57,7 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
    */
   static boolean replacesEntity(RuleIndex rules, CellRepair first) {
     return first.reason() == RewriteReason.VOTE
-        && first.conflict().dispute() != null
+        && first.conflict().violation() != null
         && rules.getRule(first.conflict()).referenceTable() == null
         && first.time() == Recency.NONE
         && !first.overrulesEdit()
@@ -119,8 +119,8 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
     ValueModel values = errors.getValueModel(repair.column());
     double weight =
         agreement.getIdentifierWeight(determinant, repair.column())
-            * Math.min(1, values.getEntropy() / HarmModel.MIN_IDENTIFIER_ENTROPY);
-    if (repair.conflict().dispute() == null) {
+            * Math.min(1, values.getEntropy() / LossFunction.MIN_IDENTIFIER_ENTROPY);
+    if (repair.conflict().violation() == null) {
       // A record that other rows have too was copied with its key, which is one error.
       Group source = weight == 0 ? null : candidate.findSource(repair.conflict().group());
       return source == null

@@ -37,8 +37,8 @@ record ExceptionTerm(RuleIndex rules, ErrorModel errors) {
   double computeCost(Conflict conflict) {
     double errorCost = errors.getErrorCost(conflict.column(), 0);
     long ownRowCount = conflict.own().support().rowCount();
-    long rivalRowCount = conflict.rival().support().rowCount();
-    double rowRatio = (double) Math.max(1, rivalRowCount) / Math.max(1, ownRowCount);
+    long conflictingRowCount = conflict.conflicting().support().rowCount();
+    double rowRatio = (double) Math.max(1, conflictingRowCount) / Math.max(1, ownRowCount);
     double cost = errorCost + ROW_RATIO_FACTOR * Math.abs(StrictMath.log(rowRatio));
     if (!rules.getRule(conflict).isApproximate()) {
       // The more rows contradict a rule, the more probably it has exceptions.
@@ -46,7 +46,7 @@ record ExceptionTerm(RuleIndex rules, ErrorModel errors) {
     }
     long groupRowCount = conflict.group().countCells(conflict.column());
     double otherRowShare =
-        groupRowCount == 0 ? 0 : 1 - (double) (ownRowCount + rivalRowCount) / groupRowCount;
+        groupRowCount == 0 ? 0 : 1 - (double) (ownRowCount + conflictingRowCount) / groupRowCount;
     return cost + APPROXIMATE_RULE_COST - MAX_SHARING_EVIDENCE * otherRowShare;
   }
 }

@@ -44,13 +44,13 @@ record HistoryTerm() implements CostTerm {
   private static final double REVISION_COST = 4;
 
   @Override
-  public double computeCost(Claim claim) {
+  public double computeCost(ErrorHypothesis hypothesis) {
     int staleCount = 0;
     int movedCount = 0;
     boolean hasRewrittenCell = false;
     boolean hasStaleInsert = false;
     double cost = 0;
-    for (CellRepair repair : claim.repairs()) {
+    for (CellRepair repair : hypothesis.repairs()) {
       hasStaleInsert |= repair.isStale() && isInsertedAfterEdit(repair);
       staleCount += repair.isStale() ? 1 : 0;
       movedCount += repair.isStale() && repair.time() == Recency.NONE ? 1 : 0;
@@ -61,7 +61,7 @@ record HistoryTerm() implements CostTerm {
       }
     }
     boolean followsWrite =
-        staleCount > movedCount || claim.candidate().getRow().getTimeline().hasNewEdit();
+        staleCount > movedCount || hypothesis.candidate().getRow().getTimeline().hasNewEdit();
     // An edit of the wrong row is one mistake, however many cells it has.
     return Math.min(cost, WRONG_ROW_EDIT_COST)
         + (staleCount > 0 ? STALE_VALUE_COST : 0)
@@ -69,7 +69,7 @@ record HistoryTerm() implements CostTerm {
         + Math.max(0, movedCount - EXPECTED_STALE_CELL_COUNT)
             * (followsWrite ? FURTHER_STALE_CELL_COST : FURTHER_DISPLACED_CELL_COST)
         + (hasRewrittenCell ? REVISION_COST : 0)
-        + (claim.isOwn() ? computeUnchangedCellCost(claim) : 0);
+        + (hypothesis.isOwn() ? computeUnchangedCellCost(hypothesis) : 0);
   }
 
   /** Whether only the accepted value, and not the edit that supersedes it, has a later insert. */
@@ -85,13 +85,13 @@ record HistoryTerm() implements CostTerm {
    * Returns the cost of resolving a conflict in a cell that the last pass accepted, although a
    * later write caused it. A cell that only follows another repair costs nothing.
    */
-  private static double computeUnchangedCellCost(Claim claim) {
-    RowTimeline timeline = claim.candidate().getRow().getTimeline();
+  private static double computeUnchangedCellCost(ErrorHypothesis hypothesis) {
+    RowTimeline timeline = hypothesis.candidate().getRow().getTimeline();
     double cost = 0;
-    for (int index = 0; index < claim.repairs().size(); index++) {
-      CellRepair repair = claim.repairs().get(index);
+    for (int index = 0; index < hypothesis.repairs().size(); index++) {
+      CellRepair repair = hypothesis.repairs().get(index);
       Conflict conflict = repair.conflict();
-      if (conflict.dispute() == null
+      if (conflict.violation() == null
           || repair.isStale()
           || timeline.getHistory(repair.column()).isNew()) {
         continue;

@@ -4,9 +4,9 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.table.RowCells;
 import java.util.Arrays;
@@ -64,13 +64,14 @@ final class KeyAgreement {
    * the rows of {@code group} have too, without {@code excludedRowCount} rows that are no
    * independent evidence.
    */
-  double measureInformation(DisputedRow row, RowCells version, Group group, long excludedRowCount) {
+  double measureInformation(
+      ViolatingRow row, RowCells version, Group group, long excludedRowCount) {
     return measureInformation(row, version, group, excludedRowCount, Double.POSITIVE_INFINITY);
   }
 
   /** Reads no further cell once the information has reached {@code limit}. */
   double measureInformation(
-      DisputedRow row, RowCells version, Group group, long excludedRowCount, double limit) {
+      ViolatingRow row, RowCells version, Group group, long excludedRowCount, double limit) {
     double information = 0;
     int determinant = group.getDeterminant();
     for (int column : rules.getDependents(determinant)) {
@@ -130,7 +131,7 @@ final class KeyAgreement {
   }
 
   /** Returns 0 if the cell is NULL or rewritten, or if its agreement is no evidence. */
-  private long countAgreeingRows(DisputedRow row, RowCells version, Group group, int column) {
+  private long countAgreeingRows(ViolatingRow row, RowCells version, Group group, int column) {
     int determinant = group.getDeterminant();
     Value value =
         rules.isImplied(determinant, column) ? null : row.getDependentValue(group, column);

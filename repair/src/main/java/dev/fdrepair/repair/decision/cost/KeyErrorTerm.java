@@ -4,11 +4,11 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import java.util.Objects;
 
 /** What it costs to claim that a key is wrong, beyond the cost of one wrong cell. */
@@ -25,11 +25,11 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
   private static final int MAX_SHARING_ENTITY_COUNT = 4;
 
   @Override
-  public double computeCost(Claim claim) {
+  public double computeCost(ErrorHypothesis hypothesis) {
     double cost = 0;
-    DisputedRow row = claim.candidate().getRow();
-    for (int index = 0; index < claim.repairs().size(); index++) {
-      CellRepair repair = claim.repairs().get(index);
+    ViolatingRow row = hypothesis.candidate().getRow();
+    for (int index = 0; index < hypothesis.repairs().size(); index++) {
+      CellRepair repair = hypothesis.repairs().get(index);
       if (repair.reason() == RewriteReason.VOTE || repair.isStale()) {
         continue;
       }
@@ -41,7 +41,7 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
   }
 
   /** One key that several entities share explains all of their values at once. */
-  private static double computeDetachCost(CellRepair repair, DisputedRow row) {
+  private static double computeDetachCost(CellRepair repair, ViolatingRow row) {
     Group group = repair.conflict().group();
     int column = repair.conflict().column();
     if (group.countCells(column) == 0) {
@@ -49,10 +49,10 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
     }
     long minorityValueCount =
         Math.clamp(countMinorityValues(group, column), 1, MAX_SHARING_ENTITY_COUNT);
-    for (Dispute dispute : row.getDisputes()) {
-      if (dispute.getGroup() == group) {
+    for (Violation violation : row.getViolations()) {
+      if (violation.getGroup() == group) {
         minorityValueCount =
-            Math.clamp(countMinorityValues(group, dispute.getColumn()), 1, minorityValueCount);
+            Math.clamp(countMinorityValues(group, violation.getColumn()), 1, minorityValueCount);
       }
     }
     if (minorityValueCount == 1) {
@@ -70,7 +70,7 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
   }
 
   /** Restoring the key that a write has replaced claims nothing but that the write was wrong. */
-  private static double computeRecoveryCost(CellRepair repair, DisputedRow row) {
+  private static double computeRecoveryCost(CellRepair repair, ViolatingRow row) {
     Value previousKey = row.getTimeline().findPreviousValue(repair.column());
     return repair.overrulesEdit() || Objects.equals(repair.newValue(), previousKey)
         ? 0
@@ -78,11 +78,11 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
   }
 
   /** Of the rows that disagree on a protected dependent, those that have changed must leave. */
-  private boolean isAcceptedProtectedCell(Conflict conflict, DisputedRow row) {
+  private boolean isAcceptedProtectedCell(Conflict conflict, ViolatingRow row) {
     int determinant = conflict.group().getDeterminant();
     RowTimeline timeline = row.getTimeline();
     if (rules.isRewritable(conflict.column())
-        || conflict.dispute() == null
+        || conflict.violation() == null
         || !timeline.wasConsistent(determinant, conflict.column())) {
       return false;
     }

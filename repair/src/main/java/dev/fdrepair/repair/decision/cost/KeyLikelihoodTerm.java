@@ -36,10 +36,10 @@ record KeyLikelihoodTerm(
   private static final double UNIQUE_RECORD_EVIDENCE = 2;
 
   @Override
-  public double computeCost(Claim claim) {
-    Candidate candidate = claim.candidate();
+  public double computeCost(ErrorHypothesis hypothesis) {
+    Candidate candidate = hypothesis.candidate();
     double cost = 0;
-    for (int index = 0; claim.isOwn() && index < candidate.getMoves().size(); index++) {
+    for (int index = 0; hypothesis.isOwn() && index < candidate.getMoves().size(); index++) {
       Candidate.Move move = candidate.getMoves().get(index);
       // The search prunes by this cost, so it must not overestimate before the lookup.
       if (move.target() == null || move.target().isKnown()) {
@@ -93,8 +93,8 @@ record KeyLikelihoodTerm(
   /** Includes the rows that the side's support disregards as a coincidence. */
   private static long countDonorRows(Conflict conflict) {
     return Math.max(
-        conflict.rival().support().rowCount(),
-        conflict.group().countRows(conflict.column(), conflict.rival().value()));
+        conflict.conflicting().support().rowCount(),
+        conflict.group().countRows(conflict.column(), conflict.conflicting().value()));
   }
 
   /** A key that the row has had is no typo, even if a write has taken it from all its rows. */
@@ -140,8 +140,8 @@ record KeyLikelihoodTerm(
   /** Returns 1 if a vote replaces a key together with an identifier, and 0 if only the key. */
   private double measureReplacedRecord(Candidate candidate, CellRepair keyRepair, int determinant) {
     if (keyRepair.reason() != RewriteReason.VOTE
-        || keyRepair.conflict().dispute() == null
-        || keyRepair.conflict().getDispute().isPrescribed()) {
+        || keyRepair.conflict().violation() == null
+        || keyRepair.conflict().getViolation().isPrescribed()) {
       return 0;
     }
     double identifierCount = 0;

@@ -27,12 +27,12 @@ public record NewValueTerm(ErrorModel errors) implements CostTerm {
   private static final double MAX_NOVEL_EDIT_EVIDENCE = 1.5;
 
   @Override
-  public double computeCost(Claim claim) {
+  public double computeCost(ErrorHypothesis hypothesis) {
     double sharingEvidence = 0;
     double noveltyEvidence = 0;
     double editNovelty = 0;
     boolean followsLoad = false;
-    for (CellRepair repair : claim.repairs()) {
+    for (CellRepair repair : hypothesis.repairs()) {
       if (repair.overrulesEdit()) {
         editNovelty =
             Math.max(

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** The cost of a repair extending from the correlated rows to all rows of another group. */
-record PropagationTerm(RuleIndex rules, ErrorModel errors, WitnessTerm witnesses) {
+record PropagationTerm(RuleIndex rules, ErrorModel errors, SupportTerm supportTerm) {
   /** The cost of claiming that an error extends into another group. */
   private static final double PROPAGATION_COST = 2;
 
@@ -21,8 +21,8 @@ record PropagationTerm(RuleIndex rules, ErrorModel errors, WitnessTerm witnesses
     // One row's move makes no other row stale, but news does, and so does a detach that it causes.
     boolean isStale = repair.isStale() && (repair.time() != Recency.NONE || repair.isDetach());
     double cost =
-        witnesses.computeCost(
-            isStale ? conflict.rival().support() : estimateClass(candidate, repair, conflict),
+        supportTerm.computeCost(
+            isStale ? conflict.conflicting().support() : estimateClass(candidate, repair, conflict),
             conflict,
             isStale);
     // The other rows have no conflict with their key, so for them another key is a further error.
@@ -33,7 +33,7 @@ record PropagationTerm(RuleIndex rules, ErrorModel errors, WitnessTerm witnesses
     return Math.max(
             0,
             cost
-                - witnesses.computeCost(
+                - supportTerm.computeCost(
                     Support.ofUnreadRows(own.rowCount(), own.weight(), own.time()),
                     conflict,
                     isStale))
@@ -45,7 +45,7 @@ record PropagationTerm(RuleIndex rules, ErrorModel errors, WitnessTerm witnesses
    * of unknown size, which the number of rows with the old value bounds if that is a key.
    */
   private Support estimateClass(Candidate candidate, CellRepair repair, Conflict conflict) {
-    Support rivals = conflict.rival().support();
+    Support conflictingRows = conflict.conflicting().support();
     int causeKey = rules.getKeyColumns(repair.conflict().group().getDeterminant())[0];
     int otherKey = rules.getKeyColumns(conflict.group().getDeterminant())[0];
     if (repair.reason() == RewriteReason.VOTE
@@ -55,11 +55,11 @@ record PropagationTerm(RuleIndex rules, ErrorModel errors, WitnessTerm witnesses
         if (move.source() != null
             && Arrays.equals(
                 rules.getKeyColumns(move.determinant()), new int[] {repair.column()})) {
-          long rowCount = Math.max(rivals.rowCount(), move.source().getRowCount());
-          return Support.ofUnreadRows(rowCount, rowCount, rivals.time());
+          long rowCount = Math.max(conflictingRows.rowCount(), move.source().getRowCount());
+          return Support.ofUnreadRows(rowCount, rowCount, conflictingRows.time());
         }
       }
     }
-    return rivals;
+    return conflictingRows;
   }
 }

@@ -18,7 +18,7 @@ import java.util.List;
  * and which {@link PriorBound} would bound anyway. Thread-safe.
  */
 record RestorationCost(
-    RuleIndex rules, ErrorModel errors, ErrorRateTerm errorRates, WitnessTerm witnesses) {
+    RuleIndex rules, ErrorModel errors, ErrorRateTerm errorRates, SupportTerm supportTerm) {
   /** Beyond this gap, further evidence changes a confidence by less than 0.001. */
   private static final double MIN_GAP = 7;
 
@@ -34,19 +34,20 @@ record RestorationCost(
       }
     }
     double[] ownCosts = new double[candidates.size()];
-    double[] rivalCosts = new double[candidates.size()];
+    double[] conflictingRowCosts = new double[candidates.size()];
     ownCosts[0] = computeOwnCost(complete);
     for (int i = 1; i < candidates.size(); i++) {
       ownCosts[i] = computeOwnCost(candidates.get(i));
-      double minRivalCost = ownCosts[0] + MIN_GAP - ownCosts[i];
-      rivalCosts[i] = computeRivalCost(candidates.get(i).getConflicts(), minRivalCost);
-      if (rivalCosts[i] < minRivalCost) {
+      double minConflictingRowCost = ownCosts[0] + MIN_GAP - ownCosts[i];
+      conflictingRowCosts[i] =
+          computeConflictingRowCost(candidates.get(i).getConflicts(), minConflictingRowCost);
+      if (conflictingRowCosts[i] < minConflictingRowCost) {
         return false;
       }
     }
     for (int i = 0; i < candidates.size(); i++) {
       candidates.get(i).setOwnCost(ownCosts[i]);
-      candidates.get(i).setOtherCosts(rivalCosts[i], 0);
+      candidates.get(i).setOtherCosts(conflictingRowCosts[i], 0);
     }
     return true;
   }
@@ -57,44 +58,45 @@ record RestorationCost(
     int column = repair.column();
     return repair.support().weight() <= 1
         && (value == null
-            || repair.conflict().dispute() == null
+            || repair.conflict().violation() == null
             || (!NullMarkers.isMarker(rules.getTable(), column, value)
                 && errors.getDefaultValueEvidence(column, value, repair.oldValue(), 1) == 0));
   }
 
   private double computeOwnCost(Candidate candidate) {
-    return errorRates.computeCost(new Claim(candidate, candidate.getRepairs(), true));
+    return errorRates.computeCost(new ErrorHypothesis(candidate, candidate.getRepairs(), true));
   }
 
   /**
    * Returns the cost of the largest majority of {@code conflicts} being wrong, or negative infinity
    * if it is not clear. Compares the values only if the counts give less than {@code minCost}.
    */
-  private double computeRivalCost(List<Conflict> conflicts, double minCost) {
+  private double computeConflictingRowCost(List<Conflict> conflicts, double minCost) {
     Conflict strongest = conflicts.getFirst();
     for (Conflict conflict : conflicts) {
-      if (conflict.rival().support().weight() > strongest.rival().support().weight()) {
+      if (conflict.conflicting().support().weight() > strongest.conflicting().support().weight()) {
         strongest = conflict;
       }
     }
     Support own = strongest.own().support();
-    Support rivals = strongest.rival().support();
-    if (rivals.weight() < PriorBound.CLEAR_SUSPECT_MAJORITY_RATIO * own.weight()) {
+    Support conflictingRows = strongest.conflicting().support();
+    if (conflictingRows.weight() < PriorBound.CLEAR_SUSPECT_MAJORITY_RATIO * own.weight()) {
       return Double.NEGATIVE_INFINITY;
     }
     double errorCost = errors.getErrorCost(strongest.column(), 0);
-    double cost = errorCost + witnesses.computeCost(rivals, strongest, own.loadedRowCount() > 0);
+    double cost =
+        errorCost + supportTerm.computeCost(conflictingRows, strongest, own.loadedRowCount() > 0);
     double evidence =
         cost >= minCost || own.loadedRowCount() == 0 ? 0 : computeVariantEvidence(strongest);
     return evidence == 0
         ? cost
-        : errorCost + witnesses.computeCost(rivals, strongest, false) + evidence;
+        : errorCost + supportTerm.computeCost(conflictingRows, strongest, false) + evidence;
   }
 
   /** Returns the evidence that the loaded value is an omission or a typo of the accepted one. */
   private double computeVariantEvidence(Conflict conflict) {
     Value loaded = conflict.own().value();
-    Value accepted = conflict.rival().value();
+    Value accepted = conflict.conflicting().value();
     ValueModel values = errors.getValueModel(conflict.column());
     if (accepted == null) {
       return 0;

@@ -3,7 +3,7 @@ package dev.fdrepair.repair.decision.cost;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.ColumnSummary;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Group;
@@ -29,13 +29,13 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
   private static final double MAX_MINORITY_SHARE = 0.3;
 
   @Override
-  public double computeCost(Claim claim) {
-    for (int index = 0; claim.isOwn() && index < claim.repairs().size(); index++) {
-      CellRepair repair = claim.repairs().get(index);
+  public double computeCost(ErrorHypothesis hypothesis) {
+    for (int index = 0; hypothesis.isOwn() && index < hypothesis.repairs().size(); index++) {
+      CellRepair repair = hypothesis.repairs().get(index);
       if (hasSharedKey(repair.conflict())
           && EntityTerm.replacesEntity(rules, repair)
           && !isVariant(repair.column(), repair.oldValue(), repair.newValue())
-          && !isSameEntity(claim, repair.conflict().group())) {
+          && !isSameEntity(hypothesis, repair.conflict().group())) {
         return SHARED_KEY_COST;
       }
     }
@@ -43,14 +43,14 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
   }
 
   private boolean hasSharedKey(Conflict conflict) {
-    if (conflict.dispute() == null) {
+    if (conflict.violation() == null) {
       return false;
     }
     ColumnSummary counts = conflict.group().getSummary().getColumn(conflict.column());
     return counts.distinctCount() > 2
         && !counts.hasDominantValue(0.5)
         && 2 * counts.nullWeight() <= counts.weight()
-        && !conflict.getDispute().isPrescribed()
+        && !conflict.getViolation().isPrescribed()
         && !rules.listDetachableInputs(conflict.group().getDeterminant()).isEmpty()
         && holdsForOtherKeys(counts)
         && countUnrelatedValues(counts) > 2;
@@ -70,13 +70,13 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
   private long countUnrelatedValues(ColumnSummary counts) {
     int column = counts.column();
     long count = counts.distinctCount();
-    List<ValueTally> tallies = counts.topValues();
-    for (int index = 0; index < tallies.size(); index++) {
-      Value value = tallies.get(index).value();
+    List<ValueAggregate> aggregates = counts.topValues();
+    for (int index = 0; index < aggregates.size(); index++) {
+      Value value = aggregates.get(index).value();
       if (!NullMarkers.isRealValue(rules.getTable(), column, value)
           || errors.getValueModel(column).isMalformed(value)
           || Iterables.any(
-              tallies.subList(0, index), other -> isVariant(column, value, other.value()))) {
+              aggregates.subList(0, index), other -> isVariant(column, value, other.value()))) {
         count--;
       }
     }
@@ -90,8 +90,10 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
   }
 
   /** Whether the row has more identifiers in common with {@code group} than values to give up. */
-  private boolean isSameEntity(Claim claim, Group group) {
-    return agreement.countAgreeingIdentifiers(claim.candidate(), group)
-        > claim.repairs().stream().filter(repair -> repair.conflict().group() == group).count();
+  private boolean isSameEntity(ErrorHypothesis hypothesis, Group group) {
+    return agreement.countAgreeingIdentifiers(hypothesis.candidate(), group)
+        > hypothesis.repairs().stream()
+            .filter(repair -> repair.conflict().group() == group)
+            .count();
   }
 }

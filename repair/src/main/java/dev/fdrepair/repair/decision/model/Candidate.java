@@ -31,7 +31,7 @@ public final class Candidate implements RowCells {
 
   private final RuleIndex rules;
   private final LongConsumer allocationListener;
-  private final DisputedRow row;
+  private final ViolatingRow row;
   private final List<Conflict> initialConflicts;
   private final List<CellRepair> repairs;
   private final List<Move> moves;
@@ -55,8 +55,8 @@ public final class Candidate implements RowCells {
 
   // The costs, which are NaN until the search has computed them.
   private double ownCost = Double.NaN;
-  private double rivalCost = Double.NaN;
-  private double harmCost = Double.NaN;
+  private double conflictingRowCost = Double.NaN;
+  private double lossCost = Double.NaN;
 
   /**
    * Creates the candidate that leaves a row with {@code initialConflicts} unchanged.
@@ -65,7 +65,7 @@ public final class Candidate implements RowCells {
    */
   public Candidate(
       RuleIndex rules,
-      DisputedRow row,
+      ViolatingRow row,
       List<Conflict> initialConflicts,
       LongConsumer allocationListener) {
     this.allocationListener = allocationListener;
@@ -195,25 +195,26 @@ public final class Candidate implements RowCells {
   /**
    * Sets the remaining costs.
    *
-   * @param rivalCost the cost of the errors that it claims in the rows that still conflict with it
-   * @param harmCost the logarithm of the harm that it does if it is wrong
+   * @param conflictingRowCost the cost of the errors that it claims in the rows that still conflict
+   *     with it
+   * @param lossCost the logarithm of the harm that it does if it is wrong
    */
-  public void setOtherCosts(double rivalCost, double harmCost) {
-    this.rivalCost = rivalCost;
-    this.harmCost = harmCost;
+  public void setOtherCosts(double conflictingRowCost, double lossCost) {
+    this.conflictingRowCost = conflictingRowCost;
+    this.lossCost = lossCost;
   }
 
   /** Returns the negative log probability, up to a constant that a row's candidates share. */
   public double getErrorCost() {
-    return ownCost + rivalCost;
+    return ownCost + conflictingRowCost;
   }
 
   /** Returns the cost by which a repair is chosen. */
   public double getTotalCost() {
-    return ownCost + rivalCost + harmCost;
+    return ownCost + conflictingRowCost + lossCost;
   }
 
-  public DisputedRow getRow() {
+  public ViolatingRow getRow() {
     return row;
   }
 
@@ -306,10 +307,13 @@ public final class Candidate implements RowCells {
     return null;
   }
 
-  /** Whether the row takes the rival value of one of its initial conflicts, or leaves the group. */
+  /**
+   * Whether the row takes the conflicting value of one of its initial conflicts, or leaves the
+   * group.
+   */
   public boolean resolvesConflict(Conflict conflict) {
     return hasMove(conflict.group().getDeterminant())
-        || Objects.equals(getValue(conflict.column()), conflict.rival().value());
+        || Objects.equals(getValue(conflict.column()), conflict.conflicting().value());
   }
 
   /** Whether the row keeps both its value and the group of one of its initial conflicts. */
@@ -467,8 +471,8 @@ public final class Candidate implements RowCells {
             new Conflict(
                 group,
                 column,
-                new Dispute.Side(getValue(column), own),
-                new Dispute.Side(expected, group.getCountedSupport(column, expected)),
+                new Violation.Side(getValue(column), own),
+                new Violation.Side(expected, group.getCountedSupport(column, expected)),
                 null,
                 false));
       }
@@ -487,15 +491,15 @@ public final class Candidate implements RowCells {
               ? null
               : examinesGroups ? row.findGroup(determinant, row) : row.findKnownGroup(determinant);
       requireGroup(group);
-      Support rivals = group == null ? null : findRemainingSupport(group, repair);
-      if (group != null && rivals != null) {
+      Support conflictingRows = group == null ? null : findRemainingSupport(group, repair);
+      if (group != null && conflictingRows != null) {
         heapBytes += CONFLICT_BYTES;
         conflicts.add(
             new Conflict(
                 group,
                 column,
-                new Dispute.Side(repair.newValue(), repair.support()),
-                new Dispute.Side(repair.oldValue(), rivals),
+                new Violation.Side(repair.newValue(), repair.support()),
+                new Violation.Side(repair.oldValue(), conflictingRows),
                 null,
                 true));
       }

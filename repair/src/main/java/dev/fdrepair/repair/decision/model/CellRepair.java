@@ -32,7 +32,7 @@ public record CellRepair(
    * @param hasMoved whether the losing row entered the group after its cell was written
    */
   public static CellRepair ofVote(
-      Conflict conflict, Dispute.Side loser, Dispute.Side winner, boolean hasMoved) {
+      Conflict conflict, Violation.Side loser, Violation.Side winner, boolean hasMoved) {
     boolean isMoved = hasMoved || loser.support().hasOnlyMovedRows();
     boolean isSuperseded = !isMoved && winner.support().time() > loser.support().time();
     return new CellRepair(
@@ -75,7 +75,9 @@ public record CellRepair(
 
   /** Returns the evidence for the new value. */
   public Support getNewSupport() {
-    return (Objects.equals(conflict.rival().value(), newValue) ? conflict.rival() : conflict.own())
+    return (Objects.equals(conflict.conflicting().value(), newValue)
+            ? conflict.conflicting()
+            : conflict.own())
         .support();
   }
 

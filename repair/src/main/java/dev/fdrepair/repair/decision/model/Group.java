@@ -6,7 +6,7 @@ import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.PreferredValue;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.table.Recency;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -78,8 +78,8 @@ public final class Group {
     if (value == null) {
       return counts.nullRowCount();
     }
-    ValueTally tally = findTally(counts, value);
-    return tally == null ? 0 : tally.rowCount();
+    ValueAggregate aggregate = findAggregate(counts, value);
+    return aggregate == null ? 0 : aggregate.rowCount();
   }
 
   /** Returns what the counts alone say about {@code value}. */
@@ -93,10 +93,10 @@ public final class Group {
     if (value == null) {
       return Support.ofUnreadRows(counts.nullRowCount(), counts.nullWeight(), time);
     }
-    ValueTally tally = findTally(counts, value);
-    return tally == null
+    ValueAggregate aggregate = findAggregate(counts, value);
+    return aggregate == null
         ? Support.ofUnreadRows(0, 0, time)
-        : Support.ofUnreadRows(tally.rowCount(), tally.weight(), time);
+        : Support.ofUnreadRows(aggregate.rowCount(), aggregate.weight(), time);
   }
 
   /**
@@ -114,7 +114,7 @@ public final class Group {
         : counts.topValues().getFirst().value();
   }
 
-  private static @Nullable ValueTally findTally(ColumnSummary counts, Value value) {
+  private static @Nullable ValueAggregate findAggregate(ColumnSummary counts, Value value) {
     for (int i = 0; i < counts.topValues().size(); i++) {
       if (counts.topValues().get(i).value().equals(value)) {
         return counts.topValues().get(i);

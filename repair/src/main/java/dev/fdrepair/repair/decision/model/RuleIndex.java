@@ -173,7 +173,7 @@ public final class RuleIndex {
    * Whether a group must now decide {@code dependent}. A violation of an implied rule waits for
    * those of the first links of its chains, whose repair usually removes it.
    */
-  public boolean isDisputed(int determinant, int dependent, GroupSummary summary) {
+  public boolean requiresDecision(int determinant, int dependent, GroupSummary summary) {
     if (!summary.isViolated(dependent)) {
       return false;
     }

@@ -16,7 +16,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * This worker's cells that lack the undisputed value of one of their groups, in flat arrays. An
+ * This worker's cells that lack the majority value of one of their groups, in flat arrays. An
  * <em>entry</em> is one cell under one rule; a row's entries are adjacent. Immutable.
  */
 public final class MinorityCells {
@@ -154,9 +154,9 @@ public final class MinorityCells {
       int determinant = group.determinant().index();
       boolean needsTest = mayHaveMajorityCells(group.determinant(), summary);
       for (int column : rules.getDependents(determinant)) {
-        boolean isDisputed = rules.isDisputed(determinant, column, summary);
-        for (int i = 0; isDisputed && i < groupRows.length; i++) {
-          if (!needsTest || summary.isDissenting(column, table.getValue(groupRows[i], column))) {
+        boolean requiresDecision = rules.requiresDecision(determinant, column, summary);
+        for (int i = 0; requiresDecision && i < groupRows.length; i++) {
+          if (!needsTest || summary.isMinority(column, table.getValue(groupRows[i], column))) {
             chunk.rows.add(groupRows[i]);
             chunk.groupIndexes.add(index);
             chunk.columns.add(column);
@@ -168,7 +168,7 @@ public final class MinorityCells {
     return chunk;
   }
 
-  /** Whether a selected row may have the undisputed value of a violated column of its group. */
+  /** Whether a selected row may have the majority value of a violated column of its group. */
   private static boolean mayHaveMajorityCells(Determinant determinant, GroupSummary summary) {
     int violatedCount = 0;
     for (int column : determinant.grouping().getValueColumns()) {

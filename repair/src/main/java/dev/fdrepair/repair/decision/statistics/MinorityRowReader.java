@@ -6,11 +6,11 @@ import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class MinorityRowReader {
   private final MinorityCells cells;
   private final int[] positions;
   private final int[] furtherColumns;
-  private DisputedRow[] chunk = {};
+  private ViolatingRow[] chunk = {};
   private int chunkStart;
   private long chunkBytes;
   private int nextIndex;
@@ -47,7 +47,7 @@ public final class MinorityRowReader {
   }
 
   /** Returns the row at the next position. */
-  public DisputedRow readRow() {
+  public ViolatingRow readRow() {
     if (nextIndex == chunkStart + chunk.length) {
       long rowCount =
           chunk.length * Math.min(GROWTH_FACTOR, MAX_CHUNK_BYTES / Math.max(1, chunkBytes));
@@ -60,8 +60,8 @@ public final class MinorityRowReader {
   }
 
   /** Like {@link #readRow}, and adds the groups in which the row has a minority cell. */
-  public DisputedRow readRowWithGroups() {
-    DisputedRow row = readRow();
+  public ViolatingRow readRowWithGroups() {
+    ViolatingRow row = readRow();
     if (nextIndex == chunkStart + 1) {
       addGroups();
     }
@@ -100,11 +100,11 @@ public final class MinorityRowReader {
       rows[i] = cells.getRow(positions[chunkStart + i]);
     }
     RowHistory[] histories = rules.getTable().getSnapshot().getHistories(rows);
-    chunk = new DisputedRow[rowCount];
+    chunk = new ViolatingRow[rowCount];
     var cellRows = new IntArrayList(rowCount * (furtherColumns.length + 1));
     var cellColumns = new IntArrayList(rowCount * (furtherColumns.length + 1));
     for (int i = 0; i < rowCount; i++) {
-      chunk[i] = new DisputedRow(rules, NO_REWRITES, rows[i], histories[i]);
+      chunk[i] = new ViolatingRow(rules, NO_REWRITES, rows[i], histories[i]);
       cacheChangedCells(chunk[i], histories[i]);
       addUnreadColumns(chunk[i], positions[chunkStart + i], cellColumns);
       while (cellRows.size() < cellColumns.size()) {
@@ -123,7 +123,7 @@ public final class MinorityRowReader {
   }
 
   /** A history has the current value of each changed cell. */
-  private void cacheChangedCells(DisputedRow row, RowHistory history) {
+  private void cacheChangedCells(ViolatingRow row, RowHistory history) {
     history
         .cellsByColumn()
         .forEach((column, cell) -> {
@@ -135,7 +135,7 @@ public final class MinorityRowReader {
         });
   }
 
-  private void addUnreadColumns(DisputedRow row, int position, IntArrayList columns) {
+  private void addUnreadColumns(ViolatingRow row, int position, IntArrayList columns) {
     int start = columns.size();
     columns.addElements(start, furtherColumns);
     for (int entry = cells.getFirstEntry(position);
@@ -149,7 +149,7 @@ public final class MinorityRowReader {
     }
   }
 
-  private void cacheValue(DisputedRow row, int column, @Nullable Value value) {
+  private void cacheValue(ViolatingRow row, int column, @Nullable Value value) {
     row.cacheValue(column, value);
     chunkBytes += value == null ? 0 : value.getLength();
   }

@@ -67,7 +67,7 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
     int cellCount = 0;
     for (int other = columns.nextSetBit(0); other >= 0; other = columns.nextSetBit(other + 1)) {
       counts.addErrorFromSource(other, column, mask);
-      // A key is equal on both sides of the disputes over its dependents, so it is not their
+      // A key is equal on both sides of the violations over its dependents, so it is not their
       // source.
       cellCount += rules.hasPath(column, other) ? 0 : 1;
     }

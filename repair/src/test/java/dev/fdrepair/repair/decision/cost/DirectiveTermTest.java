@@ -29,7 +29,8 @@ class DirectiveTermTest {
             new VersionedTable("zip city day", "zip -> city", directive == null ? "" : directive)
                 .addRows("1 " + row, "1 " + otherRow));
 
-    assertThat(new DirectiveTerm(fixture.getRules()).computeCost(fixture.createClaim(0, "city")))
+    assertThat(
+            new DirectiveTerm(fixture.getRules()).computeCost(fixture.createHypothesis(0, "city")))
         .isEqualTo(expectedCost * DirectiveTerm.DIRECTIVE_COST);
   }
 }

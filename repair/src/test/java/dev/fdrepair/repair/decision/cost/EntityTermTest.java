@@ -59,6 +59,6 @@ class EntityTermTest {
     var fixture = new TermFixture(table);
     var agreement = new KeyAgreement(fixture.getRules(), fixture.getErrors());
     return new EntityTerm(fixture.getRules(), fixture.getErrors(), agreement)
-        .computeCost(fixture.createClaim(row, repairs));
+        .computeCost(fixture.createHypothesis(row, repairs));
   }
 }

@@ -26,7 +26,7 @@ class ErrorRateTermTest {
     var fixture = new TermFixture(FleetTable.createTable(rows));
     var term = new ErrorRateTerm(fixture.getRules(), fixture.getErrors());
 
-    assertThat(term.computeCost(fixture.createClaim(ADDED_ROW, repairs)))
+    assertThat(term.computeCost(fixture.createHypothesis(ADDED_ROW, repairs)))
         .isCloseTo(expectedCost, within(0.01));
   }
 }

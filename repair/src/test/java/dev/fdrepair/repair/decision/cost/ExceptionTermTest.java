@@ -27,7 +27,7 @@ class ExceptionTermTest {
             rule == null ? FleetTable.createTable(rows) : FleetTable.createTable(rows, rule));
     var term = new ExceptionTerm(fixture.getRules(), fixture.getErrors());
 
-    assertThat(term.computeCost(fixture.createClaim(ADDED_ROW, "").candidate().getConflicts()))
+    assertThat(term.computeCost(fixture.createHypothesis(ADDED_ROW, "").candidate().getConflicts()))
         .isCloseTo(expectedCost, within(0.01));
   }
 }

@@ -40,7 +40,7 @@ class HistoryTermTest {
     table.runPass();
     table.writeCells(origin, 0, assignments);
 
-    assertThat(new HistoryTerm().computeCost(new TermFixture(table).createClaim(row, repairs)))
+    assertThat(new HistoryTerm().computeCost(new TermFixture(table).createHypothesis(row, repairs)))
         .isCloseTo(expectedCost, within(0.01));
   }
 
@@ -56,7 +56,7 @@ class HistoryTermTest {
         .split(insertedCities)
         .forEach(city -> table.insertRow("1 " + city));
 
-    assertThat(new HistoryTerm().computeCost(new TermFixture(table).createClaim(1, "city")))
+    assertThat(new HistoryTerm().computeCost(new TermFixture(table).createHypothesis(1, "city")))
         .isCloseTo(expectedCost, within(0.01));
   }
 }

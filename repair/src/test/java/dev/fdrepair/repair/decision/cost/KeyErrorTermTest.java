@@ -48,6 +48,6 @@ class KeyErrorTermTest {
 
   private static double computeCost(VersionedTable table, int row, String repairs) {
     var fixture = new TermFixture(table);
-    return new KeyErrorTerm(fixture.getRules()).computeCost(fixture.createClaim(row, repairs));
+    return new KeyErrorTerm(fixture.getRules()).computeCost(fixture.createHypothesis(row, repairs));
   }
 }

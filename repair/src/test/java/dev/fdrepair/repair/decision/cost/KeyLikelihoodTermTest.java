@@ -45,6 +45,6 @@ class KeyLikelihoodTermTest {
             fixture.getErrors(),
             new PriorBound(fixture.getRules(), fixture.getErrors()),
             new KeyAgreement(fixture.getRules(), fixture.getErrors()));
-    return term.computeCost(fixture.createClaim(ADDED_ROW, repairs));
+    return term.computeCost(fixture.createHypothesis(ADDED_ROW, repairs));
   }
 }

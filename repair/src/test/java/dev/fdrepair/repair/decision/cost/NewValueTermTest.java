@@ -7,8 +7,8 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.repair.VersionedTable;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.Violation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,17 +42,17 @@ class NewValueTermTest {
     table.runPass();
     table.writeCells(origin, 0, "plate=" + plate);
     var fixture = new TermFixture(table);
-    Claim claim = fixture.createClaim(row, "plate");
-    Conflict conflict = claim.repairs().getFirst().conflict();
-    Dispute.Side own = addEvidence(conflict.own(), row == 0 ? sharingEvidence : 0);
-    Dispute.Side other = addEvidence(conflict.rival(), row == 0 ? 0 : sharingEvidence);
+    ErrorHypothesis hypothesis = fixture.createHypothesis(row, "plate");
+    Conflict conflict = hypothesis.repairs().getFirst().conflict();
+    Violation.Side own = addEvidence(conflict.own(), row == 0 ? sharingEvidence : 0);
+    Violation.Side other = addEvidence(conflict.conflicting(), row == 0 ? 0 : sharingEvidence);
     var tested =
-        new Conflict(conflict.group(), conflict.column(), own, other, conflict.dispute(), false);
+        new Conflict(conflict.group(), conflict.column(), own, other, conflict.violation(), false);
     List<CellRepair> repairs = List.of(CellRepair.ofVote(tested, own, other, false));
 
     assertThat(
             new NewValueTerm(fixture.getErrors())
-                .computeCost(new Claim(claim.candidate(), repairs, true)))
+                .computeCost(new ErrorHypothesis(hypothesis.candidate(), repairs, true)))
         .isCloseTo(expectedCost, within(0.01));
   }
 
@@ -77,7 +77,7 @@ class NewValueTermTest {
     assertThat(loaded.plus(accepted).loadedRowCount()).isZero();
   }
 
-  private static Dispute.Side addEvidence(Dispute.Side side, double sharingEvidence) {
-    return new Dispute.Side(side.value(), side.support().withSharingEvidence(sharingEvidence));
+  private static Violation.Side addEvidence(Violation.Side side, double sharingEvidence) {
+    return new Violation.Side(side.value(), side.support().withSharingEvidence(sharingEvidence));
   }
 }

@@ -70,6 +70,6 @@ class PriorBoundTest {
   private static double boundEvidence(VersionedTable table, double evidence) {
     var fixture = new TermFixture(table);
     return new PriorBound(fixture.getRules(), fixture.getErrors())
-        .boundEvidence(fixture.createClaim(ADDED_ROW, "color").repairs().getFirst(), evidence);
+        .boundEvidence(fixture.createHypothesis(ADDED_ROW, "color").repairs().getFirst(), evidence);
   }
 }

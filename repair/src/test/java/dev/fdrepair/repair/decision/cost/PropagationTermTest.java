@@ -17,12 +17,12 @@ class PropagationTermTest {
   @CsvSource({"driver=-, 6.31", "driver=D9, 11.68"})
   void changingAKeyPaysForTheRowsOfItsUpstreamGroup(String repairs, double expectedCost) {
     var fixture = new TermFixture(FleetTable.createTable("0 name=#9 license=#9"));
-    var witnesses = new WitnessTerm(fixture.getRules(), fixture.getErrors());
-    Candidate candidate = fixture.createClaim(ADDED_ROW, repairs).candidate();
+    var supportTerm = new SupportTerm(fixture.getRules(), fixture.getErrors());
+    Candidate candidate = fixture.createHypothesis(ADDED_ROW, repairs).candidate();
     Conflict conflict = Iterables.getOnlyElement(candidate.getConflicts());
 
     assertThat(
-            new PropagationTerm(fixture.getRules(), fixture.getErrors(), witnesses)
+            new PropagationTerm(fixture.getRules(), fixture.getErrors(), supportTerm)
                 .computeCost(candidate, conflict))
         .isCloseTo(expectedCost, within(0.01));
   }
@@ -31,6 +31,7 @@ class PropagationTermTest {
   void rowsWithTheSameErrorAreNoWitnesses() {
     var fixture = new TermFixture(FleetTable.createTable("500 driver=#0; 500 driver=#0"));
 
-    assertThat(fixture.createClaim(ADDED_ROW, "driver=-").candidate().getConflicts()).isEmpty();
+    assertThat(fixture.createHypothesis(ADDED_ROW, "driver=-").candidate().getConflicts())
+        .isEmpty();
   }
 }

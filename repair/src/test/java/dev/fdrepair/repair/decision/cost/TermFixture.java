@@ -13,17 +13,17 @@ import dev.fdrepair.repair.VersionedTable;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.ViolatingRow;
+import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
@@ -79,7 +79,7 @@ public final class TermFixture {
    * takes the other value of the first conflict in that column, "zip=-" detaches the row from the
    * first violated group with that input, and "zip=10001" recovers that key.
    */
-  Claim createClaim(int row, String repairs) {
+  ErrorHypothesis createHypothesis(int row, String repairs) {
     Candidate candidate = createUnchangedCandidate(row);
     for (String text : Splitter.on(' ').omitEmptyStrings().split(repairs)) {
       List<CellRepair> repair = List.of(parseRepair(candidate, text));
@@ -88,7 +88,7 @@ public final class TermFixture {
       }
       candidate = candidate.withRepairs(repair);
     }
-    return new Claim(candidate, candidate.getRepairs(), true);
+    return new ErrorHypothesis(candidate, candidate.getRepairs(), true);
   }
 
   private Models estimateModels() {
@@ -113,7 +113,7 @@ public final class TermFixture {
   }
 
   public Candidate createUnchangedCandidate(int index) {
-    var row = new DisputedRow(rules, rewrites, index);
+    var row = new ViolatingRow(rules, rewrites, index);
     List<Conflict> conflicts = new ArrayList<>();
     for (int determinant = 0; determinant < rules.getDeterminantCount(); determinant++) {
       Group group = row.findGroup(determinant, row);
@@ -123,17 +123,17 @@ public final class TermFixture {
       countGroup(group);
       for (int column : rules.getDependents(determinant)) {
         if (group.getSummary().isViolated(column)) {
-          var dispute = new Dispute(rules, group, column);
-          dispute.setSides(listSides(group, column), InferenceParameters.DEFAULT);
-          row.addDispute(dispute);
+          var violation = new Violation(rules, group, column);
+          violation.setSides(listSides(group, column), InferenceParameters.DEFAULT);
+          row.addViolation(violation);
           Value value = row.getValue(column);
           conflicts.add(
               new Conflict(
                   group,
                   column,
-                  dispute.findSide(value),
-                  dispute.findRival(value),
-                  dispute,
+                  violation.findSide(value),
+                  violation.findConflictingSide(value),
+                  violation,
                   false));
         }
       }
@@ -144,16 +144,16 @@ public final class TermFixture {
   private CellRepair parseRepair(Candidate candidate, String text) {
     List<String> parts = Splitter.on('=').splitToList(text);
     int column = table.getSchema().getColumnIndex(parts.getFirst());
-    DisputedRow row = candidate.getRow();
+    ViolatingRow row = candidate.getRow();
     if (parts.size() == 1) {
       Conflict conflict =
           Iterables.find(candidate.getConflicts(), other -> other.column() == column);
       int determinant = conflict.group().getDeterminant();
       boolean hasMoved =
-          conflict.dispute() == null
+          conflict.violation() == null
               ? candidate.getKeyRepair(determinant).isStale()
               : row.getTimeline().hasMoved(determinant, column);
-      return CellRepair.ofVote(conflict, conflict.own(), conflict.rival(), hasMoved);
+      return CellRepair.ofVote(conflict, conflict.own(), conflict.conflicting(), hasMoved);
     }
     Conflict cause =
         Iterables.find(
@@ -175,21 +175,21 @@ public final class TermFixture {
   }
 
   /** Returns the sides in descending order of their rows. */
-  private List<Dispute.Side> listSides(Group group, int column) {
+  private List<Violation.Side> listSides(Group group, int column) {
     Map<Value, Support> supportsByValue = new LinkedHashMap<>();
-    for (DisputedRow row : listRows(group)) {
+    for (ViolatingRow row : listRows(group)) {
       supportsByValue.merge(
           row.getValue(column), row.createSupport(group.getDeterminant(), column), Support::plus);
     }
-    List<Dispute.Side> sides = new ArrayList<>();
-    supportsByValue.forEach((value, support) -> sides.add(new Dispute.Side(value, support)));
+    List<Violation.Side> sides = new ArrayList<>();
+    supportsByValue.forEach((value, support) -> sides.add(new Violation.Side(value, support)));
     sides.sort(
         (left, right) -> Long.compare(right.support().rowCount(), left.support().rowCount()));
     return sides;
   }
 
   private void countGroup(Group group) {
-    List<DisputedRow> rows = listRows(group);
+    List<ViolatingRow> rows = listRows(group);
     List<ColumnSummary> columns = new ArrayList<>();
     for (int column : group.getKey().grouping().getValueColumns()) {
       Map<Value, Long> counts =
@@ -198,10 +198,10 @@ public final class TermFixture {
               .filter(Objects::nonNull)
               .collect(Collectors.groupingBy(value -> value, Collectors.counting()));
       long nullCount = rows.stream().filter(row -> row.getValue(column) == null).count();
-      List<ValueTally> topValues =
+      List<ValueAggregate> topValues =
           counts.entrySet().stream()
-              .map(entry -> new ValueTally(entry.getKey(), entry.getValue(), entry.getValue()))
-              .sorted(ValueTally.RANK_ORDER)
+              .map(entry -> new ValueAggregate(entry.getKey(), entry.getValue(), entry.getValue()))
+              .sorted(ValueAggregate.RANK_ORDER)
               .limit(ColumnSummary.TOP_VALUE_COUNT)
               .toList();
 
@@ -219,9 +219,9 @@ public final class TermFixture {
     group.setSummary(GroupSummary.of(rows.size(), rows.size(), columns));
   }
 
-  private List<DisputedRow> listRows(Group group) {
+  private List<ViolatingRow> listRows(Group group) {
     return IntStream.range(0, rowCount)
-        .mapToObj(index -> new DisputedRow(rules, rewrites, index))
+        .mapToObj(index -> new ViolatingRow(rules, rewrites, index))
         .filter(row -> {
           Group own = row.findGroup(group.getDeterminant(), row);
           return own != null && own.getKey().equals(group.getKey());

@@ -92,6 +92,6 @@ class ValueTermTest {
     var fixture = new TermFixture(table);
     var priors = new PriorBound(fixture.getRules(), fixture.getErrors());
     return new ValueTerm(fixture.getRules(), fixture.getErrors(), priors)
-        .computeCost(fixture.createClaim(row, repairs));
+        .computeCost(fixture.createHypothesis(row, repairs));
   }
 }

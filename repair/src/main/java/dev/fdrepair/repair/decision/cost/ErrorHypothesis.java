@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The claim that some cells of the same rows are wrong.
  *
- * @param isOwn whether they are the cells of the candidate's row, and not those of its rivals,
- *     whose other cells it does not know
+ * @param isOwn whether they are the cells of the candidate's row, and not those of its conflicting
+ *     rows, whose other cells it does not know
  */
-record Claim(Candidate candidate, List<CellRepair> repairs, boolean isOwn) {}
+record ErrorHypothesis(Candidate candidate, List<CellRepair> repairs, boolean isOwn) {}

@@ -15,28 +15,28 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /** The additive part of a {@link RuleReport}, over some of one rule's violating groups. */
-record RuleTally(
+record RuleAggregate(
     long groupCount,
     long rowCount,
     long minorityRowCount,
     List<GroupSample> samples,
     List<GroupSample> placeholders) {
-  static final RuleTally EMPTY = new RuleTally(0, 0, 0, List.of(), List.of());
-  static final RecordCodec<RuleTally> CODEC =
-      new RecordCodec<>(RuleTally::writeTo, RuleTally::readFrom);
+  static final RuleAggregate EMPTY = new RuleAggregate(0, 0, 0, List.of(), List.of());
+  static final RecordCodec<RuleAggregate> CODEC =
+      new RecordCodec<>(RuleAggregate::writeTo, RuleAggregate::readFrom);
 
   private static final int SAMPLE_COUNT = 3;
 
   private static final Comparator<GroupSample> SAMPLE_ORDER =
-      Comparator.comparingLong(RuleTally::countMinorityRows)
+      Comparator.comparingLong(RuleAggregate::countMinorityRows)
           .reversed()
           .thenComparing(
               GroupSample::key, Comparators.lexicographical(Comparator.<Value>naturalOrder()));
 
-  static RuleTally ofGroup(List<Value> key, ColumnSummary counts, boolean isPlaceholder) {
+  static RuleAggregate ofGroup(List<Value> key, ColumnSummary counts, boolean isPlaceholder) {
     long rowCount = counts.rowCount();
     var sample = new GroupSample(key, rowCount, counts.listValueCounts());
-    return new RuleTally(
+    return new RuleAggregate(
         1,
         rowCount,
         countMinorityRows(sample),
@@ -58,8 +58,8 @@ record RuleTally(
     return byteCount;
   }
 
-  RuleTally addTally(RuleTally other) {
-    return new RuleTally(
+  RuleAggregate addAggregate(RuleAggregate other) {
+    return new RuleAggregate(
         groupCount + other.groupCount,
         rowCount + other.rowCount,
         minorityRowCount + other.minorityRowCount,
@@ -89,8 +89,8 @@ record RuleTally(
     return sample.rowCount() - sample.topValues().getFirst().count();
   }
 
-  private static RuleTally readFrom(MessageReader reader) {
-    return new RuleTally(
+  private static RuleAggregate readFrom(MessageReader reader) {
+    return new RuleAggregate(
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     rank order
  * @param preferred the most recent value, whose recency is {@link Recency#NONE} if there is none
  */
-record ClassTally(
+record ClassAggregate(
     long cellCount,
     long weight,
     long nullCount,
@@ -55,10 +55,10 @@ record ClassTally(
 
   private static final PreferredValue NO_PREFERENCE = new PreferredValue(null, Recency.NONE);
 
-  static final ClassTally EMPTY =
-      new ClassTally(0, 0, 0, 0, Long.MAX_VALUE, List.of(), NO_PREFERENCE);
-  static final RecordCodec<ClassTally> CODEC =
-      new RecordCodec<>(ClassTally::writeTo, ClassTally::readFrom);
+  static final ClassAggregate EMPTY =
+      new ClassAggregate(0, 0, 0, 0, Long.MAX_VALUE, List.of(), NO_PREFERENCE);
+  static final RecordCodec<ClassAggregate> CODEC =
+      new RecordCodec<>(ClassAggregate::writeTo, ClassAggregate::readFrom);
 
   /** The kinds of values, in descending order of their claim to win. */
   enum ValueKind {
@@ -78,15 +78,15 @@ record ClassTally(
         Comparator.comparing(Candidate::kind).thenComparing(RANK_ORDER);
   }
 
-  static ClassTally ofCell(
+  static ClassAggregate ofCell(
       @Nullable Value value, boolean isIgnored, int weight, long rowHash, long recency) {
     PreferredValue preferred =
         recency == Recency.NONE ? NO_PREFERENCE : new PreferredValue(value, recency);
     if (value == null) {
-      return new ClassTally(1, weight, 1, weight, rowHash, List.of(), preferred);
+      return new ClassAggregate(1, weight, 1, weight, rowHash, List.of(), preferred);
     }
     var candidate = new Candidate(value, classifyValue(value, isIgnored), 1, weight, rowHash);
-    return new ClassTally(1, weight, 0, 0, rowHash, List.of(candidate), preferred);
+    return new ClassAggregate(1, weight, 0, 0, rowHash, List.of(candidate), preferred);
   }
 
   private static ValueKind classifyValue(Value value, boolean isIgnored) {
@@ -96,8 +96,8 @@ record ClassTally(
     return NullMarkers.isMissingValue(value) ? ValueKind.MISSING : ValueKind.REAL;
   }
 
-  /** Combines two tallies whose cells all hold the same value. */
-  ClassTally addSameValue(ClassTally other) {
+  /** Combines two aggregates whose cells all hold the same value. */
+  ClassAggregate addSameValue(ClassAggregate other) {
     if (candidates.isEmpty()) {
       return addTotals(other, candidates);
     }
@@ -112,8 +112,8 @@ record ClassTally(
                 Math.min(firstRowHash, other.firstRowHash))));
   }
 
-  /** Combines two tallies that have no value in common. */
-  ClassTally addOtherValues(ClassTally other) {
+  /** Combines two aggregates that have no value in common. */
+  ClassAggregate addOtherValues(ClassAggregate other) {
     List<Candidate> all =
         SortedLists.mergeFirst(
             candidates, other.candidates, Candidate.RANK_ORDER, Integer.MAX_VALUE);
@@ -195,7 +195,7 @@ record ClassTally(
                 .mapToLong(Candidate::weight)
                 .findFirst()
                 .orElse(1);
-    long rivalWeight = weight - winnerWeight - (winner == null ? 0 : nullWeight);
+    long conflictingWeight = weight - winnerWeight - (winner == null ? 0 : nullWeight);
     boolean isDirected =
         preferred.recency() != Recency.NONE && preferred.recency() != DETACHED_RECENCY;
     float doubt =
@@ -205,7 +205,7 @@ record ClassTally(
                 (1
                     / (1
                         + StrictMath.pow(
-                            (winnerWeight + PRIOR_WEIGHT) / (rivalWeight + PRIOR_WEIGHT),
+                            (winnerWeight + PRIOR_WEIGHT) / (conflictingWeight + PRIOR_WEIGHT),
                             ODDS_EXPONENT)));
     List<Decision.ColumnValue> secondBest =
         candidates.stream()
@@ -251,8 +251,8 @@ record ClassTally(
     return isTie() ? "tie, broken by row order" : "most votes";
   }
 
-  private ClassTally addTotals(ClassTally other, List<Candidate> combinedCandidates) {
-    return new ClassTally(
+  private ClassAggregate addTotals(ClassAggregate other, List<Candidate> combinedCandidates) {
+    return new ClassAggregate(
         cellCount + other.cellCount,
         weight + other.weight,
         nullCount + other.nullCount,
@@ -262,12 +262,12 @@ record ClassTally(
         Comparators.min(preferred, other.preferred, PreferredValue.RANK_ORDER));
   }
 
-  private static ClassTally readFrom(MessageReader reader) {
+  private static ClassAggregate readFrom(MessageReader reader) {
     long cellCount = reader.readVarint();
     if (cellCount == 0) {
       return EMPTY;
     }
-    return new ClassTally(
+    return new ClassAggregate(
         cellCount,
         reader.readVarint(),
         reader.readVarint(),

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * One violated column of one group, during one iteration. The rows of a batch share the instance,
  * and every batch that has such rows holds an equal one. It does not change during a search.
  */
-public final class Dispute {
+public final class Violation {
   /** A value, or NULL, with the evidence for it. */
   public record Side(@Nullable Value value, Support support) {}
 
   /**
    * The result of the vote.
    *
-   * @param lead the log odds of {@code value} against its strongest rival
+   * @param lead the log odds of {@code value} against its strongest conflicting value
    */
   public record Verdict(@Nullable Value value, double lead) {}
 
@@ -45,7 +45,7 @@ public final class Dispute {
   private boolean excludesNull;
   private @Nullable Verdict verdict;
 
-  public Dispute(RuleIndex rules, Group group, int column) {
+  public Violation(RuleIndex rules, Group group, int column) {
     this.rules = rules;
     this.group = group;
     this.column = column;
@@ -63,12 +63,12 @@ public final class Dispute {
     return rules.getRule(group.getDeterminant(), column);
   }
 
-  /** Returns the bytes that identify this dispute on all workers. */
+  /** Returns the bytes that identify this violation on all workers. */
   public Value getId() {
     return GroupIds.encodeGroup(getRule().index(), group.getKey().values());
   }
 
-  /** Returns the index of this dispute in its batch. */
+  /** Returns the index of this violation in its batch. */
   public int getIndex() {
     return index;
   }
@@ -88,7 +88,7 @@ public final class Dispute {
     Support counted = group.getCountedSupport(column, plurality);
     Side read = findSide(readSides, plurality);
     hasUnreadMajority =
-        !group.getSummary().isDissenting(column, plurality)
+        !group.getSummary().isMinority(column, plurality)
             && (read == null || read.support().rowCount() < counted.rowCount());
     for (int i = 0; i < readSides.size(); i++) {
       Side side = readSides.get(i);
@@ -154,14 +154,14 @@ public final class Dispute {
   }
 
   /**
-   * Returns this dispute with only the sampled rows of its unread majority and {@code other}, or
+   * Returns this violation with only the sampled rows of its unread majority and {@code other}, or
    * null if it has no sample.
    */
-  public @Nullable Dispute createSampledDispute(Side other) {
+  public @Nullable Violation createSampledViolation(Side other) {
     if (majoritySample == null) {
       return null;
     }
-    var sampled = new Dispute(rules, group, column);
+    var sampled = new Violation(rules, group, column);
     sampled.sides =
         Lists.newArrayList(new Side(group.getPluralityValue(column), majoritySample), other);
     return sampled;
@@ -225,7 +225,7 @@ public final class Dispute {
     }
     return value != null
         && NullMarkers.isMissingValue(rules.getTable(), column, value)
-        && hasRealRival(value, MAX_LOSING_MARKER_RATIO);
+        && hasRealConflictingValue(value, MAX_LOSING_MARKER_RATIO);
   }
 
   /**
@@ -233,20 +233,22 @@ public final class Dispute {
    * a real value.
    */
   public boolean isTiedDefault(@Nullable Value value) {
-    return value != null && rules.getTable().isIsolatedKey(column, value) && hasRealRival(value, 1);
+    return value != null
+        && rules.getTable().isIsolatedKey(column, value)
+        && hasRealConflictingValue(value, 1);
   }
 
-  private boolean hasRealRival(Value value, int maxWeightRatio) {
+  private boolean hasRealConflictingValue(Value value, int maxWeightRatio) {
     Side marker = findSide(value);
     return marker != null
         && marker.support().time() == Recency.NONE
         && Iterables.any(
             group.getSummary().getColumn(column).topValues(),
-            tally ->
-                NullMarkers.isRealValue(rules.getTable(), column, tally.value())
-                    && !hasOnlyMovedRows(tally.value())
-                    && maxWeightRatio * tally.weight() >= marker.support().weight()
-                    && !ValueSimilarity.mayBeTypo(tally.value(), value));
+            aggregate ->
+                NullMarkers.isRealValue(rules.getTable(), column, aggregate.value())
+                    && !hasOnlyMovedRows(aggregate.value())
+                    && maxWeightRatio * aggregate.weight() >= marker.support().weight()
+                    && !ValueSimilarity.mayBeTypo(aggregate.value(), value));
   }
 
   private boolean hasOnlyMovedRows(Value value) {
@@ -254,7 +256,7 @@ public final class Dispute {
     return side != null && side.support().hasOnlyMovedRows();
   }
 
-  /** Decides the dispute without a vote. */
+  /** Decides the violation without a vote. */
   public void prescribeValue(@Nullable Value value) {
     isPrescribed = true;
     verdict = new Verdict(value, Double.POSITIVE_INFINITY);
@@ -264,7 +266,9 @@ public final class Dispute {
     return isPrescribed;
   }
 
-  /** Returns null before the vote, and after a vote that left the dispute to the next iteration. */
+  /**
+   * Returns null before the vote, and after a vote that left the violation to the next iteration.
+   */
   public @Nullable Verdict getVerdict() {
     return verdict;
   }
@@ -273,13 +277,13 @@ public final class Dispute {
     this.verdict = verdict;
   }
 
-  /** Whether the dispute is decided for another value than {@code value}. */
+  /** Whether the violation is decided for another value than {@code value}. */
   public boolean isLostBy(@Nullable Value value) {
     return verdict != null && !Objects.equals(verdict.value(), value);
   }
 
   /** Returns the side that a row with {@code value} must answer, or null if there is none. */
-  public @Nullable Side findRival(@Nullable Value value) {
+  public @Nullable Side findConflictingSide(@Nullable Value value) {
     if (value == null && excludesNull) {
       return null;
     }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class HarmModelTest {
+class LossFunctionTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       delimiter = '|',
@@ -19,11 +19,11 @@ class HarmModelTest {
           an erased key      | 9 vehicle=V0 | vehicle=-  | 80
           a false key        | 9 vehicle=V0 | vehicle=V9 | 160
           """)
-  void computesHarm(String description, String rows, String repairs, double expectedHarm) {
+  void computesLoss(String description, String rows, String repairs, double expectedLoss) {
     var fixture = new TermFixture(FleetTable.createTable(rows));
-    var harms = new HarmModel(fixture.getRules(), fixture.getSample());
+    var losses = new LossFunction(fixture.getRules(), fixture.getSample());
 
-    assertThat(harms.computeHarm(fixture.createClaim(ADDED_ROW, repairs).repairs()))
-        .isCloseTo(expectedHarm, within(expectedHarm / 20));
+    assertThat(losses.computeLoss(fixture.createHypothesis(ADDED_ROW, repairs).repairs()))
+        .isCloseTo(expectedLoss, within(expectedLoss / 20));
   }
 }

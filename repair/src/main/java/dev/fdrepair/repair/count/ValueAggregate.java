@@ -8,9 +8,9 @@ import java.util.Comparator;
  *
  * @param weight the sum of those rows' trust weights
  */
-public record ValueTally(Value value, long rowCount, long weight) {
+public record ValueAggregate(Value value, long rowCount, long weight) {
   /** Descending weight, then ascending value bytes. */
-  public static final Comparator<ValueTally> RANK_ORDER =
+  public static final Comparator<ValueAggregate> RANK_ORDER =
       (left, right) ->
           left.weight == right.weight
               ? left.value.compareTo(right.value)

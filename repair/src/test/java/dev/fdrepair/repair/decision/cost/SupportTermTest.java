@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class WitnessTermTest {
+class SupportTermTest {
   /** n rows of unknown sources cost (1.5 + 2 * 0.8) ln n, and n entities a further 1.5 ln n. */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -65,7 +65,7 @@ class WitnessTermTest {
 
   private static double computeCost(VersionedTable table, int row, String repairs) {
     var fixture = new TermFixture(table);
-    return new WitnessTerm(fixture.getRules(), fixture.getErrors())
-        .computeCost(fixture.createClaim(row, repairs));
+    return new SupportTerm(fixture.getRules(), fixture.getErrors())
+        .computeCost(fixture.createHypothesis(row, repairs));
   }
 }

@@ -9,11 +9,12 @@ import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 
 /**
- * The layout of a <em>tally</em>: an array of measures of a set of rows. The first is the row
+ * The layout of a <em>aggregate</em>: an array of measures of a set of rows. The first is the row
  * count. Their weight follows if the grouping has trusts, and then the greatest recency of each
- * value column that has a {@code prefer} directive. The tally of no rows is all zeros. Immutable.
+ * value column that has a {@code prefer} directive. The aggregate of no rows is all zeros.
+ * Immutable.
  */
-public final class TallyFormat {
+public final class AggregateFormat {
   public static final int ROW_COUNT = 0;
   public static final int NO_MEASURE = -1;
 
@@ -22,7 +23,7 @@ public final class TallyFormat {
   private final int weightMeasure;
   private final int width;
 
-  public TallyFormat(RuleSet ruleSet, Grouping grouping) {
+  public AggregateFormat(RuleSet ruleSet, Grouping grouping) {
     trusts = grouping.getTrusts();
     preferredColumns =
         ruleSet.preferences().stream()
@@ -55,7 +56,7 @@ public final class TallyFormat {
   }
 
   /** Returns the index of {@code measure} in a format with the same trusts and more columns. */
-  public int mapMeasure(int measure, TallyFormat widerFormat) {
+  public int mapMeasure(int measure, AggregateFormat widerFormat) {
     return measure <= weightMeasure ? measure : widerFormat.findRecencyMeasure(getColumn(measure));
   }
 

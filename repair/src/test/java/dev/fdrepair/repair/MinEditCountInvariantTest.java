@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The more entities confirm a value, the more independent edits it takes to overturn it. */
-class BlastRadiusInvariantTest {
+class MinEditCountInvariantTest {
   private static final String NEW_PREMIUM = "1764.00";
 
   @ParameterizedTest

@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * A value is harder to overwrite the more independent witnesses it has. Rows count least, because
  * one error is often copied; distinct sources, entities and edits count more.
  */
-record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
+record SupportTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
   /** The cost of one error in n rows grows by this multiple of ln n. */
-  private static final double ROW_WITNESS_COST = 1.5;
+  private static final double ROW_SUPPORT_COST = 1.5;
 
   /** The same for n sources. */
-  private static final double SOURCE_WITNESS_COST = 2;
+  private static final double SOURCE_SUPPORT_COST = 2;
 
   /** The same for n entities. */
-  private static final double ENTITY_WITNESS_COST = 1.5;
+  private static final double ENTITY_SUPPORT_COST = 1.5;
 
   /**
    * The further cost if n sources have each changed an accepted value to the same plausible one.
@@ -29,7 +29,7 @@ record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
   private static final double CHANGING_SOURCE_COST = 5;
 
   /** The cost of n stale rows grows by this multiple of ln n. */
-  private static final double STALE_ROW_WITNESS_COST = 0.7;
+  private static final double STALE_ROW_SUPPORT_COST = 0.7;
 
   /** The cost of each further row that a repair rewrites. */
   private static final double ROW_REWRITE_COST = 0.003;
@@ -38,9 +38,9 @@ record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
   private static final double UNKNOWN_SOURCE_EXPONENT = 0.8;
 
   @Override
-  public double computeCost(Claim claim) {
+  public double computeCost(ErrorHypothesis hypothesis) {
     double cost = 0;
-    for (CellRepair repair : claim.repairs()) {
+    for (CellRepair repair : hypothesis.repairs()) {
       if (!DirectiveTerm.isRequired(rules, repair)) {
         cost = Math.max(cost, computeCost(repair));
       }
@@ -50,7 +50,7 @@ record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
 
   private double computeCost(CellRepair repair) {
     Support support = repair.support();
-    if (isSingleWitness(support)) {
+    if (hasSingleSupporter(support)) {
       return 0;
     }
     int column = repair.column();
@@ -77,14 +77,14 @@ record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
         && !errors.getValueModel(column).isMalformed(value);
   }
 
-  private static boolean isSingleWitness(Support support) {
+  private static boolean hasSingleSupporter(Support support) {
     return support.isDegraded()
         || (support.rowCount() <= 1 && support.weight() <= 1 && support.editCount() <= 1);
   }
 
   /** Returns the cost of all rows of {@code support} being wrong or stale, given that one is. */
   double computeCost(Support support, Conflict conflict, boolean isStale) {
-    if (isSingleWitness(support)) {
+    if (hasSingleSupporter(support)) {
       return 0;
     }
     double rowCount = (double) Math.max(1, support.rowCount() - support.movedRowCount());
@@ -93,18 +93,18 @@ record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
         rules.getParent(conflict.group().getDeterminant()) == RuleIndex.NONE
             ? 1
             : isRead
-                ? BlastRadius.countElements(support.entityMask(), rowCount)
+                ? MinEditCount.countElements(support.entityMask(), rowCount)
                 : Math.sqrt(rowCount);
     double trust = support.getTrust();
     double cost =
         ROW_REWRITE_COST * (rowCount * trust - 1)
-            + ENTITY_WITNESS_COST * StrictMath.log(entityCount * trust);
-    if (conflict.own().support().editCount() + conflict.rival().support().editCount()
+            + ENTITY_SUPPORT_COST * StrictMath.log(entityCount * trust);
+    if (conflict.own().support().editCount() + conflict.conflicting().support().editCount()
         > support.editCount()) {
-      cost += BlastRadius.computeOverturningCost(entityCount);
+      cost += MinEditCount.computeOverturningCost(entityCount);
     }
     if (isStale) {
-      return cost + STALE_ROW_WITNESS_COST * StrictMath.log(rowCount * trust);
+      return cost + STALE_ROW_SUPPORT_COST * StrictMath.log(rowCount * trust);
     }
     // The source of an edit is its client.
     double sourceCount =
@@ -114,10 +114,10 @@ record WitnessTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
                 ? Math.min(rowCount, Long.bitCount(support.sourceMask()))
                 : estimateSourceCount(rowCount);
     return cost
-        + ROW_WITNESS_COST
+        + ROW_SUPPORT_COST
             * StrictMath.log(Math.max(rowCount, (double) support.editCount()) * trust)
-        + SOURCE_WITNESS_COST * StrictMath.log(sourceCount * trust)
-        + BlastRadius.computeOverrulingCost(support);
+        + SOURCE_SUPPORT_COST * StrictMath.log(sourceCount * trust)
+        + MinEditCount.computeOverrulingCost(support);
   }
 
   private double estimateSourceCount(double rowCount) {

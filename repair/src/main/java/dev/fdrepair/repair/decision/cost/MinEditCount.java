@@ -6,7 +6,7 @@ import dev.fdrepair.repair.decision.model.Support;
  * Enforces the invariant that evidence grows with the blast radius: the more entities confirm a
  * value, the more independent edits it takes to overturn it.
  */
-final class BlastRadius {
+final class MinEditCount {
   /** The cost of edits overturning n entities grows by this multiple of the square root of n. */
   private static final double ENTITY_REWRITE_COST = 2.5;
 
@@ -25,7 +25,7 @@ final class BlastRadius {
   /** The typical number of elements that is just too large for a mask to count. */
   private static final double SATURATING_ELEMENT_COUNT = 256;
 
-  private BlastRadius() {}
+  private MinEditCount() {}
 
   /** Returns the cost of edits overturning the value of {@code entityCount} entities. */
   static double computeOverturningCost(double entityCount) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A row sees only the groups that it has requested itself. Its decision therefore does not
  * depend on which other rows share its worker.
  */
-public final class DisputedRow implements RowCells {
+public final class ViolatingRow implements RowCells {
   /** A batch's reservation covers longer cells only in the columns under a rule. */
   private static final int MAX_UNRESERVED_CELL_BYTES = 128;
 
@@ -33,7 +33,7 @@ public final class DisputedRow implements RowCells {
   private final RowTimeline timeline;
   private final @Nullable Value[] cells;
   private final BitSet readColumns = new BitSet();
-  private final List<Dispute> disputes = new ArrayList<>(2);
+  private final List<Violation> violations = new ArrayList<>(2);
   private final List<Group> groups = new ArrayList<>(2);
 
   /** The elements of {@link #groups} that the unchanged row is in. */
@@ -45,11 +45,11 @@ public final class DisputedRow implements RowCells {
   private boolean hasSuspectKey;
   private boolean stopsPropagation;
 
-  public DisputedRow(RuleIndex rules, RewriteStates rewrites, int index) {
+  public ViolatingRow(RuleIndex rules, RewriteStates rewrites, int index) {
     this(rules, rewrites, index, rules.getTable().getSnapshot().getHistory(index));
   }
 
-  public DisputedRow(RuleIndex rules, RewriteStates rewrites, int index, RowHistory history) {
+  public ViolatingRow(RuleIndex rules, RewriteStates rewrites, int index, RowHistory history) {
     this.rules = rules;
     this.index = index;
     timeline = new RowTimeline(rules, rewrites, index, history);
@@ -167,10 +167,10 @@ public final class DisputedRow implements RowCells {
     return getValue(column);
   }
 
-  /** Adds a dispute of one of those groups. */
-  public void addDispute(Dispute dispute) {
-    if (!hasException(dispute.getColumn())) {
-      disputes.add(dispute);
+  /** Adds a violation of one of those groups. */
+  public void addViolation(Violation violation) {
+    if (!hasException(violation.getColumn())) {
+      violations.add(violation);
     }
   }
 
@@ -181,10 +181,10 @@ public final class DisputedRow implements RowCells {
   }
 
   /**
-   * Returns the disputes of the groups that selected the row, ordered by determinant and column.
+   * Returns the violations of the groups that selected the row, ordered by determinant and column.
    */
-  public List<Dispute> getDisputes() {
-    return disputes;
+  public List<Violation> getViolations() {
+    return violations;
   }
 
   /** Whether a user has exempted the cell from the rules. */
@@ -272,7 +272,7 @@ public final class DisputedRow implements RowCells {
         Support.Edits.of(
             isOwnEdit ? 1 : 0,
             isOwnEdit ? RowTimeline.createEditMask(entityMask, editTime) : 0,
-            hasMoved || !canSpread ? Recency.NONE : getNewsTime(determinant, column)),
+            hasMoved || !canSpread ? Recency.NONE : getLastChangeTime(determinant, column)),
         timeline.createLoads(determinant, column, sourceMask),
         states);
   }
@@ -335,18 +335,19 @@ public final class DisputedRow implements RowCells {
    * Under {@code prefer latest} a NULL is a gap, unless it is part of a record that wins another
    * column.
    */
-  private long getNewsTime(int determinant, int column) {
+  private long getLastChangeTime(int determinant, int column) {
     if (rules.getPreference(column) instanceof RuleSet.PreferLatest
         && NullMarkers.isMissingValue(rules.getTable(), column, getValue(column))
         && !rules.getTable().isIgnored(column, getValue(column))) {
-      for (Dispute dispute : disputes) {
-        Value value = getValue(dispute.getColumn());
-        if (dispute.getGroup().getDeterminant() == determinant
-            && rules.getPreference(dispute.getColumn()) instanceof RuleSet.PreferLatest
+      for (Violation violation : violations) {
+        Value value = getValue(violation.getColumn());
+        if (violation.getGroup().getDeterminant() == determinant
+            && rules.getPreference(violation.getColumn()) instanceof RuleSet.PreferLatest
             && value != null
-            && value.equals(dispute.getGroup().getPluralityValue(dispute.getColumn()))
-            && dispute.getGroup().getSummary().getColumn(dispute.getColumn()).distinctCount() > 1) {
-          return timeline.getNewsTime(determinant, dispute.getColumn());
+            && value.equals(violation.getGroup().getPluralityValue(violation.getColumn()))
+            && violation.getGroup().getSummary().getColumn(violation.getColumn()).distinctCount()
+                > 1) {
+          return timeline.getLastChangeTime(determinant, violation.getColumn());
         }
       }
     }
@@ -355,6 +356,6 @@ public final class DisputedRow implements RowCells {
         getValue(column) == null
             && rules.getDeterminantsWithInput(column).length > 0
             && !rules.prefersNewest(column);
-    return clearsKey ? Recency.NONE : timeline.getNewsTime(determinant, column);
+    return clearsKey ? Recency.NONE : timeline.getLastChangeTime(determinant, column);
   }
 }

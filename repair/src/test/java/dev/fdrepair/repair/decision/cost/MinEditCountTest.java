@@ -8,11 +8,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class BlastRadiusTest {
+class MinEditCountTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "64, 0", "100, 5", "400, 30", "1000000, 2480"})
   void computesOverturningCost(int entityCount, double expectedCost) {
-    assertThat(BlastRadius.computeOverturningCost(entityCount)).isEqualTo(expectedCost);
+    assertThat(MinEditCount.computeOverturningCost(entityCount)).isEqualTo(expectedCost);
   }
 
   @ParameterizedTest
@@ -21,7 +21,7 @@ class BlastRadiusTest {
     var edits = new Support.Edits(editCount, (1L << independentCount) - 1, Recency.NONE);
     Support support = Support.ofUnreadRows(1, 1, Recency.NONE).withEdits(edits);
 
-    assertThat(BlastRadius.computeOverrulingCost(support)).isEqualTo(expectedCost);
+    assertThat(MinEditCount.computeOverrulingCost(support)).isEqualTo(expectedCost);
   }
 
   @ParameterizedTest
@@ -33,7 +33,7 @@ class BlastRadiusTest {
               .map(Support::createMask)
               .reduce(0, (left, right) -> left | right);
 
-      assertThat(BlastRadius.countElements(mask, 4 * elementCount))
+      assertThat(MinEditCount.countElements(mask, 4 * elementCount))
           .isBetween((double) minEstimate, (double) maxEstimate);
     }
   }
