@@ -3,9 +3,11 @@ package dev.fdrepair.cli;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Json;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.load.BadRowsException;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
@@ -24,7 +26,11 @@ record FailureReporter(PrintWriter stdout, PrintWriter stderr, boolean isJson) {
 
   int reportFailure(Exception cause) {
     FdRepairException failure = FdRepairException.from(cause);
-    printError(failure.getCode(), failure.getMessage());
+    if (failure instanceof BadRowsException badRows) {
+      printBadRows(badRows);
+    } else {
+      printError(failure.getCode(), failure.getMessage());
+    }
     if (failure.getCode() == ErrorCode.INTERNAL) {
       cause.printStackTrace(stderr);
     }
@@ -47,6 +53,26 @@ record FailureReporter(PrintWriter stdout, PrintWriter stderr, boolean isJson) {
       stdout.println(Json.formatObject(new ErrorJson(message, code.name(), code.isRetryable())));
     }
   }
+
+  private void printBadRows(BadRowsException failure) {
+    failure
+        .getMessage()
+        .lines()
+        .forEach(line -> stderr.println("fdrepair: " + TerminalText.escapeControls(line)));
+    if (isJson) {
+      List<BadRowJson> rows =
+          failure.getFirstRows().stream()
+              .map(row -> new BadRowJson(row.file(), row.line(), row.cause()))
+              .toList();
+      stdout.println(
+          Json.formatObject(
+              new BadRowsJson(failure.getMessage(), failure.getCode().name(), false, rows)));
+    }
+  }
+
+  record BadRowJson(String file, long line, String cause) {}
+
+  record BadRowsJson(String error, String errorCode, boolean retryable, List<BadRowJson> badRows) {}
 
   record ErrorJson(String error, String errorCode, boolean retryable) {}
 }

@@ -8,15 +8,18 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.load.BadRowListener;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.load.ReorderingSink;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.load.proto.SourceFile;
 import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.csv.CsvOptions;
+import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.InputPath;
 import dev.fdrepair.formats.io.TableFile;
 import dev.fdrepair.formats.io.TableLayouts;
@@ -44,9 +47,10 @@ import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files that a list of paths names, as one row source. All files have the same columns in any
- * order and letter case. Rows have the first file's column order, followed by its Hive partition
- * columns.
+ * The files that a list of paths names, as one row source. Unless {@link CsvOptions#UNION_COLUMNS}
+ * is set, all files have the same columns in any order and letter case. Rows have the first file's
+ * column order, followed by its Hive partition columns and then by the further columns of other
+ * files.
  */
 public final class InputFiles implements RowSource {
   private final List<TableFile> files = new ArrayList<>();
@@ -59,7 +63,9 @@ public final class InputFiles implements RowSource {
   private final List<FileSplit> splits = new ArrayList<>();
   private final Set<String> notices = new LinkedHashSet<>();
 
-  /** For each file, the index in the first file of each of its columns. */
+  private final List<String> columnNames;
+
+  /** For each file, the index in {@link #columnNames} of each of its columns. */
   private final List<List<Integer>> columnMappings;
 
   /** Reads the header of each file in {@code paths}, and of the table files in each directory. */
@@ -99,11 +105,20 @@ public final class InputFiles implements RowSource {
         splits.add(new FileSplit(files.size() - 1, split));
       }
     }
+    boolean isUnion = options.hasOption(CsvOptions.UNION_COLUMNS);
+    columnNames =
+        IntStream.range(0, isUnion ? files.size() : 1)
+            .mapToObj(this::listColumnNames)
+            .reduce(ColumnNames::appendMissingNames)
+            .orElseThrow();
     columnMappings =
         IntStream.range(0, files.size())
             .mapToObj(index ->
-                ColumnNames.resolvePermutation(
-                    getColumnNames(), listColumnNames(index), files.get(index).describeHeader()))
+                isUnion
+                    ? ColumnNames.resolveColumns(
+                        columnNames, listColumnNames(index), files.get(index).describeHeader())
+                    : ColumnNames.resolvePermutation(
+                        columnNames, listColumnNames(index), files.get(index).describeHeader()))
             .toList();
     unifyParquetTypes(otherTypes);
     if (files.size() > 1) {
@@ -217,7 +232,7 @@ public final class InputFiles implements RowSource {
 
   @Override
   public List<String> getColumnNames() {
-    return listColumnNames(0);
+    return columnNames;
   }
 
   @Override
@@ -226,14 +241,48 @@ public final class InputFiles implements RowSource {
   }
 
   @Override
+  public List<SourceFile> listFiles() {
+    List<SourceFile> sourceFiles = new ArrayList<>();
+    int firstSplit = 0;
+    int columnCount = 0;
+    for (int index = 0; index < files.size(); index++) {
+      TableFile file = files.get(index);
+      int newColumnCount = Math.max(columnCount, Collections.max(getColumnMapping(index)) + 1);
+      sourceFiles.add(
+          SourceFile.newBuilder()
+              .setName(file.getPath().toString())
+              .setFirstSplit(firstSplit)
+              .setColumnCount(getColumnMapping(index).size())
+              .addAllNewColumnNames(columnNames.subList(columnCount, newColumnCount))
+              .setHeaderLocation(newColumnCount > columnCount ? file.describeHeader() : "")
+              .build());
+      firstSplit += file.getSplitCount();
+      columnCount = newColumnCount;
+    }
+    return sourceFiles;
+  }
+
+  @Override
   public void readSplit(int split, RowSink sink) {
+    readSplit(
+        split,
+        sink,
+        (position, cause, _) -> {
+          throw FileErrors.createError(describePosition(split, position), cause);
+        });
+  }
+
+  @Override
+  public void readSplit(int split, RowSink sink, BadRowListener badRows) {
     int fileIndex = getFileIndex(split);
-    var reorderingSink = new ReorderingSink(getColumnMapping(fileIndex), sink);
+    var reorderingSink = new ReorderingSink(getColumnMapping(fileIndex), columnNames.size(), sink);
     try {
       files
           .get(fileIndex)
           .readSplit(
-              splits.get(split).splitInFile(), appendPartitionValues(fileIndex, reorderingSink));
+              splits.get(split).splitInFile(),
+              appendPartitionValues(fileIndex, reorderingSink),
+              badRows);
     } catch (FdRepairException failure) {
       // A change of the file is the likely cause of a malformed row.
       inputPaths.get(fileIndex).checkUnmodified();
@@ -331,8 +380,8 @@ public final class InputFiles implements RowSource {
         }
       }
     }
-    return getColumnMapping(0).stream()
-        .map(column ->
+    return IntStream.range(0, columnNames.size())
+        .mapToObj(column ->
             ParquetColumnTypes.of(typesByColumn.get(column))
                 .withProperties(arrowFieldsByColumn.get(column), propertiesByColumn.get(column)))
         .toList();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Suppliers;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.core.ColumnMatcher;
-import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.TableFile;
 import dev.fdrepair.formats.parquet.ParquetCodec;
 import dev.fdrepair.formats.parquet.ParquetColumnTypes;
@@ -101,45 +100,6 @@ public record TypedColumns(InputFiles input) {
           });
     }
     return numbers;
-  }
-
-  /**
-   * Throws INVALID_INPUT if a file has another text for one of the stored values, because a load
-   * would insert that key again.
-   */
-  public void checkKeyFormats(Map<String, List<String>> storedValuesByKeyColumn) {
-    storedValuesByKeyColumn.forEach((column, storedValues) -> {
-      for (TableFile file : input.getFiles()) {
-        findCanonicalizer(file, column)
-            .ifPresent(canonicalizer -> checkKeyFormat(file, column, storedValues, canonicalizer));
-        if (file instanceof ParquetFile parquet) {
-          for (int index : new ColumnMatcher(file.getColumnNames()).findMatches(column)) {
-            checkKeyFormat(
-                file,
-                column,
-                storedValues,
-                createFractionRounder(parquet.getColumnTypes(index).types()));
-          }
-        }
-      }
-    });
-  }
-
-  private static void checkKeyFormat(
-      TableFile file,
-      String column,
-      List<String> storedValues,
-      UnaryOperator<String> canonicalizer) {
-    for (String stored : storedValues) {
-      String loaded = canonicalizer.apply(stored);
-      if (!loaded.equals(stored)) {
-        throw FileErrors.createError(
-            file.getPath(),
-            ("the table has '%s' in the key column \"%s\", but this file's type reads that value as"
-                    + " '%s', which is another key; give the column the type of the table's first load")
-                .formatted(stored, column, loaded));
-      }
-    }
   }
 
   private static Optional<UnaryOperator<String>> findCanonicalizer(TableFile file, String column) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.command;
 
+import com.google.common.collect.Lists;
+import dev.fdrepair.cli.result.LoadView;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
@@ -9,30 +11,22 @@ import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.load.NodeSource;
-import dev.fdrepair.client.load.proto.OnDuplicate;
-import dev.fdrepair.client.table.Row;
-import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.ReportingRows;
-import dev.fdrepair.formats.TypedColumns;
 import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.csv.CsvRecords;
+import dev.fdrepair.formats.io.TableFile;
 import dev.fdrepair.formats.nodes.NodeFilesProvider;
 import dev.fdrepair.formats.nodes.NodeListings;
 import dev.fdrepair.formats.proto.ReadReport;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +43,6 @@ import picocli.CommandLine.Parameters;
       "The first load needs --key and creates the table from the header. Columns match by name."
     })
 final class LoadCommand extends TableCommand {
-  private static final int SAMPLED_KEY_COUNT = 200;
-
-  /** Longer keys are not numbers, times or UUIDs. */
-  private static final int MAX_SAMPLED_KEY_LENGTH = 100;
-
   @Parameters(
       index = "1..*",
       arity = "1..*",
@@ -76,19 +65,8 @@ final class LoadCommand extends TableCommand {
           "Each node reads PATH on its own machine. {node} in PATH stands for the node's id.")
   boolean isOnNodes;
 
-  @Option(
-      names = "--if-newer",
-      paramLabel = "COLUMN",
-      description = "Replace a stored row only if this ISO 8601 time, number or LSN is greater.")
-  @Nullable String ifNewerColumn;
-
-  @Option(
-      names = "--on-duplicate",
-      paramLabel = "error|first|last|newest",
-      description =
-          "Which of several input rows with one key to keep. Default: newest with --if-newer, otherwise error.")
-  @Nullable OnDuplicate onDuplicate;
-
+  @Mixin FeedOptions feed;
+  @Mixin RejectOptions rejects;
   @Mixin CsvInputOptions csv;
 
   @Override
@@ -110,15 +88,8 @@ final class LoadCommand extends TableCommand {
       terminal.printNotice(
           "the load has committed, but a node did not confirm its count of skipped rows; the count may omit rows that clients wrote during the load");
     }
-    var json =
-        new LoadJson(
-            table,
-            result.rowCount(),
-            result.duplicateRowCount(),
-            result.skippedRowCount(),
-            result.table().getVersion(),
-            (System.nanoTime() - startNanos) / 1e9);
-    terminal.printResult(json, formatResult(json));
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    terminal.printResult(LoadView.toJson(result, seconds), LoadView.formatResult(result, seconds));
     return ExitCodes.SUCCESS;
   }
 
@@ -131,17 +102,28 @@ final class LoadCommand extends TableCommand {
   }
 
   private LoadResult loadFiles(FdRepairClient client) {
-    var request =
-        new LoadRequest(
-            table,
-            CsvRecords.parseColumnNames(keyColumns),
-            CsvRecords.parseColumnNames(partitionColumns),
-            Objects.requireNonNullElse(
-                onDuplicate, ifNewerColumn == null ? OnDuplicate.ERROR : OnDuplicate.NEWEST),
-            Optional.ofNullable(ifNewerColumn));
+    LoadRequest request =
+        feed.applyOptions(
+            LoadRequest.of(
+                table,
+                CsvRecords.parseColumnNames(keyColumns),
+                CsvRecords.parseColumnNames(partitionColumns)));
     Optional<Table> existingTable = findTable(client);
+    String loadId = request.settings().getLoadId();
+    // The first attempt's job may have moved the files.
+    Optional<LoadResult> repeated =
+        existingTable
+            .filter(_ -> !loadId.isEmpty())
+            .flatMap(existing ->
+                LoadResult.findRepeated(
+                    existing.getDescriptor(),
+                    client.getAdminClient().getLoadHistory(table, loadId)));
+    if (repeated.isPresent()) {
+      return repeated.get();
+    }
     CsvOptions options =
         csv.toCsvOptions()
+            .withOption(CsvOptions.UNION_COLUMNS, true)
             .withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(existingTable))
             .withTableColumns(
                 existingTable
@@ -154,21 +136,24 @@ final class LoadCommand extends TableCommand {
                 existingTable
                     .map(existing -> ExpectedTable.of(existing.getDescriptor()))
                     .orElse(ExpectedTable.ANY));
-    Map<String, List<String>> storedKeys = sampleKeys(existingTable);
+
     Consumer<ReadReport> reportListener = createReportListener();
     if (isOnNodes) {
       NodeSource source =
           NodeFilesProvider.createSource(
               NodeListings.fetchAssignments(client, paths, options, terminal::printNotice),
               options,
-              storedKeys,
               reportListener);
-      return loader.loadRows(request, source, createProgressListener(terminal));
+      return rejects
+          .applyOptions(loader, paths, terminal)
+          .loadRows(request, source, createProgressListener(terminal));
     }
     InputFiles files = CsvInputOptions.openFiles(paths, options, terminal);
-    new TypedColumns(files).checkKeyFormats(storedKeys);
-    return loader.loadRows(
-        request, new ReportingRows(files, reportListener), createProgressListener(terminal));
+
+    return rejects
+        .applyOptions(loader, Lists.transform(files.getFiles(), TableFile::getPath), terminal)
+        .loadRows(
+            request, new ReportingRows(files, reportListener), createProgressListener(terminal));
   }
 
   /** Each attempt of the load repeats the notices. */
@@ -196,45 +181,4 @@ final class LoadCommand extends TableCommand {
         .orElseGet(() -> CsvRecords.parseColumnNames(keyColumns))
         .contains(CsvOptions.ROW_INDEX_COLUMN);
   }
-
-  /** Returns some stored values of each key column. */
-  private static Map<String, List<String>> sampleKeys(Optional<Table> existingTable) {
-    Map<String, List<String>> valuesByColumn = new TreeMap<>();
-    existingTable.ifPresent(existing -> {
-      Schema schema = existing.getSchema();
-      List<String> columns = schema.keyColumns().stream().map(schema::getColumnName).toList();
-      for (Row row :
-          existing.scan(Scan.ALL.withColumns(columns).withLimit(SAMPLED_KEY_COUNT)).toList()) {
-        for (String column : columns) {
-          String value = Objects.requireNonNull(row.getText(column));
-          if (value.length() <= MAX_SAMPLED_KEY_LENGTH) {
-            valuesByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
-          }
-        }
-      }
-    });
-    return valuesByColumn;
-  }
-
-  private static String formatResult(LoadJson load) {
-    String duplicates =
-        load.duplicates() == 0
-            ? ""
-            : " and dropped " + TerminalText.formatCount(load.duplicates(), "duplicate");
-    String skipped =
-        load.skipped() == 0
-            ? ""
-            : " Skipped %s not newer than the stored."
-                .formatted(TerminalText.formatCount(load.skipped(), "row"));
-    return "Loaded %s into %s%s in %s.%s"
-        .formatted(
-            TerminalText.formatCount(load.rows() - load.duplicates() - load.skipped(), "row"),
-            TerminalText.escapeControls(load.table()),
-            duplicates,
-            TerminalText.formatSeconds(load.seconds()),
-            skipped);
-  }
-
-  record LoadJson(
-      String table, long rows, long duplicates, long skipped, long version, double seconds) {}
 }

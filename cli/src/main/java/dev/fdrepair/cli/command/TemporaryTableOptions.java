@@ -60,6 +60,12 @@ final class TemporaryTableOptions {
       description = "The file of a table that a rule names after `from`. May be repeated.")
   Map<String, Path> referencePaths = new LinkedHashMap<>();
 
+  @Option(
+      names = "--store-placeholders",
+      order = 54,
+      description = "Read a change feed's placeholder for an unchanged value as text.")
+  boolean storesPlaceholders;
+
   @Mixin CsvInputOptions csv;
 
   KeyedInput openInput(Path path, Terminal terminal) {
@@ -87,7 +93,9 @@ final class TemporaryTableOptions {
           client
               .getLoader()
               .loadRows(
-                  table.loadRequest(),
+                  storesPlaceholders
+                      ? table.loadRequest().withStoredPlaceholders()
+                      : table.loadRequest(),
                   new ReportingRows(
                       table.rows(),
                       report -> report.getNoticesList().forEach(terminal::printNotice)),

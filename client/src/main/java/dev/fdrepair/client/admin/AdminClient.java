@@ -18,6 +18,9 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
+import dev.fdrepair.client.load.proto.LoadHistory;
+import dev.fdrepair.client.load.proto.LoadHistoryRequest;
+import dev.fdrepair.client.load.proto.LoadPolicyRequest;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.UnicodeText;
@@ -171,6 +174,31 @@ public final class AdminClient {
     return LoadOperation.begin(calls, AdminMethods.BEGIN_FIRST_LOAD, request);
   }
 
+  /** Returns the table's latest loads, and whether it allows near duplicates. */
+  public LoadHistory getLoadHistory(String table) {
+    return calls.callLeader(AdminMethods.GET_LOAD_HISTORY, createHistoryRequest(table).build());
+  }
+
+  /**
+   * Like {@link #getLoadHistory(String)}, with only the load of {@code loadId}, if there is one.
+   */
+  public LoadHistory getLoadHistory(String table, String loadId) {
+    return calls.callLeader(
+        AdminMethods.GET_LOAD_HISTORY, createHistoryRequest(table).setLoadId(loadId).build());
+  }
+
+  /** Sets whether loads may insert near duplicates of stored rows. By default they may not. */
+  public void setNearDuplicatesAllowed(String table, boolean isAllowed) {
+    var request =
+        LoadPolicyRequest.newBuilder()
+            .setRequestId(calls.createRequestId())
+            .setTable(table)
+            .setTableId(calls.fetchTableId(table))
+            .setAllowsNearDuplicates(isAllowed);
+    calls.changeStateOnce(
+        AdminMethods.SET_LOAD_POLICY, position -> request.setKnownPosition(position).build());
+  }
+
   /**
    * Validates {@code text} and, unless it is the current text, stores it as a new rules version. A
    * change of any statement turns the schedule off.
@@ -233,6 +261,12 @@ public final class AdminClient {
     return BeginLoadRequest.newBuilder()
         .setRequestId(calls.createRequestId())
         .setTable(AdminCalls.checkTableName(table));
+  }
+
+  private LoadHistoryRequest.Builder createHistoryRequest(String table) {
+    return LoadHistoryRequest.newBuilder()
+        .setTable(AdminCalls.checkTableName(table))
+        .setTableId(calls.expectedTable().tableId());
   }
 
   private GetRulesRequest.Builder createRulesRequest(String table) {

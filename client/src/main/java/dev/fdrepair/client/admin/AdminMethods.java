@@ -28,6 +28,10 @@ import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.client.load.proto.CommitLoadRequest;
+import dev.fdrepair.client.load.proto.LoadHistory;
+import dev.fdrepair.client.load.proto.LoadHistoryRequest;
+import dev.fdrepair.client.load.proto.LoadPolicyRequest;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 
@@ -80,8 +84,13 @@ public final class AdminMethods {
   public static final Method<LoadHandle, Empty> RENEW_LOAD =
       Method.of("admin.renewLoad", Role.WRITER, LoadHandle.parser(), Empty.parser());
 
-  public static final Method<LoadHandle, Empty> COMMIT_LOAD =
-      Method.of("admin.commitLoad", Role.WRITER, LoadHandle.parser(), Empty.parser());
+  public static final Method<CommitLoadRequest, Empty> COMMIT_LOAD =
+      Method.of("admin.commitLoad", Role.WRITER, CommitLoadRequest.parser(), Empty.parser());
+  public static final Method<LoadHistoryRequest, LoadHistory> GET_LOAD_HISTORY =
+      Method.of(
+          "admin.getLoadHistory", Role.READER, LoadHistoryRequest.parser(), LoadHistory.parser());
+  public static final Method<LoadPolicyRequest, Empty> SET_LOAD_POLICY =
+      Method.of("admin.setLoadPolicy", Role.ADMIN, LoadPolicyRequest.parser(), Empty.parser());
 
   public static final Method<AbortLoadRequest, Empty> ABORT_LOAD =
       Method.of("admin.abortLoad", Role.WRITER, AbortLoadRequest.parser(), Empty.parser());

@@ -7,6 +7,8 @@ import dev.fdrepair.client.admin.proto.LoadHandle;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.proto.CommitLoadRequest;
+import dev.fdrepair.client.load.proto.LoadRecord;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
@@ -76,8 +78,20 @@ public final class LoadOperation implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public TableDescriptor commit() {
+    return commit(LoadRecord.getDefaultInstance());
+  }
+
+  /** Like {@link #commit()}, with the {@code record} for the table's load history. */
+  @CanIgnoreReturnValue
+  public TableDescriptor commit(LoadRecord record) {
     isOpen = false;
-    calls.changeState(AdminMethods.COMMIT_LOAD, handle);
+    calls.changeState(
+        AdminMethods.COMMIT_LOAD,
+        CommitLoadRequest.newBuilder()
+            .setOperationId(id.getId())
+            .setLoadToken(handle.getLoadToken())
+            .setRecord(record)
+            .build());
     return calls.awaitCommit(id);
   }
 

@@ -11,8 +11,11 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadCounts;
+import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadPlan;
-import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Transport;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -27,28 +31,57 @@ import java.util.function.LongConsumer;
  * Their {@code progressListener} receives the number of rows read so far, on any thread.
  */
 public final class BulkLoader {
+  /** The rejected rows are kept on the heap, and a node returns its own in one message. */
+  public static final int MAX_REJECT_COUNT = 100_000;
+
   private final ControllerClient controller;
   private final AdminClient admin;
   private final NodeCalls calls;
   private final ExpectedTable expectedTable;
+
+  private final int maxRejectCount;
+  private final Consumer<List<RejectedRow>> rejectListener;
 
   public BulkLoader(Environment environment, Transport transport, ControllerClient controller) {
     this.controller = controller;
     this.admin = new AdminClient(environment, transport, controller);
     this.calls = new NodeCalls(environment.scheduler(), transport);
     this.expectedTable = ExpectedTable.ANY;
+    this.maxRejectCount = 0;
+    this.rejectListener = _ -> {};
   }
 
-  private BulkLoader(BulkLoader loader, ExpectedTable expectedTable) {
+  private BulkLoader(
+      BulkLoader loader,
+      ExpectedTable expectedTable,
+      int maxRejectCount,
+      Consumer<List<RejectedRow>> rejectListener) {
     this.controller = loader.controller;
     this.admin = loader.admin;
     this.calls = loader.calls;
     this.expectedTable = expectedTable;
+    this.maxRejectCount = maxRejectCount;
+    this.rejectListener = rejectListener;
   }
 
   /** Returns a loader that loads only into {@code table}. */
   public BulkLoader withExpectedTable(ExpectedTable table) {
-    return new BulkLoader(this, table);
+    return new BulkLoader(this, table, maxRejectCount, rejectListener);
+  }
+
+  /**
+   * Returns a loader that omits up to {@code maxCount} bad rows, instead of throwing a {@link
+   * BadRowsException}. {@code listener} receives them in input order, once before the commit, and
+   * can throw to abort the load.
+   */
+  public BulkLoader withRejects(int maxCount, Consumer<List<RejectedRow>> listener) {
+    if (maxCount < 0 || maxCount > MAX_REJECT_COUNT) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected a --max-rejects from 0 to %d, but got %d"
+              .formatted(MAX_REJECT_COUNT, maxCount));
+    }
+    return new BulkLoader(this, expectedTable, maxCount, listener);
   }
 
   /** Loads rows that this process reads. */
@@ -73,59 +106,108 @@ public final class BulkLoader {
             ? expectedTable.tableId()
             : admin.findTable(request.table()).map(TableDescriptor::getTableId).orElse(0L);
     boolean tableExists = tableId != 0;
-    SourceDescription header = input.describeHeader();
+    InputLayout layout = input.describeInput();
     try (LoadOperation operation =
         tableExists
             ? admin
                 .withExpectedTable(new ExpectedTable(tableId, expectedTable.version()))
                 .beginLoad(request.table())
             : admin.beginFirstLoad(
-                request.table(), request.createSchema(header.getColumnNamesList()))) {
+                request.table(), request.createSchema(layout.getColumnNames()))) {
       TableDescriptor table = operation.getTable();
-      LoadPlan.Builder plan = request.createPlan(Schemas.fromTable(table), header);
-      plan.setChecksKeys(tableExists)
-          .getIdBuilder()
-          .setTableId(table.getTableId())
-          .setOperationId(operation.getOperationId())
-          .setLoadToken(operation.getLoadToken());
-      var stager = new ShardStager(calls, controller, input, progressListener);
-      Collection<FinishShardResponse> shards = stager.stageAllShards(plan.build());
-      List<String> notices =
-          tableExists
-              ? new KeySpellingCheck(
-                      calls,
-                      controller,
-                      plan.getId(),
-                      Schemas.fromTable(table),
-                      header.getLocation(),
-                      key -> stager.locateKey(plan.build(), key))
-                  .checkKeys(shards)
-              : List.of();
-      long rowCount = shards.stream().mapToLong(FinishShardResponse::getRowCount).sum();
-      long keyCount = shards.stream().mapToLong(FinishShardResponse::getStagedRowCount).sum();
-      boolean canSkipRows = tableExists && plan.hasIfNewerColumn();
-      if (canSkipRows) {
-        var _ =
-            calls
-                .scheduler()
-                .await(controller.pinVersion(request.table(), ControllerClient.DEFAULT_TIMEOUT));
-      }
-      TableDescriptor committedTable = operation.commit();
-      ShardStager.SkippedRows skipped =
-          canSkipRows
-              ? stager.recountSkippedRows(table.getVersion())
-              : new ShardStager.SkippedRows(0, true);
-      if (tableExists) {
-        awaitCompaction(committedTable);
-      }
-      return new LoadResult(
-          committedTable,
-          rowCount,
-          rowCount - keyCount,
-          skipped.count(),
-          skipped.isExact(),
-          notices);
+      // The lock keeps the history as it is until the commit.
+      LoadHistory history =
+          table.getVersion() == 0
+              ? LoadHistory.getDefaultInstance()
+              : admin.getLoadHistory(request.table(), request.settings().getLoadId());
+      return LoadResult.findRepeated(table, history)
+          .orElseGet(() ->
+              runLoad(
+                  operation,
+                  createPlan(request, layout, operation, history),
+                  history.getLastNumber() + 1,
+                  new ShardStager(calls, controller, input, layout, progressListener)));
     }
+  }
+
+  private LoadResult runLoad(
+      LoadOperation operation, LoadPlan plan, int number, ShardStager stager) {
+    TableDescriptor table = operation.getTable();
+    InputLayout layout = stager.getLayout();
+    Collection<FinishShardResponse> shards = stager.stageAllShards(plan);
+    List<String> notices =
+        new NearDuplicateCheck(calls, controller, plan, shards)
+            .checkInserts(stager.getInput(), layout);
+    List<ColumnChange> changes = ColumnChange.sumChanges(shards, plan, layout);
+    ColumnChange.checkShares(changes, plan);
+    List<RejectedRow> rejectedRows = stager.listRejectedRows();
+    rejectListener.accept(rejectedRows);
+    LoadCounts counts =
+        sumCounts(
+            shards.stream().map(FinishShardResponse::getCounts).toList(), rejectedRows.size());
+    if (plan.getSettings().getDryRun()) {
+      operation.abort("the load was a dry run");
+      return new LoadResult(table, 0, false, counts, true, changes, notices);
+    }
+    boolean needsRecount = table.getVersion() > 0 && plan.hasIfNewerColumn();
+    if (needsRecount) {
+      var _ =
+          calls
+              .scheduler()
+              .await(controller.pinVersion(table.getName(), ControllerClient.DEFAULT_TIMEOUT));
+    }
+    TableDescriptor committedTable =
+        operation.commit(
+            LoadRecord.newBuilder()
+                .setLoadId(plan.getSettings().getLoadId())
+                .setCounts(counts)
+                .addAllFiles(layout.getFileNames())
+                .setFileCount(layout.getFileNames().size())
+                .build());
+    boolean isExact = true;
+    if (needsRecount) {
+      ShardStager.Recount recount = stager.recountEffect(table.getVersion());
+      counts = sumCounts(recount.shardCounts(), rejectedRows.size());
+      isExact = recount.isExact();
+    }
+    if (table.getVersion() > 0) {
+      awaitCompaction(committedTable);
+    }
+    return new LoadResult(committedTable, number, false, counts, isExact, changes, notices);
+  }
+
+  private LoadPlan createPlan(
+      LoadRequest request, InputLayout layout, LoadOperation operation, LoadHistory history) {
+    TableDescriptor table = operation.getTable();
+    LoadPlan.Builder plan =
+        new LoadPlanner(request)
+            .createPlan(Schemas.fromTable(table), layout)
+            .setMaxBadRowCount(maxRejectCount);
+    if (table.getVersion() > 0
+        && !history.getAllowsNearDuplicates()
+        && !request.settings().getAllowsNearDuplicates()) {
+      plan.setSampleSize(NearDuplicateCheck.getSampleSizePerShard(getShardMap().getShardCount()));
+    }
+    plan.getIdBuilder()
+        .setTableId(table.getTableId())
+        .setOperationId(operation.getOperationId())
+        .setLoadToken(operation.getLoadToken());
+    return plan.build();
+  }
+
+  private static LoadCounts sumCounts(List<LoadCounts> shards, long rejectedCount) {
+    LoadCounts.Builder sum =
+        LoadCounts.newBuilder().setRows(rejectedCount).setRejected(rejectedCount);
+    for (LoadCounts shard : shards) {
+      sum.setRows(sum.getRows() + shard.getRows())
+          .setInserted(sum.getInserted() + shard.getInserted())
+          .setUpdated(sum.getUpdated() + shard.getUpdated())
+          .setDeleted(sum.getDeleted() + shard.getDeleted())
+          .setSkipped(sum.getSkipped() + shard.getSkipped())
+          .setDuplicates(sum.getDuplicates() + shard.getDuplicates())
+          .setEditsOverwritten(sum.getEditsOverwritten() + shard.getEditsOverwritten());
+    }
+    return sum.build();
   }
 
   /**

@@ -2,20 +2,16 @@ package dev.fdrepair.client.load;
 
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
-import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.core.memory.MemoryAccount;
+import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /** Rows that the client reads and sends. */
 record ClientInput(NodeCalls calls, int shardCount, RowSource source) implements LoadInput {
   @Override
-  public SourceDescription describeHeader() {
-    return SourceDescription.newBuilder()
-        .addAllColumnNames(source.getColumnNames())
-        .setLocation(source.describeHeader())
-        .build();
+  public InputLayout describeInput() {
+    return new InputLayout(List.of(InputLayout.describeSource(source).build()));
   }
 
   @Override
@@ -25,12 +21,14 @@ record ClientInput(NodeCalls calls, int shardCount, RowSource source) implements
   }
 
   @Override
-  public IntFunction<FinishShardRequest.Builder> sendRows(
+  public SentRows sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
+    var sender = new PartSender(calls, plan, shardCount, nodeByShard);
     long[] rowCounts =
-        new PartSender(calls, plan, shardCount, nodeByShard)
-            .sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
+        sender.sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
     var _ = source.finishReading();
-    return shard -> FinishShardRequest.newBuilder().setExpectedRowCount(rowCounts[shard]);
+    return new SentRows(
+        shard -> FinishShardRequest.newBuilder().setExpectedRowCount(rowCounts[shard]),
+        sender.listBadRows());
   }
 }

@@ -6,6 +6,7 @@ import dev.fdrepair.core.FdRepairException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Resolves the column names in a header or an option: exactly, or else ignoring letter case, or
@@ -44,6 +45,25 @@ public final class ColumnNames {
     return List.copyOf(columns);
   }
 
+  /** Like {@link #resolveColumns}, for one name. */
+  public static int resolveColumn(List<String> columnNames, String name, String origin) {
+    return resolveColumns(columnNames, List.of(name), origin).getFirst();
+  }
+
+  /**
+   * Returns {@code columnNames}, followed by those of {@code otherNames} that match none of them.
+   */
+  public static List<String> appendMissingNames(List<String> columnNames, List<String> otherNames) {
+    if (columnNames.equals(otherNames)) {
+      return columnNames;
+    }
+    var matcher = new ColumnMatcher(columnNames);
+    return Stream.concat(
+            columnNames.stream(),
+            otherNames.stream().filter(name -> matcher.findMatches(name).isEmpty()))
+        .toList();
+  }
+
   /** Like {@link #resolveColumns}, but {@code names} must name all of {@code columnNames}. */
   public static List<Integer> resolvePermutation(
       List<String> columnNames, List<String> names, String origin) {
@@ -52,7 +72,7 @@ public final class ColumnNames {
       if (!columns.contains(column)) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            "%s: the first file's column \"%s\" is missing; load files with different columns separately"
+            "%s: the first file's column \"%s\" is missing"
                 .formatted(origin, columnNames.get(column)));
       }
     }

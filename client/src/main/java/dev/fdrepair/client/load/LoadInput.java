@@ -1,8 +1,9 @@
 package dev.fdrepair.client.load;
 
+import dev.fdrepair.client.load.proto.BadRow;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
-import dev.fdrepair.client.load.proto.SourceDescription;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -11,16 +12,23 @@ import java.util.function.LongConsumer;
  * The difference between rows that the client reads and rows that the nodes read. Methods block.
  */
 sealed interface LoadInput permits ClientInput, NodeInput {
-  SourceDescription describeHeader();
+  /**
+   * The result of {@link #sendRows}.
+   *
+   * @param requestFactory returns for a shard a request whose {@code rows} field is set
+   * @param badRows see {@link PartSender#listBadRows}
+   */
+  record SentRows(IntFunction<FinishShardRequest.Builder> requestFactory, List<BadRow> badRows) {}
+
+  InputLayout describeInput();
 
   String describeRow(long sourceTag);
 
   /**
-   * Sends the rows of the shards in {@code nodeByShard}, and returns a function from a shard to a
-   * request whose {@code rows} field is set.
+   * Sends the rows of the shards in {@code nodeByShard}.
    *
    * @param progressListener receives the number of rows read since its last call
    */
-  IntFunction<FinishShardRequest.Builder> sendRows(
+  SentRows sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener);
 }

@@ -6,8 +6,8 @@ import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
-import dev.fdrepair.client.load.proto.KeyCheckRequest;
-import dev.fdrepair.client.load.proto.KeyCheckResponse;
+import dev.fdrepair.client.load.proto.NearDuplicateRequest;
+import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
 import dev.fdrepair.client.load.proto.RecountRequest;
@@ -42,12 +42,12 @@ public final class LoadMethods {
           Role.WRITER,
           FinishShardRequest.parser(),
           FinishShardResponse.parser());
-  public static final Method<KeyCheckRequest, KeyCheckResponse> CHECK_KEYS =
+  public static final Method<NearDuplicateRequest, NearDuplicateResponse> FIND_NEAR_DUPLICATES =
       Method.of(
-          "load.check_keys", Role.WRITER, KeyCheckRequest.parser(), KeyCheckResponse.parser());
-  public static final Method<KeyCheckRequest, KeyCheckResponse> READ_KEY_INDEX =
-      Method.of(
-              "load.read_key_index", Role.NODE, KeyCheckRequest.parser(), KeyCheckResponse.parser())
+              "load.find_near_duplicates",
+              Role.WRITER,
+              NearDuplicateRequest.parser(),
+              NearDuplicateResponse.parser())
           .withTrafficClass(TrafficClass.BULK);
   public static final Method<RecountRequest, RecountResponse> RECOUNT =
       Method.of("load.recount", Role.WRITER, RecountRequest.parser(), RecountResponse.parser());

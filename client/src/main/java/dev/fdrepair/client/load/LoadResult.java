@@ -1,33 +1,53 @@
 package dev.fdrepair.client.load;
 
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.proto.LoadCounts;
+import dev.fdrepair.client.load.proto.LoadHistory;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * A committed load.
+ * The result of a load that has committed, or of a dry run.
  *
  * @param table the table with its new version
- * @param rowCount the number of rows in the source
- * @param duplicateRowCount the rows that lost to another row of the source with the same key
- * @param skippedRowCount the other rows that were not newer than their stored row at the commit
- * @param isSkippedRowCountExact false if a failure after the commit left some shard with its count
+ * @param number the load's number in the table's history; 0 for a dry run
+ * @param isRepeated whether this is the result of an earlier load with the request's load id
+ * @param counts as of the commit for a load with an if-newer column, and otherwise of the staging
+ * @param isSkippedRowCountExact false if a failure after the commit left some shard with its counts
  *     from before the commit
- * @param notices describes the inserted keys that are another spelling of a stored key
+ * @param columnChanges for a dry run or a maximum change share, the columns in which a file changes
+ *     a stored cell
+ * @param notices describes the few inserted rows that are near duplicates of stored rows
  */
 public record LoadResult(
     TableDescriptor table,
-    long rowCount,
-    long duplicateRowCount,
-    long skippedRowCount,
+    int number,
+    boolean isRepeated,
+    LoadCounts counts,
     boolean isSkippedRowCountExact,
+    List<ColumnChange> columnChanges,
     List<String> notices) {
-  /** Creates a result without notices. */
-  public LoadResult(
-      TableDescriptor table,
-      long rowCount,
-      long duplicateRowCount,
-      long skippedRowCount,
-      boolean isSkippedRowCountExact) {
-    this(table, rowCount, duplicateRowCount, skippedRowCount, isSkippedRowCountExact, List.of());
+  /** Returns the result of the load of {@code history}, which is that of one load id. */
+  public static Optional<LoadResult> findRepeated(TableDescriptor table, LoadHistory history) {
+    return history.getLoadsList().stream()
+        .findFirst()
+        .map(load ->
+            new LoadResult(
+                table, load.getNumber(), true, load.getCounts(), true, List.of(), List.of()));
+  }
+
+  /** Returns the number of rows in the source. */
+  public long rowCount() {
+    return counts.getRows();
+  }
+
+  /** Returns the number of rows that lost to another row of the source with the same key. */
+  public long duplicateRowCount() {
+    return counts.getDuplicates();
+  }
+
+  /** Returns the number of the other rows that left the table as it was. */
+  public long skippedRowCount() {
+    return counts.getSkipped();
   }
 }

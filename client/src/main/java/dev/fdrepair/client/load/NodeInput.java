@@ -1,6 +1,7 @@
 package dev.fdrepair.client.load;
 
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.load.proto.BadRow;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
@@ -8,35 +9,51 @@ import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.client.load.proto.SourcePart;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** Rows that the nodes read. The client only starts and polls that work. */
 record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implements LoadInput {
   @Override
-  public SourceDescription describeHeader() {
-    return describePart(0, DescribeSourceRequest.newBuilder());
+  public InputLayout describeInput() {
+    return new InputLayout(
+        calls.awaitAll(
+            IntStream.range(0, source.isPerShard() ? 1 : shardMap.getNodeCount())
+                .mapToObj(part -> describePart(part, DescribeSourceRequest.newBuilder()))
+                .toList()));
   }
 
   @Override
   public String describeRow(long sourceTag) {
-    return describePart(
-            SourceTag.unpackTag(sourceTag).part(),
-            DescribeSourceRequest.newBuilder().setSourceTag(sourceTag))
+    var request = DescribeSourceRequest.newBuilder().setSourceTag(sourceTag);
+    return calls
+        .scheduler()
+        .await(describePart(SourceTag.unpackTag(sourceTag).part(), request))
         .getLocation();
   }
 
   @Override
-  public IntFunction<FinishShardRequest.Builder> sendRows(
+  public SentRows sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
     if (source.isPerShard()) {
-      return shard -> FinishShardRequest.newBuilder().setSource(createPart(shard));
+      if (!plan.getSourceCellsList()
+              .equals(IntStream.range(0, plan.getColumnsCount()).boxed().toList())
+          || RowBlock.hasActionCell(plan)
+          || plan.getSettings().getUnchangedValuesCount() > 0) {
+        throw new FdRepairException(
+            ErrorCode.UNSUPPORTED,
+            "a source that each shard generates cannot have ignored columns, deletions or unchanged values");
+      }
+      return new SentRows(
+          shard -> FinishShardRequest.newBuilder().setSource(createPart(shard)), List.of());
     }
     var request = SendPartRequest.newBuilder().setPlan(plan).putAllNodeByShard(nodeByShard);
     List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();
@@ -44,13 +61,21 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
       parts.add(sendPart(nodeId, request.setSource(createPart(nodeId)).build(), progressListener));
     }
     List<SendPartResponse> responses = calls.awaitAll(parts);
+    List<BadRow> badRows = new ArrayList<>();
     for (int part = 0; part < responses.size(); part++) {
       source.reportListener().accept(responses.get(part).getReport(), part);
+      for (BadRow row : responses.get(part).getBadRowsList()) {
+        badRows.add(row.toBuilder().setLocation("node " + part + ": " + row.getLocation()).build());
+      }
     }
-    return shard ->
-        FinishShardRequest.newBuilder()
-            .setExpectedRowCount(
-                responses.stream().mapToLong(response -> response.getShardRowCounts(shard)).sum());
+    return new SentRows(
+        shard ->
+            FinishShardRequest.newBuilder()
+                .setExpectedRowCount(
+                    responses.stream()
+                        .mapToLong(response -> response.getShardRowCounts(shard))
+                        .sum()),
+        badRows);
   }
 
   private CompletableFuture<SendPartResponse> sendPart(
@@ -65,15 +90,13 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
         });
   }
 
-  private SourceDescription describePart(int part, DescribeSourceRequest.Builder request) {
-    return calls
-        .scheduler()
-        .await(
-            calls.callNode(
-                part % shardMap.getNodeCount(),
-                LoadMethods.DESCRIBE_SOURCE,
-                request.setSource(createPart(part)).build(),
-                NodeCalls.NODE_RETRY_TIMEOUT));
+  private CompletableFuture<SourceDescription> describePart(
+      int part, DescribeSourceRequest.Builder request) {
+    return calls.callNode(
+        part % shardMap.getNodeCount(),
+        LoadMethods.DESCRIBE_SOURCE,
+        request.setSource(createPart(part)).build(),
+        NodeCalls.NODE_RETRY_TIMEOUT);
   }
 
   private SourcePart createPart(int part) {

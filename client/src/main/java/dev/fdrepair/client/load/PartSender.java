@@ -3,11 +3,12 @@ package dev.fdrepair.client.load;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
-import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.BadRow;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +38,8 @@ public final class PartSender {
   private static final int PROGRESS_ROW_COUNT = 4096;
 
   private final NodeCalls calls;
-  private final AttemptId attemptId;
+  private final LoadPlan plan;
+  private final BadRowCollector badRows;
   private final RowPartitioner partitioner;
   private final Map<Integer, Integer> nodeByShard;
   private final int blockBytes;
@@ -49,7 +51,8 @@ public final class PartSender {
   public PartSender(
       NodeCalls calls, LoadPlan plan, int shardCount, Map<Integer, Integer> nodeByShard) {
     this.calls = calls;
-    this.attemptId = plan.getId();
+    this.plan = plan;
+    this.badRows = new BadRowCollector(plan.getMaxBadRowCount());
     this.partitioner = new RowPartitioner(plan, shardCount);
     this.nodeByShard = new ConcurrentHashMap<>(nodeByShard);
     this.blockBytes = Math.min(MAX_BLOCK_BYTES, BUFFER_BYTES / shardCount);
@@ -57,7 +60,8 @@ public final class PartSender {
 
   /**
    * Blocks until every row is acknowledged, and returns the number of rows of each shard. A failure
-   * stops only the later splits, so the error names the first bad row of the source.
+   * stops only the later splits, so it is the first one of the source. The caller then checks
+   * {@link #listBadRows}: after too many of them, no further row is sent.
    *
    * @param memory limits the number of splits that are read at the same time
    * @param progressListener receives, on any thread, the number of rows read since its last call
@@ -82,10 +86,15 @@ public final class PartSender {
                 failuresBySplit.put(split, failure);
               }
             });
-    if (!failuresBySplit.isEmpty()) {
+    if (!failuresBySplit.isEmpty() && !badRows.isOverLimit()) {
       throw failuresBySplit.firstEntry().getValue();
     }
     return rowCounts;
+  }
+
+  /** Returns the first bad rows in order, which are all unless they exceed the plan's limit. */
+  public List<BadRow> listBadRows() {
+    return badRows.listRows();
   }
 
   /** Makes {@link #sendRows} throw soon. Any thread may call this. */
@@ -114,6 +123,7 @@ public final class PartSender {
     private final long[] rowCounts = new long[partitioner.getShardCount()];
     private final @Nullable RowBlock[] openBlocks = new RowBlock[partitioner.getShardCount()];
     private final Queue<SentBlock> sentBlocks = new ArrayDeque<>();
+    private final RowMapper mapper;
     private int unacknowledgedBytes;
     private int unreportedRowCount;
 
@@ -121,6 +131,7 @@ public final class PartSender {
       this.source = source;
       this.part = part;
       this.split = split;
+      this.mapper = new RowMapper(plan, source);
       this.progressListener = progressListener;
     }
 
@@ -137,10 +148,10 @@ public final class PartSender {
 
     void sendSplit() {
       reportProgress();
-      List<Integer> cellIndexes =
-          ColumnNames.resolvePermutation(
-              partitioner.getCellNames(), source.getColumnNames(), source.describeHeader());
-      source.readSplit(split, new ReorderingSink(cellIndexes, this));
+      source.readSplit(
+          split,
+          this,
+          (position, cause, cells) -> addBadRow(position, ErrorCode.INVALID_INPUT, cause, cells));
       sendOpenBlocks();
       awaitAcknowledgements(0);
       reportProgress();
@@ -148,9 +159,43 @@ public final class PartSender {
 
     @Override
     public void addRow(byte[] buffer, int[] offsets, int[] lengths, long position) {
-      int cellBytes =
-          partitioner.checkRow(
-              buffer, offsets, lengths, () -> source.describePosition(split, position));
+      int cellBytes;
+      try {
+        mapper.mapRow(buffer, offsets, lengths);
+        cellBytes = partitioner.checkRow(buffer, mapper.getOffsets(), mapper.getLengths());
+      } catch (FdRepairException failure) {
+        addBadRow(
+            position,
+            failure.getCode(),
+            String.valueOf(failure.getMessage()),
+            RowBuilder.copyCells(buffer, offsets, lengths));
+        return;
+      }
+      if (!badRows.isOverLimit()) {
+        appendRow(buffer, mapper.getOffsets(), mapper.getLengths(), position, cellBytes);
+      }
+      if (++unreportedRowCount == PROGRESS_ROW_COUNT) {
+        reportProgress();
+      }
+    }
+
+    private void addBadRow(
+        long position, ErrorCode code, String cause, List<@Nullable Value> cells) {
+      long sourceTag = SourceTag.packTag(part, split, position);
+      badRows.addRow(
+          BadRow.newBuilder()
+              .setSourceTag(sourceTag)
+              .setCode(code.name())
+              .setLocation(source.describePosition(split, position))
+              .setCause(cause),
+          cells);
+      if (badRows.isCompleteBefore(sourceTag)) {
+        throw new FdRepairException(code, "the input has too many bad rows");
+      }
+    }
+
+    private void appendRow(
+        byte[] buffer, int[] offsets, int[] lengths, long position, int cellBytes) {
       int shard = partitioner.getShard(buffer, offsets, lengths);
       long sourceTag = SourceTag.packTag(part, split, position);
       int maxSize = RowBlock.getMaxEncodedSize(lengths.length, cellBytes);
@@ -162,9 +207,6 @@ public final class PartSender {
       }
       block.addRow(buffer, offsets, lengths, sourceTag, maxSize);
       rowCounts[shard]++;
-      if (++unreportedRowCount == PROGRESS_ROW_COUNT) {
-        reportProgress();
-      }
     }
 
     /**
@@ -195,7 +237,7 @@ public final class PartSender {
       ByteString rows = block.toByteString();
       var request =
           AppendBlockRequest.newBuilder()
-              .setId(attemptId)
+              .setId(plan.getId())
               .setShard(shard)
               .setBlockId(block.getBlockId())
               .setRows(rows);
@@ -216,7 +258,9 @@ public final class PartSender {
     }
 
     private void reportProgress() {
-      if (isCancelled || failuresBySplit.lowerKey(split) != null) {
+      if (isCancelled
+          || failuresBySplit.lowerKey(split) != null
+          || badRows.isCompleteBefore(SourceTag.packTag(part, split, 0))) {
         throw new FdRepairException(ErrorCode.ABORTED, "the load was cancelled");
       }
       progressListener.accept(unreportedRowCount);

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.load;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** Passes rows on with their cells in another order. Not thread-safe. */
@@ -9,11 +10,15 @@ public final class ReorderingSink implements RowSink {
   private final int[] targetLengths;
   private final RowSink target;
 
-  /** {@code targetIndexes} is a permutation that has each cell's index in the target's rows. */
-  public ReorderingSink(List<Integer> targetIndexes, RowSink target) {
+  /**
+   * {@code targetIndexes} has each cell's index in the target's rows, whose other cells have {@link
+   * #KEPT_LENGTH}.
+   */
+  public ReorderingSink(List<Integer> targetIndexes, int targetCellCount, RowSink target) {
     this.targetIndexes = targetIndexes.stream().mapToInt(Integer::intValue).toArray();
-    this.targetOffsets = new int[targetIndexes.size()];
-    this.targetLengths = new int[targetIndexes.size()];
+    this.targetOffsets = new int[targetCellCount];
+    this.targetLengths = new int[targetCellCount];
+    Arrays.fill(targetLengths, KEPT_LENGTH);
     this.target = target;
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
@@ -26,6 +27,11 @@ public final class RowBlock {
     this.capacity = capacity;
   }
 
+  /** Whether the rows of {@code plan} end with a cell that is NULL unless the row is a deletion. */
+  public static boolean hasActionCell(LoadPlan plan) {
+    return plan.getSettings().getDeleteConditionsCount() > 0;
+  }
+
   /** Passes each row of {@code block} to {@code sink}, with its source tag as its position. */
   public static void decodeRows(byte[] block, int columnCount, RowSink sink) {
     CodedInputStream input = CodedInputStream.newInstance(block);
@@ -38,7 +44,7 @@ public final class RowBlock {
           int length = input.readRawVarint32() - 1;
           lengths[cell] = length;
           offsets[cell] = input.getTotalBytesRead();
-          if (length != RowSink.NULL_LENGTH) {
+          if (length > 0) {
             input.skipRawBytes(length);
           }
         }

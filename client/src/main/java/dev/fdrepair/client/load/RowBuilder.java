@@ -28,11 +28,16 @@ public final class RowBuilder {
     for (int cell = 0; cell < lengths.length; cell++) {
       int offset = offsets[cell];
       cells.add(
-          lengths[cell] == RowSink.NULL_LENGTH
+          lengths[cell] < 0
               ? null
               : Value.wrap(Arrays.copyOfRange(buffer, offset, offset + lengths[cell])));
     }
     return cells;
+  }
+
+  /** Copies the cells of the current row into a mutable list. */
+  public List<@Nullable Value> copyAddedCells() {
+    return copyCells(buffer, offsets, Arrays.copyOf(lengths, cellCount));
   }
 
   public void addCell(@Nullable Value value) {

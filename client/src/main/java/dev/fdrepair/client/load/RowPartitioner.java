@@ -1,6 +1,7 @@
 package dev.fdrepair.client.load;
 
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.routing.Partitioner;
@@ -15,7 +16,8 @@ import dev.fdrepair.rpc.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Validates the rows of a load and maps them to shards. Immutable. */
 public final class RowPartitioner {
@@ -26,6 +28,7 @@ public final class RowPartitioner {
   private final List<String> cellNames;
   private final int[] keyCells;
   private final int[] partitionCells;
+  private final int[] requiredCells;
   private final OptionalInt ifNewerCell;
 
   public RowPartitioner(LoadPlan plan, int shardCount) {
@@ -35,10 +38,19 @@ public final class RowPartitioner {
         plan.hasIfNewerColumn()
             ? OptionalInt.of(columns.indexOf(plan.getIfNewerColumn()))
             : OptionalInt.empty();
+    requiredCells = listRequiredCells(plan).toArray();
     partitioner = new Partitioner(schema, shardCount);
     cellNames = columns.stream().map(schema::getColumnName).toList();
     keyCells = schema.keyColumns().stream().mapToInt(columns::indexOf).toArray();
     partitionCells = schema.partitionColumns().stream().mapToInt(columns::indexOf).toArray();
+  }
+
+  /** Returns the indexes of the key cells and of the if-newer cell. */
+  static IntStream listRequiredCells(LoadPlan plan) {
+    return Stream.concat(
+            plan.getSchema().getKeyColumnsList().stream(),
+            plan.hasIfNewerColumn() ? Stream.of(plan.getIfNewerColumn()) : Stream.empty())
+        .mapToInt(plan.getColumnsList()::indexOf);
   }
 
   /** Returns the shard of a row whose key has no NULL. */
@@ -54,20 +66,21 @@ public final class RowPartitioner {
     return partitioner.getShardCount();
   }
 
-  /** Returns the names of the load's columns, in the order of a row's cells. */
-  List<String> getCellNames() {
-    return cellNames;
-  }
-
-  /**
-   * Returns the total length of the row's cells, or throws an error that begins with its location.
-   */
-  int checkRow(byte[] buffer, int[] offsets, int[] lengths, Supplier<String> location) {
+  /** Returns the total length of the row's cells, or throws the cause of a bad row. */
+  int checkRow(byte[] buffer, int[] offsets, int[] lengths) {
+    for (int cell : requiredCells) {
+      if (lengths[cell] == RowSink.KEPT_LENGTH) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "the %s column \"%s\" is missing"
+                .formatted(
+                    Ints.contains(keyCells, cell) ? "key" : "--if-newer", cellNames.get(cell)));
+      }
+    }
     for (int cell : keyCells) {
       if (lengths[cell] == RowSink.NULL_LENGTH) {
         throw new FdRepairException(
-            ErrorCode.INVALID_INPUT,
-            location.get() + ": the key column \"" + cellNames.get(cell) + "\" has no value");
+            ErrorCode.INVALID_INPUT, "the key column \"" + cellNames.get(cell) + "\" has no value");
       }
     }
     if (ifNewerCell.isPresent() && lengths[ifNewerCell.getAsInt()] != RowSink.NULL_LENGTH) {
@@ -77,9 +90,8 @@ public final class RowPartitioner {
       if (SequenceValue.tryParse(time).isEmpty()) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            "%s: expected %s in the --if-newer column \"%s\", but got %s%s"
+            "expected %s in the --if-newer column \"%s\", but got %s%s"
                 .formatted(
-                    location.get(),
                     SequenceValue.SUPPORTED_FORMATS,
                     cellNames.get(cell),
                     SequenceValue.quoteCell(time),
@@ -90,26 +102,25 @@ public final class RowPartitioner {
     }
     for (int cell = 0; cell < lengths.length; cell++) {
       if (lengths[cell] > 0 && !Utf8.isWellFormed(buffer, offsets[cell], lengths[cell])) {
-        throw UnicodeText.createUtf8Error(
-            location.get() + ": the cell \"" + cellNames.get(cell) + "\"");
+        throw UnicodeText.createUtf8Error("the cell \"" + cellNames.get(cell) + "\"");
       }
     }
-    return checkSize(lengths, location);
+    return checkSize(lengths);
   }
 
-  private int checkSize(int[] lengths, Supplier<String> location) {
+  private int checkSize(int[] lengths) {
     long rowBytes = 0;
     for (int length : lengths) {
       rowBytes += Math.max(length, 0);
     }
     if (rowBytes > RowLimits.MAX_CELL_BYTES) {
-      for (int cell = 0; cell < lengths.length; cell++) {
+      for (int cell = 0; cell < cellNames.size(); cell++) {
         RowLimits.checkLimit(
-            location.get() + ": the byte count of the cell \"" + cellNames.get(cell) + "\"",
+            "the byte count of the cell \"" + cellNames.get(cell) + "\"",
             lengths[cell],
             RowLimits.MAX_CELL_BYTES);
       }
-      RowLimits.checkLimit(location.get() + ": the byte count of the row", rowBytes, MAX_ROW_BYTES);
+      RowLimits.checkLimit("the byte count of the row", rowBytes, MAX_ROW_BYTES);
     }
     return (int) rowBytes;
   }

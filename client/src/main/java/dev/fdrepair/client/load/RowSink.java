@@ -6,6 +6,9 @@ public interface RowSink {
   /** The length that marks a NULL cell. */
   int NULL_LENGTH = -1;
 
+  /** The length that marks a cell which the row does not write, so that it keeps its value. */
+  int KEPT_LENGTH = -2;
+
   /**
    * Adds the row whose cell {@code i} is {@code lengths[i]} bytes of UTF-8 at {@code offsets[i]}.
    * The caller may reuse the arrays afterwards.

@@ -1,6 +1,7 @@
 package dev.fdrepair.client.load;
 
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.load.proto.SourceFile;
 import java.util.List;
 
 /**
@@ -15,6 +16,16 @@ public interface RowSource {
 
   /** Passes every row of {@code split} to {@code sink}, which blocks to apply backpressure. */
   void readSplit(int split, RowSink sink);
+
+  /** Like {@link #readSplit(int, RowSink)}, but continues after a row that is malformed. */
+  default void readSplit(int split, RowSink sink, BadRowListener badRows) {
+    readSplit(split, sink);
+  }
+
+  /** Returns the files that the splits belong to, in order. A source need not have any. */
+  default List<SourceFile> listFiles() {
+    return List.of();
+  }
 
   /**
    * Called after each attempt has read the splits, and before the commit. Throws if the rows must

@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.proto.AttemptId;
-import dev.fdrepair.client.load.proto.ComparedKey;
+import dev.fdrepair.client.load.proto.BadRow;
 import dev.fdrepair.client.load.proto.DuplicateKey;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadCounts;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,26 +40,39 @@ final class ShardStager {
   private final NodeCalls calls;
   private final ControllerClient controller;
   private final LoadInput input;
+  private final InputLayout layout;
   private final LongConsumer progressListener;
   private final AtomicLong readRowCount = new AtomicLong();
   private final Map<Integer, FinishShardResponse> stagedShards = new TreeMap<>();
   private final List<Staging> stagings = new ArrayList<>();
   private volatile @Nullable FdRepairException lastFailure;
 
-  private record Staging(int nodeId, AttemptId attemptId, int shard, long skippedRowCount) {}
+  private List<BadRow> badRows = List.of();
 
-  /** {@code isExact} is false if the count of some shard is that of its staging. */
-  record SkippedRows(long count, boolean isExact) {}
+  private record Staging(int nodeId, AttemptId attemptId, int shard, LoadCounts counts) {}
+
+  /** {@code isExact} is false if the counts of some shard are those of its staging. */
+  record Recount(List<LoadCounts> shardCounts, boolean isExact) {}
 
   ShardStager(
       NodeCalls calls,
       ControllerClient controller,
       LoadInput input,
+      InputLayout layout,
       LongConsumer progressListener) {
     this.calls = calls;
     this.controller = controller;
     this.input = input;
+    this.layout = layout;
     this.progressListener = progressListener;
+  }
+
+  LoadInput getInput() {
+    return input;
+  }
+
+  InputLayout getLayout() {
+    return layout;
   }
 
   /** Returns the final response of each shard. */
@@ -77,11 +90,16 @@ final class ShardStager {
         lastFailure);
   }
 
+  /** Returns the rows that the staged load omits. */
+  List<RejectedRow> listRejectedRows() {
+    return badRows.stream().map(layout::toRejectedRow).toList();
+  }
+
   /**
-   * Counts the skipped rows against the last state of {@code endedVersion}, which includes the
-   * writes between the staging and the commit. The load has committed, so this does not throw.
+   * Counts the load's effect on the last state of {@code endedVersion}, which includes the writes
+   * between the staging and the commit. The load has committed, so this does not throw.
    */
-  SkippedRows recountSkippedRows(long endedVersion) {
+  Recount recountEffect(long endedVersion) {
     List<CompletableFuture<RecountResponse>> responses = new ArrayList<>();
     for (Staging staged : stagings) {
       var request =
@@ -95,36 +113,19 @@ final class ShardStager {
               () ->
                   calls.callNode(
                       staged.nodeId, LoadMethods.RECOUNT, request, LoadMethods.COMPACTION_TIMEOUT),
-              RecountResponse::hasSkippedRowCount));
+              RecountResponse::hasCounts));
     }
-    long count = 0;
+    List<LoadCounts> counts = new ArrayList<>();
     boolean isExact = true;
     for (int index = 0; index < responses.size(); index++) {
       try {
-        count += calls.scheduler().await(responses.get(index)).getSkippedRowCount();
+        counts.add(calls.scheduler().await(responses.get(index)).getCounts());
       } catch (FdRepairException _) {
-        count += stagings.get(index).skippedRowCount;
+        counts.add(stagings.get(index).counts);
         isExact = false;
       }
     }
-    return new SkippedRows(count, isExact);
-  }
-
-  /**
-   * Returns the location of the input row with {@code key}. Staged rows have no source tags, so
-   * this reads the input again. The load must not commit afterwards.
-   */
-  String locateKey(LoadPlan plan, ComparedKey key) {
-    LoadPlan search =
-        plan.toBuilder()
-            .setLocatedKey(key)
-            .setId(plan.getId().toBuilder().setAttempt(MAX_ATTEMPTS + 1))
-            .build();
-    stagedShards.remove(key.getShard());
-    FinishShardResponse response = loadShards(search, openShards(search)).getFirst();
-    return response.hasDuplicate()
-        ? input.describeRow(response.getDuplicate().getFirstSourceTag())
-        : input.describeHeader().getLocation();
+    return new Recount(counts, isExact);
   }
 
   private void runAttempt(LoadPlan plan) {
@@ -141,21 +142,24 @@ final class ShardStager {
                 requireNonNull(nodeByShard.get(shard)),
                 plan.getId(),
                 shard,
-                responses.get(index).getSkippedRowCount()));
+                responses.get(index).getCounts()));
       }
     }
   }
 
   private List<FinishShardResponse> loadShards(LoadPlan plan, Map<Integer, Integer> nodeByShard) {
     readRowCount.set(0);
-    IntFunction<FinishShardRequest.Builder> requests =
-        input.sendRows(plan, nodeByShard, this::addProgress);
+    LoadInput.SentRows sent = input.sendRows(plan, nodeByShard, this::addProgress);
+    badRows = sent.badRows();
+    if (badRows.size() > plan.getMaxBadRowCount()) {
+      throw new BadRowsException(badRows, plan.getMaxBadRowCount(), layout);
+    }
     return calls.awaitAll(
         nodeByShard.keySet().stream()
             .map(shard ->
                 finishShard(
                     requireNonNull(nodeByShard.get(shard)),
-                    requests.apply(shard).setId(plan.getId()).setShard(shard).build()))
+                    sent.requestFactory().apply(shard).setId(plan.getId()).setShard(shard).build()))
             .toList());
   }
 

@@ -13,7 +13,7 @@
  *       Raft log.
  *   <li>If some shards failed, for example because their leader changed, the next attempt repeats
  *       steps 2 to 4 for only those shards.
- *   <li>Once every shard has staged, the client runs the {@link KeySpellingCheck}, and commits in
+ *   <li>Once every shard has staged, the client runs the {@link NearDuplicateCheck}, and commits in
  *       the controller.
  *   <li>It waits for a few seconds at most, until the leaders have compacted the load.
  * </ol>
@@ -24,9 +24,11 @@
  *
  * <pre>
  * block = row*
- * row   = source_tag cell*     (one cell per column of the load)
- * cell  = 0                    (NULL)
+ * row   = source_tag cell* [action]   (one cell per column of the load)
+ * cell  = 0                           (NULL)
+ *       | 2^32-1                      (keeps the stored value)
  *       | length+1 byte*
+ * action = 0 | 1                      (upsert or delete; only if the load has a delete condition)
  * </pre>
  */
 package dev.fdrepair.client.load;

@@ -2,6 +2,7 @@ package dev.fdrepair.distribution.sql;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
@@ -176,13 +177,17 @@ class StatementsProcessTest {
     List<String> cells = Arrays.asList("", null, "none", "\\N", "\\.", " a,b;c\t\"é😀\"\r\n\\");
     String marker = "round trip " + options;
     for (int index = 0; index < cells.size(); index++) {
-      sql.execute("INSERT INTO cells VALUES (?, ?, ?)", options + index, cells.get(index), marker);
+      sql.execute(
+          "INSERT INTO cells VALUES (?, ?, ?)",
+          options + (char) ('a' + index),
+          cells.get(index),
+          marker);
     }
     String query = "SELECT * FROM cells WHERE b = $$" + marker + "$$";
     List<String> expectedRows = sql.selectRows(query);
     String data = sql.copyOut("COPY (" + query + ") TO STDOUT " + options);
     for (int index = 0; index < cells.size(); index++) {
-      sql.execute("DELETE FROM cells WHERE id = ?", options + index);
+      sql.execute("DELETE FROM cells WHERE id = ?", options + (char) ('a' + index));
     }
 
     assertThat(sql.copyIn("COPY cells FROM STDIN " + options, data)).isEqualTo(cells.size());
@@ -274,17 +279,22 @@ class StatementsProcessTest {
   }
 
   @Test
-  void copyReportsAnAcceptedKeySpelling() throws Exception {
-    sql.execute("CREATE TABLE spellings (id text PRIMARY KEY)");
-    sql.copyIn("COPY spellings FROM STDIN", "7\n007\n8\n9\n");
+  void copyChecksForNearDuplicatesAndPlaceholders() throws Exception {
+    sql.execute("CREATE TABLE spellings (id text PRIMARY KEY, note text)");
+    sql.copyIn("COPY spellings (id) FROM STDIN", "a\nb\n7\n");
     assertThat((Throwable) sql.connection().getWarnings()).isNull();
 
-    sql.copyIn("COPY spellings FROM STDIN", "008\n");
-    assertThat((Throwable) sql.connection().getWarnings()).hasMessageContaining("'008' beside");
+    assertThatThrownBy(() -> sql.copyIn("COPY spellings (id) FROM STDIN", "007\n"))
+        .hasMessageContaining("this input writes it as '007'");
+    assertThatThrownBy(
+            () -> sql.copyIn("COPY spellings FROM STDIN", "a\t__debezium_unavailable_value\n"))
+        .hasMessageContaining("--unchanged-value");
+    sql.copyIn("COPY spellings (id) FROM STDIN", "A\nc\nd\ne\nf\ng\n");
+    assertThat((Throwable) sql.connection().getWarnings()).hasMessageContaining("1 of 6 checked");
 
     sql.connection().clearWarnings();
     sql.execute("SET client_min_messages = warning");
-    sql.copyIn("COPY spellings FROM STDIN", "009\n");
+    sql.copyIn("COPY spellings (id) FROM STDIN", "B\nh\ni\nj\nk\nl\n");
     assertThat((Throwable) sql.connection().getWarnings()).isNull();
     sql.execute("DROP TABLE spellings");
   }

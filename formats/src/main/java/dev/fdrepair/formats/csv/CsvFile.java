@@ -2,6 +2,7 @@ package dev.fdrepair.formats.csv;
 
 import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
+import dev.fdrepair.client.load.BadRowListener;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
@@ -69,6 +70,16 @@ public final class CsvFile implements TableFile {
 
   @Override
   public void readSplit(int split, RowSink sink) {
+    readSplit(
+        split,
+        sink,
+        (line, cause, _) -> {
+          throw FileErrors.createError(input.describeLine(line), cause);
+        });
+  }
+
+  @Override
+  public void readSplit(int split, RowSink sink, BadRowListener badRows) {
     CsvRange range = splitter.findRange(split);
     var handler =
         new CsvRowHandler(
@@ -90,8 +101,7 @@ public final class CsvFile implements TableFile {
           _ -> {
             checkQuotes(handler);
             if (handler.getLine() > header.line() && !handler.isBlank() && !skipHeader(handler)) {
-              checkFields(handler);
-              handler.buildRecord().emitRow(sink, handler.getLine());
+              emitRow(handler, sink, badRows);
             }
             return true;
           });
@@ -186,7 +196,7 @@ public final class CsvFile implements TableFile {
             + " --skip-lines %d and --columns".formatted(header.line()));
   }
 
-  private void checkFields(CsvRowHandler row) {
+  private void emitRow(CsvRowHandler row, RowSink sink, BadRowListener badRows) {
     int fieldCount = row.getFieldCount();
     int minFieldCount = firstFieldIndex + columnNames.size();
     String cause;
@@ -195,8 +205,9 @@ public final class CsvFile implements TableFile {
     } else if (row.hasExtraValue()) {
       cause = "a value follows the last named column, \"" + columnNames.getLast() + "\"";
     } else {
+      row.buildRecord().emitRow(sink, row.getLine());
       return;
     }
-    throw FileErrors.createError(input.describeLine(row.getLine()), cause + header.getLayoutHint());
+    badRows.addBadRow(row.getLine(), cause + header.getLayoutHint(), row.copyCells());
   }
 }

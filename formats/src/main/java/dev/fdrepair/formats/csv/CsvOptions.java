@@ -33,6 +33,9 @@ public record CsvOptions(Map<String, String> arguments) {
   /** If present, cells are read as {@link BareEscapes} describes. */
   public static final String MARK_BARE_ESCAPES = "mark-bare-escapes";
 
+  /** If present, the files may have different columns, and a row keeps the cells that it lacks. */
+  public static final String UNION_COLUMNS = "union-columns";
+
   private static final String TABLE_COLUMNS = "table-columns";
 
   /** The name of an unnamed first column. */
@@ -77,7 +80,7 @@ public record CsvOptions(Map<String, String> arguments) {
         .withEscapeMark(hasOption(MARK_BARE_ESCAPES));
   }
 
-  boolean hasOption(String name) {
+  public boolean hasOption(String name) {
     return arguments.containsKey(name);
   }
 

@@ -1,8 +1,12 @@
 package dev.fdrepair.formats.csv;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.io.FileErrors;
+import java.io.StringWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +21,17 @@ public final class CsvRecords {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "expected one CSV record, but got '" + text + "'", failure);
     }
+  }
+
+  /** The inverse of {@link #parseRecord}. */
+  public static String formatRecord(List<String> fields) {
+    var text = new StringWriter();
+    FileErrors.runUnchecked(() -> {
+      try (CsvWriter writer = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
+        writer.writeRecord(fields);
+      }
+    });
+    return text.toString().substring(0, text.getBuffer().length() - 1);
   }
 
   /** Parses a comma-separated list of column names. An absent option gives an empty list. */

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.core.Value;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final @Nullable UnquotedLines unquotedLines;
   private final @Nullable EscapedLines escapedLines;
   private final HeaderFields header;
+  private final List<Value> extraCells = new ArrayList<>();
   private int quotedFieldCount;
   private long rowLength;
   private boolean hasLargeRowPermit;
@@ -89,6 +93,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return hasExtraValue;
   }
 
+  /** Returns the record's cells, however many it has. */
+  List<@Nullable Value> copyCells() {
+    List<@Nullable Value> cells = row.copyAddedCells();
+    cells.addAll(extraCells);
+    return cells;
+  }
+
   /** Returns whether the record's quotes could be literal. Call it once for each record. */
   boolean consumeAmbiguity() {
     return escapedLines != null
@@ -102,6 +113,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       unquotedLines.clear();
     }
     row.clear();
+    extraCells.clear();
     rowLength = 0;
     isBlank = true;
     header.clear();
@@ -135,6 +147,9 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     }
     if (index >= firstFieldIndex + columnCount) {
       hasExtraValue |= length > 0;
+      if (hasExtraValue) {
+        extraCells.add(Value.of(new String(buffer, offset, length)));
+      }
     } else if (hasNullText && isQuoted == isNullQuoted) {
       row.addCell(null);
     } else {

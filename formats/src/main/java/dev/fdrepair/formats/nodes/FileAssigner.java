@@ -45,7 +45,11 @@ final class FileAssigner {
     checkComplete(listings, shardCount);
     FileListing first =
         listings.stream().filter(listing -> listing.getFilesCount() > 0).findFirst().orElseThrow();
-    List<StoredTypes> columnTypes = unifyTypes(first, listings);
+    List<String> columnNames =
+        listings.stream()
+            .<List<String>>map(FileListing::getColumnNamesList)
+            .reduce(first.getColumnNamesList(), ColumnNames::appendMissingNames);
+    List<StoredTypes> columnTypes = unifyTypes(columnNames, listings);
     List<Integer> groups = groupNodes(listings, hosts);
     List<FileAssignment> assignments = new ArrayList<>();
     for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
@@ -63,7 +67,7 @@ final class FileAssigner {
               : listing.toBuilder()
                   .clearColumnTypes()
                   .addAllColumnTypes(
-                      Lists.transform(mapColumns(first, listing, nodeId), columnTypes::get));
+                      Lists.transform(mapColumns(columnNames, listing, nodeId), columnTypes::get));
       assignments.add(
           FileAssignment.newBuilder()
               .setListing(assigned.clearNotices())
@@ -128,16 +132,16 @@ final class FileAssigner {
     return groups;
   }
 
-  /** Returns the types in all listings of each column of {@code first}. */
-  private static List<StoredTypes> unifyTypes(FileListing first, List<FileListing> listings) {
+  /** Returns the types in all listings of each of {@code columnNames}. */
+  private static List<StoredTypes> unifyTypes(
+      List<String> columnNames, List<FileListing> listings) {
     List<ParquetColumnTypes> types =
-        new ArrayList<>(
-            Collections.nCopies(first.getColumnNamesCount(), ParquetColumnTypes.of(List.of())));
+        new ArrayList<>(Collections.nCopies(columnNames.size(), ParquetColumnTypes.of(List.of())));
     for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
       FileListing listing = listings.get(nodeId);
       if (listing.getFilesCount() > 0) {
         Iterator<StoredTypes> storedTypes = listing.getColumnTypesList().iterator();
-        for (int column : mapColumns(first, listing, nodeId)) {
+        for (int column : mapColumns(columnNames, listing, nodeId)) {
           types.set(column, types.get(column).withStoredTypes(storedTypes.next()));
         }
       }
@@ -145,9 +149,10 @@ final class FileAssigner {
     return types.stream().map(ParquetColumnTypes::toMessage).toList();
   }
 
-  private static List<Integer> mapColumns(FileListing first, FileListing listing, int nodeId) {
-    return ColumnNames.resolvePermutation(
-        first.getColumnNamesList(),
+  private static List<Integer> mapColumns(
+      List<String> columnNames, FileListing listing, int nodeId) {
+    return ColumnNames.resolveColumns(
+        columnNames,
         listing.getColumnNamesList(),
         NodeListings.prefixNode(nodeId, listing.getHeaderLocation()));
   }

@@ -2,17 +2,17 @@ package dev.fdrepair.formats.nodes;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.client.load.BadRowListener;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
+import dev.fdrepair.client.load.proto.SourceFile;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.ReportingRows;
-import dev.fdrepair.formats.TypedColumns;
 import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.io.InputPath;
 import dev.fdrepair.formats.proto.FileAssignment;
@@ -33,23 +33,15 @@ public final class NodeFilesProvider implements RowSourceProvider {
   private static final String NAME = "files";
   private static final String NODE_ID_VARIABLE = "{node}";
   private static final String ASSIGNMENT = "assignment";
-  private static final String STORED_KEYS_PREFIX = "stored-keys.";
-  private static final String SEPARATOR = "\0";
 
   /**
    * Returns the source with which each node reads its element of {@code assignments}.
    *
-   * @param storedKeys see {@link TypedColumns#checkKeyFormats}
    * @param reportListener receives the report of each node, once per attempt
    */
   public static NodeSource createSource(
-      List<FileAssignment> assignments,
-      CsvOptions options,
-      Map<String, List<String>> storedKeys,
-      Consumer<ReadReport> reportListener) {
+      List<FileAssignment> assignments, CsvOptions options, Consumer<ReadReport> reportListener) {
     Map<String, String> arguments = new TreeMap<>(options.arguments());
-    storedKeys.forEach((column, values) ->
-        arguments.put(STORED_KEYS_PREFIX + column, String.join(SEPARATOR, values)));
     return new NodeSource(
         NAME,
         arguments,
@@ -88,7 +80,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
             _ -> listing.getFilesList().stream().map(InputPath::fromMessage).toList(),
             new CsvOptions(arguments),
             listing.getColumnTypesList());
-    new TypedColumns(files).checkKeyFormats(parseStoredKeys(arguments));
+
     return new SplitRange(files, assignment.getFirstSplit(), assignment.getEndSplit());
   }
 
@@ -106,18 +98,6 @@ public final class NodeFilesProvider implements RowSourceProvider {
         .getNoticesList()
         .forEach(notice -> result.addNotices(NodeListings.prefixNode(nodeId, notice)));
     return result.build();
-  }
-
-  private static Map<String, List<String>> parseStoredKeys(Map<String, String> arguments) {
-    Map<String, List<String>> storedKeys = new TreeMap<>();
-    arguments.forEach((name, values) -> {
-      if (name.startsWith(STORED_KEYS_PREFIX)) {
-        storedKeys.put(
-            name.substring(STORED_KEYS_PREFIX.length()),
-            Splitter.on(SEPARATOR).splitToList(values));
-      }
-    });
-    return storedKeys;
   }
 
   /** The part of a node without files. {@code listing} has the columns of another node. */
@@ -153,6 +133,23 @@ public final class NodeFilesProvider implements RowSourceProvider {
     @Override
     public void readSplit(int split, RowSink sink) {
       source.readSplit(firstSplit + split, sink);
+    }
+
+    @Override
+    public void readSplit(int split, RowSink sink, BadRowListener badRows) {
+      source.readSplit(firstSplit + split, sink, badRows);
+    }
+
+    /** The files before the range start at its first split too, and the last of them counts. */
+    @Override
+    public List<SourceFile> listFiles() {
+      return source.listFiles().stream()
+          .filter(file -> file.getFirstSplit() < endSplit)
+          .map(file ->
+              file.toBuilder()
+                  .setFirstSplit(Math.max(0, file.getFirstSplit() - firstSplit))
+                  .build())
+          .toList();
     }
 
     @Override

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -97,7 +96,6 @@ class NodeFilesTest {
         FileAssigner.assignFiles(
             List.of(listings), Collections.nCopies(listings.length, "host"), SHARD_COUNT, _ -> {}),
         CsvOptions.DEFAULT,
-        Map.of(),
         _ -> {});
   }
 

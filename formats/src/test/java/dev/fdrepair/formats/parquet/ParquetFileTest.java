@@ -459,15 +459,6 @@ class ParquetFileTest {
   }
 
   @Test
-  void refusesAFloatKeyColumnThatRoundsAStoredKey() throws SQLException {
-    Path file = writeWithDuckDb("SELECT '-122.419416'::FLOAT AS v", "snappy");
-    var columns = new TypedColumns(new InputFiles(List.of(file), CsvOptions.DEFAULT));
-
-    assertThatThrownBy(() -> columns.checkKeyFormats(Map.of("v", List.of("-122.419416"))))
-        .hasMessageContaining("'-122.41942'");
-  }
-
-  @Test
   void givesNoticeOfANamedRangeIndex() throws SQLException {
     Path file =
         writeWithDuckDb(

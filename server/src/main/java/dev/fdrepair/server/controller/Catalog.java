@@ -101,6 +101,8 @@ public record Catalog(CatalogState state) {
       case REPLACE_LOST_ATTEMPT ->
           OperationTransitions.replaceLostAttempt(base, command.getReplaceLostAttempt());
       case REQUEST_COMMIT -> OperationTransitions.requestCommit(base, command.getRequestCommit());
+      case COMMIT_LOAD -> LoadTransitions.requestCommit(base, command.getCommitLoad());
+      case SET_LOAD_POLICY -> LoadTransitions.setPolicy(base, command.getSetLoadPolicy());
       case DECIDE -> OperationTransitions.decideOperation(base, command.getDecide());
       case CLOSE -> OperationTransitions.closeOperation(base, command.getClose());
       case CHANGE_SHARD_MAP -> ShardMapTransitions.applyCommand(base, command.getChangeShardMap());

@@ -63,6 +63,15 @@ public final class ControllerService {
     dispatcher.register(AdminMethods.SET_RULES, this::setRules);
     dispatcher.register(AdminMethods.SET_INDEX, this::setIndex);
     dispatcher.register(
+        AdminMethods.SET_LOAD_POLICY,
+        request ->
+            controller
+                .executeCommand(CatalogCommand.newBuilder().setSetLoadPolicy(request))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    dispatcher.register(
+        AdminMethods.GET_LOAD_HISTORY,
+        request -> queryCatalog(catalog -> LoadTransitions.readHistory(catalog, request)));
+    dispatcher.register(
         ControllerMethods.LIST_TABLES, _ -> queryCatalog(ControllerService::listTables));
     dispatcher.register(ControllerMethods.PIN_VERSION, name -> queryCatalog(_ -> pinVersion(name)));
     dispatcher.register(

@@ -94,7 +94,8 @@ final class OperationTransitions {
         .setAttempt(operation.getAttempt())
         .setLogicalTime(command.getLogicalTime())
         .setTimeMillis(catalog.state().getTimeMillis());
-    return applyDecisionToTable(catalog, decided.build(), command).withOperation(decided.build());
+    return applyDecisionToTable(catalog, decided.build(), command)
+        .withOperation(decided.clearLoad().build());
   }
 
   static Catalog closeOperation(Catalog catalog, CloseOperation command) {
@@ -134,6 +135,10 @@ final class OperationTransitions {
     table.getTableBuilder().setVersion(version);
     if (isCommitted && OperationHandler.of(operation).startsVersion()) {
       table.setVersionStartTimeMillis(operation.getStartTimeMillis());
+      if (operation.hasLoad()) {
+        table.setLoadHistory(
+            LoadTransitions.recordLoad(catalog, table.getLoadHistory(), operation));
+      }
     }
     return catalog.withTable(
         operation.getPassNumber() == 0

@@ -2,11 +2,14 @@ package dev.fdrepair.server.load;
 
 import dev.fdrepair.client.load.PartSender;
 import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.NearDuplicateRequest;
+import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.storage.TableStore;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -23,7 +26,8 @@ final class LoadAttempt {
   private final LoadContext context;
   private final AttemptId id;
   private final Map<Integer, ShardLoad> shardLoads = new TreeMap<>();
-  private final Map<Integer, ShardKeyCheck> keyChecks = new TreeMap<>();
+  private final Map<NearDuplicateRequest, CompletableFuture<NearDuplicateResponse>> scans =
+      new HashMap<>();
   private final LongAdder sentRowCount = new LongAdder();
   private @Nullable RunningPart part;
 
@@ -44,13 +48,25 @@ final class LoadAttempt {
     return Optional.ofNullable(shardLoads.get(shard));
   }
 
-  synchronized ShardKeyCheck openKeyCheck(int shard, TableStore store) {
-    return keyChecks.compute(
-        shard,
-        (_, check) ->
-            check == null
-                ? new ShardKeyCheck(context, id, store, 1)
-                : check.restartIfFailed(store));
+  /**
+   * Starts the scan unless it has started, and polls it. A retry repeats a scan that has failed.
+   */
+  synchronized CompletableFuture<NearDuplicateResponse> findNearDuplicates(
+      NearDuplicateRequest request, TableStore store) {
+    CompletableFuture<NearDuplicateResponse> scan =
+        scans.computeIfAbsent(
+            request,
+            _ ->
+                context
+                    .getScheduler()
+                    .startBackgroundTask(
+                        "load-near-duplicates",
+                        () -> LoadMessages.findNearDuplicates(request, store)));
+    if (scan.isCompletedExceptionally()) {
+      scans.remove(request);
+    }
+    return LongPoll.awaitResult(
+        context.getScheduler(), scan, NearDuplicateResponse::getDefaultInstance);
   }
 
   /** Starts to send this node's part of the source unless that has started, and polls it. */
@@ -70,8 +86,7 @@ final class LoadAttempt {
   synchronized void cancel() {
     shardLoads.values().forEach(ShardLoad::cancel);
     shardLoads.clear();
-    keyChecks.values().forEach(ShardKeyCheck::cancel);
-    keyChecks.clear();
+    scans.clear();
     if (part != null) {
       part.sender().cancel();
     }
@@ -98,6 +113,7 @@ final class LoadAttempt {
               return createProgress()
                   .setDone(true)
                   .setReport(source.finishReading())
+                  .addAllBadRows(sender.listBadRows())
                   .addAllShardRowCounts(Arrays.stream(rowCounts).boxed().toList())
                   .build();
             }));

@@ -6,6 +6,7 @@ import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.load.InputLayout;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
@@ -13,9 +14,9 @@ import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
-import dev.fdrepair.client.load.proto.KeyCheckRequest;
-import dev.fdrepair.client.load.proto.KeyCheckResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.NearDuplicateRequest;
+import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
 import dev.fdrepair.client.load.proto.SourceDescription;
@@ -27,7 +28,6 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
-import dev.fdrepair.storage.TableStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
@@ -87,9 +87,8 @@ public final class LoadService {
         LoadMethods.RECOUNT,
         request ->
             getShardLoad(request.getId(), request.getShard())
-                .recountSkippedRows(request.getTableVersion()));
-    dispatcher.register(LoadMethods.CHECK_KEYS, this::checkKeys);
-    dispatcher.register(LoadMethods.READ_KEY_INDEX, this::checkKeys);
+                .recountEffect(request.getTableVersion()));
+    dispatcher.register(LoadMethods.FIND_NEAR_DUPLICATES, this::findNearDuplicates);
     dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
   }
 
@@ -102,34 +101,36 @@ public final class LoadService {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  private CompletableFuture<KeyCheckResponse> checkKeys(KeyCheckRequest request) {
+  private CompletableFuture<NearDuplicateResponse> findNearDuplicates(
+      NearDuplicateRequest request) {
     return context
         .shards()
         .getLocalShard(request.getShard())
         .getStoreForLoad(request.getId())
-        .thenCompose(store -> openKeyCheck(request, store).pollStep(request));
+        .thenCompose(store -> joinAnyAttempt(request.getId()).findNearDuplicates(request, store));
   }
 
-  /** The check belongs to whichever attempt of its load this node has. */
-  private synchronized ShardKeyCheck openKeyCheck(KeyCheckRequest request, TableStore store) {
-    AttemptId id = request.getId();
+  /** Returns whichever attempt of the load this node has. A new leader of a shard may have none. */
+  private synchronized LoadAttempt joinAnyAttempt(AttemptId id) {
     LoadAttempt attempt = attemptsByTableId.get(id.getTableId());
-    if (attempt == null || attempt.getId().getOperationId() != id.getOperationId()) {
-      attempt = joinAttempt(LoadPlan.newBuilder().setId(id).build());
-    }
-    return attempt.openKeyCheck(request.getShard(), store);
+    return attempt != null && attempt.getId().getOperationId() == id.getOperationId()
+        ? attempt
+        : joinAttempt(LoadPlan.newBuilder().setId(id).build());
   }
 
   private SourceDescription describeSource(RowSource source, DescribeSourceRequest request) {
-    SourceTag tag = SourceTag.unpackTag(request.getSourceTag());
-    String location =
-        request.hasSourceTag()
-            ? source.describePosition(tag.split(), tag.position())
-            : source.describeHeader();
-    return SourceDescription.newBuilder()
-        .addAllColumnNames(source.getColumnNames())
-        .setLocation("node " + context.nodeId() + ": " + location)
-        .build();
+    String prefix = "node " + context.nodeId() + ": ";
+    if (request.hasSourceTag()) {
+      SourceTag tag = SourceTag.unpackTag(request.getSourceTag());
+      return SourceDescription.newBuilder()
+          .setLocation(prefix + source.describePosition(tag.split(), tag.position()))
+          .build();
+    }
+    SourceDescription.Builder description = InputLayout.describeSource(source);
+    description
+        .getFilesBuilderList()
+        .forEach(file -> file.setHeaderLocation(prefix + file.getHeaderLocation()));
+    return description.setLocation(prefix + description.getLocation()).build();
   }
 
   private CompletableFuture<OpenShardResponse> openShard(OpenShardRequest request) {

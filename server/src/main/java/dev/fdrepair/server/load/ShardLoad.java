@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
 import dev.fdrepair.client.load.RowPartitioner;
@@ -7,7 +8,7 @@ import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
-import dev.fdrepair.client.load.proto.DuplicateKey;
+import dev.fdrepair.client.load.proto.FeedSettings;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
@@ -22,22 +23,19 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.table.KeySpellings;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.state.RowSizeLimit;
 import dev.fdrepair.storage.TableStore;
-import dev.fdrepair.storage.base.DuplicatePolicy;
-import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.load.DuplicateKeyException;
+import dev.fdrepair.storage.load.LoadEffect;
+import dev.fdrepair.storage.load.LoadRecounter;
 import dev.fdrepair.storage.load.LoadWriter;
-import dev.fdrepair.storage.load.SkippedRowCounter;
 import dev.fdrepair.storage.load.StagedLoad;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -98,7 +96,7 @@ final class ShardLoad {
   private @Nullable LoadWriter writer;
 
   /** Not null from the staging of a load with an if-newer column until its recount. */
-  private @Nullable SkippedRowCounter skippedRows;
+  private @Nullable LoadRecounter recounter;
 
   private volatile @Nullable CompletableFuture<RecountResponse> recount;
 
@@ -120,7 +118,8 @@ final class ShardLoad {
         Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
     this.partitioner = new RowPartitioner(plan, context.getShardCount());
     this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
-    this.writer = new LoadWriter(store.getFiles(), createOptions(plan), this::replicateSegment);
+    this.writer =
+        new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateSegment);
     writerMemory.reserveBytes(WRITER_RESERVATION_BYTES);
   }
 
@@ -142,7 +141,7 @@ final class ShardLoad {
             useWriter(openWriter ->
                 RowBlock.decodeRows(
                     request.getRows().toByteArray(),
-                    plan.getColumnsCount(),
+                    plan.getColumnsCount() + (RowBlock.hasActionCell(plan) ? 1 : 0),
                     createSink(openWriter)));
           }
           queueMemory.releaseBytes(size);
@@ -161,14 +160,17 @@ final class ShardLoad {
             } else {
               checkRowCount(request.getExpectedRowCount());
             }
+            FeedSettings settings = plan.getSettings();
+            LoadEffect effect =
+                openWriter.computeEffect(
+                    store,
+                    plan.getSampleSize(),
+                    settings.getDryRun() || settings.hasMaxChangeShare());
             FinishShardResponse.Builder response =
-                createProgress().setSkippedRowCount(openWriter.countSkippedRows(store));
-            if (plan.getChecksKeys()) {
-              response.addAllKeyNotationBounds(openWriter.computeKeyNotation(store).getBounds());
-            }
+                LoadMessages.encodeEffect(effect, rowCount.get());
             StagedLoad load = openWriter.finish();
             if (plan.hasIfNewerColumn()) {
-              skippedRows = new SkippedRowCounter(store, load);
+              recounter = new LoadRecounter(store, load);
             }
             stageFiles(load, response.setStagedRowCount(load.rowCount()).build());
           }));
@@ -177,8 +179,8 @@ final class ShardLoad {
         .exceptionallyCompose(ShardLoad::createFinalFailure);
   }
 
-  /** Starts to count the rows that the commit has skipped unless that has started, and polls it. */
-  synchronized CompletableFuture<RecountResponse> recountSkippedRows(long endedVersion) {
+  /** Starts to count the effect of the commit unless that has started, and polls it. */
+  synchronized CompletableFuture<RecountResponse> recountEffect(long endedVersion) {
     CompletableFuture<RecountResponse> result = recount;
     if (result == null) {
       if (store.getVersion() <= endedVersion) {
@@ -202,12 +204,13 @@ final class ShardLoad {
   }
 
   private RecountResponse countAtCommit(long endedVersion) {
-    if (skippedRows == null) {
+    if (recounter == null) {
       throw createCancellation();
     }
     try {
       return RecountResponse.newBuilder()
-          .setSkippedRowCount(skippedRows.countAtCommit(endedVersion))
+          .setCounts(
+              LoadMessages.encodeCounts(recounter.countAtCommit(endedVersion), rowCount.get()))
           .build();
     } finally {
       closeCounter();
@@ -215,9 +218,9 @@ final class ShardLoad {
   }
 
   private void closeCounter() {
-    if (skippedRows != null) {
-      skippedRows.close();
-      skippedRows = null;
+    if (recounter != null) {
+      recounter.close();
+      recounter = null;
     }
   }
 
@@ -243,7 +246,8 @@ final class ShardLoad {
     try {
       action.accept(writer);
     } catch (DuplicateKeyException duplicate) {
-      outcome.complete(createProgress().setDuplicate(toMessage(duplicate)).build());
+      outcome.complete(
+          createProgress().setDuplicate(LoadMessages.encodeDuplicate(duplicate)).build());
       discardWriter();
     } catch (RuntimeException failure) {
       outcome.completeExceptionally(FdRepairException.from(failure));
@@ -257,13 +261,14 @@ final class ShardLoad {
       if (outcome.isDone()) {
         throw createCancellation();
       }
-      if (plan.hasLocatedKey()) {
-        reportIfLocated(copyKey(buffer, offsets, lengths), sourceTag);
-        return;
-      }
       checkInputRowSize(lengths);
       reserveRow(openWriter, lengths);
-      openWriter.addRow(buffer, offsets, lengths, sourceTag);
+      if (lengths.length > plan.getColumnsCount()
+          && lengths[plan.getColumnsCount()] != RowSink.NULL_LENGTH) {
+        openWriter.addDeletion(buffer, offsets, lengths, sourceTag);
+      } else {
+        openWriter.addRow(buffer, offsets, lengths, sourceTag);
+      }
       if (partitioner.getShard(buffer, offsets, lengths) != shardNumber) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT, "a row of another shard was passed to shard " + shardNumber);
@@ -271,16 +276,6 @@ final class ShardLoad {
       checkRowSize(buffer, offsets, lengths);
       rowCount.incrementAndGet();
     };
-  }
-
-  private void reportIfLocated(List<Value> key, long sourceTag) {
-    if (KeySpellingJoin.encodeKey(KeySpellings.abbreviateKey(key))
-        .equals(plan.getLocatedKey().getCellsList())) {
-      outcome.complete(
-          createProgress()
-              .setDuplicate(DuplicateKey.newBuilder().setFirstSourceTag(sourceTag))
-              .build());
-    }
   }
 
   private List<Value> copyKey(byte[] buffer, int[] offsets, int[] lengths) {
@@ -308,7 +303,8 @@ final class ShardLoad {
 
   private void checkRowSize(byte[] buffer, int[] offsets, int[] lengths) {
     Schema schema = store.getFiles().getSchema();
-    if (lengths.length == schema.getColumnCount()) {
+    if (plan.getColumnsCount() == schema.getColumnCount()
+        && Ints.min(lengths) != RowSink.KEPT_LENGTH) {
       return;
     }
     List<Integer> columns = plan.getColumnsList();
@@ -330,7 +326,7 @@ final class ShardLoad {
     long rowBytes = ROW_OVERHEAD_BYTES;
     int maxLength = 0;
     for (int length : lengths) {
-      rowBytes += CELL_OVERHEAD_BYTES + 2L * length;
+      rowBytes += CELL_OVERHEAD_BYTES + 2L * Math.max(0, length);
       maxLength = Math.max(maxLength, length);
     }
     long rowEncodingBytes =
@@ -436,20 +432,5 @@ final class ShardLoad {
 
   private static FdRepairException createCancellation() {
     return new FdRepairException(ErrorCode.ABORTED, "the load was aborted");
-  }
-
-  private static LoadOptions createOptions(LoadPlan plan) {
-    return new LoadOptions(
-        plan.getColumnsList(),
-        DuplicatePolicy.valueOf(plan.getOnDuplicate().name()),
-        plan.hasIfNewerColumn() ? OptionalInt.of(plan.getIfNewerColumn()) : OptionalInt.empty());
-  }
-
-  private static DuplicateKey toMessage(DuplicateKeyException duplicate) {
-    return DuplicateKey.newBuilder()
-        .addAllKey(duplicate.getKey().stream().map(Value::toString).toList())
-        .setFirstSourceTag(duplicate.getFirstSourceTag())
-        .setSecondSourceTag(duplicate.getSecondSourceTag())
-        .build();
   }
 }

@@ -11,6 +11,8 @@ import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.proto.CommitLoadRequest;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
@@ -92,19 +94,19 @@ public final class OperationService {
 
   private CompletableFuture<Empty> renewLoad(LoadHandle load) {
     return readCatalogWithLoad(load.getOperationId(), load.getLoadToken())
-        .thenApply(catalog -> renewLease(catalog, load));
+        .thenApply(catalog -> renewLease(catalog, load.getOperationId()));
   }
 
-  private CompletableFuture<Empty> commitLoad(LoadHandle load) {
+  private CompletableFuture<Empty> commitLoad(CommitLoadRequest load) {
+    LoadRequest.checkLoadId(load.getRecord().getLoadId());
     return readCatalogWithLoad(load.getOperationId(), load.getLoadToken())
-        .thenCompose(_ ->
-            controller.executeCommand(
-                CatalogCommand.newBuilder().setRequestCommit(load.getOperationId())))
-        .thenApply(catalog -> renewLease(catalog, load));
+        .thenCompose(
+            _ -> controller.executeCommand(CatalogCommand.newBuilder().setCommitLoad(load)))
+        .thenApply(catalog -> renewLease(catalog, load.getOperationId()));
   }
 
-  private Empty renewLease(Catalog catalog, LoadHandle load) {
-    coordinator.renewLoadLease(catalog, load.getOperationId());
+  private Empty renewLease(Catalog catalog, long operationId) {
+    coordinator.renewLoadLease(catalog, operationId);
     return Empty.getDefaultInstance();
   }
 

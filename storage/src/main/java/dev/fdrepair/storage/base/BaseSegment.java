@@ -2,8 +2,6 @@ package dev.fdrepair.storage.base;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.table.ColumnIndex;
-import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.KeyNotation;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.ColumnCache;
@@ -12,7 +10,6 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.segment.Segment;
@@ -39,7 +36,7 @@ public final class BaseSegment implements RowBatch {
   private final int columnCount;
   private final boolean isSmall;
   private final Supplier<HistoryColumn> histories;
-  private final Supplier<List<Long>> keyNotationBounds;
+
   private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
       new ColumnCache<>(ConcurrentHashMap::new, _ -> 0);
 
@@ -52,7 +49,6 @@ public final class BaseSegment implements RowBatch {
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
-    keyNotationBounds = Suppliers.memoize(() -> computeKeyNotationBounds(segment));
   }
 
   public static BaseSegment open(TableFiles files, String fileName) {
@@ -127,10 +123,6 @@ public final class BaseSegment implements RowBatch {
     return isSmall;
   }
 
-  public List<Long> getKeyNotationBounds() {
-    return keyNotationBounds.get();
-  }
-
   Segment getSegment() {
     return segment;
   }
@@ -141,20 +133,5 @@ public final class BaseSegment implements RowBatch {
 
   public HistoryColumn getHistories() {
     return histories.get();
-  }
-
-  private static List<Long> computeKeyNotationBounds(Segment segment) {
-    return ReadScope.readVerified(() -> {
-      List<ColumnVector> columns = segment.getKeyColumns();
-      var notation = new KeyNotation(columns.size());
-      for (int index = 0; index < columns.size(); index++) {
-        int keyIndex = index;
-        columns
-            .get(keyIndex)
-            .visitDictionary(
-                (_, bytes, offset, length) -> notation.addCell(keyIndex, bytes, offset, length));
-      }
-      return notation.getBounds();
-    });
   }
 }

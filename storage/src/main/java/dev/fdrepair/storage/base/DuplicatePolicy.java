@@ -7,6 +7,8 @@ package dev.fdrepair.storage.base;
 public enum DuplicatePolicy {
   /** Fails with a {@link DuplicateKeyException}. */
   ERROR,
+  /** Like {@link #ERROR}, but combines rows that write no common column apart from the key. */
+  DISJOINT,
   /** Keeps the row with the lowest source tag. */
   FIRST,
   /** Keeps the row with the highest source tag. */

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.base;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.LongToIntFunction;
 
 /**
  * How a bulk load treats its rows.
@@ -9,10 +10,22 @@ import java.util.OptionalInt;
  * @param columns the table's column for each cell of an input row; includes the key columns
  * @param ifNewerColumn if present, a row replaces an existing one only if it has a strictly greater
  *     {@linkplain dev.fdrepair.core.SequenceValue value} in this column at the commit
+ * @param isUpdateOnly whether a row whose key the table lacks is skipped
+ * @param fileFinder returns the index of the input file of a source tag
  */
 public record LoadOptions(
-    List<Integer> columns, DuplicatePolicy duplicatePolicy, OptionalInt ifNewerColumn) {
+    List<Integer> columns,
+    DuplicatePolicy duplicatePolicy,
+    OptionalInt ifNewerColumn,
+    boolean isUpdateOnly,
+    LongToIntFunction fileFinder) {
   public LoadOptions {
     columns = List.copyOf(columns);
+  }
+
+  /** Creates the options of an upsert of one file. */
+  public LoadOptions(
+      List<Integer> columns, DuplicatePolicy duplicatePolicy, OptionalInt ifNewerColumn) {
+    this(columns, duplicatePolicy, ifNewerColumn, false, _ -> 0);
   }
 }

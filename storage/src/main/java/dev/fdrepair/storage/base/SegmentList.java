@@ -55,12 +55,21 @@ public record SegmentList(
     return new SegmentList(fileName, WriteStamp.NONE, segments, tombstones, Set.of());
   }
 
-  /** Writes and fsyncs the list of a load, and returns its name. */
+  /** Writes and fsyncs the list of a load, which has {@code actions} for each of its segments. */
   public static String writeLoad(
-      TableFiles files, List<TableSegment> segments, LoadOptions options) {
+      TableFiles files,
+      List<TableSegment> segments,
+      List<RowActions> actions,
+      LoadOptions options) {
     SegmentListMetadata.Builder metadata =
-        encodeSegments(segments).addAllLoadColumns(options.columns()).setExactOrder(true);
+        encodeSegments(segments)
+            .addAllLoadColumns(options.columns())
+            .setExactOrder(true)
+            .setUpdateOnly(options.isUpdateOnly());
     options.ifNewerColumn().ifPresent(metadata::setIfNewerColumn);
+    for (int index = 0; index < actions.size(); index++) {
+      metadata.getSegmentsBuilder(index).setActions(actions.get(index).toMessage());
+    }
     return files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
   }
 

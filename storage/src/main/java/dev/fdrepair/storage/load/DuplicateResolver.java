@@ -4,11 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
-import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.CodedColumn;
-import dev.fdrepair.storage.directory.TableFiles;
-import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.merge.IfNewerCondition;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
@@ -31,14 +27,6 @@ final class DuplicateResolver {
   /** About 1% of the rows are false positives after ten segments. */
   private static final int FILTER_WORDS_PER_SEGMENT_ROW = 2;
 
-  /** A segment whose deleted-row set still grows. */
-  private record TaggedSegment(TableSegment rows, SectionSlice sourceTags) {
-    long getSourceTag(int row) {
-      return sourceTags.readLong((long) row * Long.BYTES, sourceTags.getReads());
-    }
-  }
-
-  private final TableFiles files;
   private final DuplicatePolicy policy;
   private final OptionalInt ifNewerColumn;
   private final List<TaggedSegment> segments = new ArrayList<>();
@@ -46,14 +34,14 @@ final class DuplicateResolver {
   /** Spares most rows the search. The first segment determines its size. */
   private @Nullable KeyHashFilter addedKeys;
 
-  DuplicateResolver(TableFiles files, LoadOptions options) {
-    this.files = files;
+  DuplicateResolver(LoadOptions options) {
+
     this.policy = options.duplicatePolicy();
     this.ifNewerColumn = options.ifNewerColumn();
   }
 
-  List<TableSegment> getSegments() {
-    return segments.stream().map(TaggedSegment::rows).toList();
+  List<TaggedSegment> getSegments() {
+    return List.copyOf(segments);
   }
 
   /** Returns the rows of {@code builder} that lose against another of its rows. */
@@ -87,15 +75,14 @@ final class DuplicateResolver {
     return losingRows;
   }
 
-  /** Resolves the live rows of {@code rows} against those of all earlier segments. */
-  void addSegment(TableSegment rows, long[] keyHashes, LongList sourceTags) {
-    var added = new TaggedSegment(rows, files.spillLongs(FileKind.SOURCE_TAGS, sourceTags));
+  /** Resolves the live rows of {@code added} against those of all earlier segments. */
+  void addSegment(TaggedSegment added, long[] keyHashes) {
     if (addedKeys == null) {
       addedKeys = new KeyHashFilter(FILTER_WORDS_PER_SEGMENT_ROW * keyHashes.length);
     }
     BitSet candidateRows = addedKeys.addHashes(keyHashes);
     for (TaggedSegment earlier : segments) {
-      candidateRows.andNot(rows.deletedRows());
+      candidateRows.andNot(added.rows().deletedRows());
       candidateRows.stream().forEach(row -> resolveRow(added, row, keyHashes[row], earlier));
     }
     segments.add(added);
@@ -125,8 +112,7 @@ final class DuplicateResolver {
     }
   }
 
-  private static int compareTimestamps(
-      List<Value> key, @Nullable Value first, @Nullable Value second) {
+  static int compareTimestamps(List<Value> key, @Nullable Value first, @Nullable Value second) {
     return IfNewerCondition.compareCells(() -> key, first, second, "another input row");
   }
 
@@ -134,7 +120,7 @@ final class DuplicateResolver {
     return switch (policy) {
       case ERROR -> throw new DuplicateKeyException(key, sourceTag, otherSourceTag);
       case FIRST -> timeOrder != 0 ? timeOrder > 0 : sourceTag < otherSourceTag;
-      case LAST, NEWEST -> timeOrder != 0 ? timeOrder > 0 : sourceTag >= otherSourceTag;
+      case DISJOINT, LAST, NEWEST -> timeOrder != 0 ? timeOrder > 0 : sourceTag >= otherSourceTag;
     };
   }
 

@@ -1,29 +1,38 @@
 package dev.fdrepair.storage.load;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.table.KeyNotation;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.IfNewerCondition;
-import dev.fdrepair.storage.merge.KeyNotations;
+import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's part of a bulk load as segment files, on one thread at a time.
@@ -35,6 +44,9 @@ public final class LoadWriter implements AutoCloseable {
   /** The length of a NULL cell in {@link #addRow}. */
   public static final int NULL_LENGTH = -1;
 
+  /** The length of a cell that keeps the stored value, and is NULL in an inserted row. */
+  public static final int KEPT_LENGTH = -2;
+
   private final TableFiles files;
   private final LoadOptions options;
   private final Consumer<String> onSegmentWritten;
@@ -44,6 +56,10 @@ public final class LoadWriter implements AutoCloseable {
   private final ColumnBuilder[] loadedColumns;
   private final ColumnBuilder[] absentColumns;
   private final int[] keyCellIndexes;
+  private final RowActions.Builder actions = new RowActions.Builder();
+
+  /** The output of the {@link RowCombiner}. Null while rows can be added. */
+  private @Nullable List<TaggedSegment> combinedSegments;
 
   /** Creates a writer that passes the name of each fsynced segment to {@code onSegmentWritten}. */
   public LoadWriter(TableFiles files, LoadOptions options, Consumer<String> onSegmentWritten) {
@@ -54,7 +70,7 @@ public final class LoadWriter implements AutoCloseable {
     this.options = options;
     this.onSegmentWritten = onSegmentWritten;
     builder = new SegmentBuilder(layout, files.getLimits().loadSegments());
-    duplicates = new DuplicateResolver(this.files, options);
+    duplicates = new DuplicateResolver(options);
     loadedColumns = columns.stream().map(builder::getColumn).toArray(ColumnBuilder[]::new);
     absentColumns =
         IntStream.range(0, layout.columnCount())
@@ -73,20 +89,51 @@ public final class LoadWriter implements AutoCloseable {
    */
   public void addRow(byte[] buffer, int[] offsets, int[] lengths, long sourceTag) {
     for (int index : keyCellIndexes) {
-      if (lengths[index] == NULL_LENGTH) {
+      if (lengths[index] < 0) {
         throw new FdRepairException(ErrorCode.INVALID_INPUT, "a primary key cell is NULL");
       }
     }
     for (int i = 0; i < loadedColumns.length; i++) {
-      if (lengths[i] == NULL_LENGTH) {
-        loadedColumns[i].addNull();
-      } else {
+      if (lengths[i] >= 0) {
         loadedColumns[i].addBytes(buffer, offsets[i], lengths[i]);
+        continue;
+      }
+      loadedColumns[i].addNull();
+      if (lengths[i] == KEPT_LENGTH) {
+        actions.setKept(sourceTags.size(), options.columns().get(i));
       }
     }
+    endRow(sourceTag);
+  }
+
+  /** Like {@link #addRow}, for a row that deletes its key. */
+  public void addDeletion(byte[] buffer, int[] offsets, int[] lengths, long sourceTag) {
+    actions.setDeleting(sourceTags.size());
+    addRow(buffer, offsets, lengths, sourceTag);
+  }
+
+  private void addCombinedRow(RowCombiner.CombinedRow combined) {
+    int row = sourceTags.size();
+    for (int i = 0; i < loadedColumns.length; i++) {
+      int column = options.columns().get(i);
+      RowCombiner.InputRow source = combined.sources().get(i);
+      loadedColumns[i].addValue(source == null ? null : source.getValue(column));
+      actions.setFile(row, column, requireNonNullElse(source, combined.winner()).getFile());
+      if (source == null && !combined.isReplacing()) {
+        actions.setKept(row, column);
+      }
+    }
+    if (combined.isReplacing()) {
+      actions.setReplacing(row);
+    }
+    endRow(combined.winner().getSourceTag());
+  }
+
+  private void endRow(long sourceTag) {
     for (ColumnBuilder column : absentColumns) {
       column.addNull();
     }
+    actions.setFile(sourceTags.size(), options.fileFinder().applyAsInt(sourceTag));
     sourceTags.add(sourceTag);
     if (builder.isFull()) {
       writeSegment();
@@ -106,33 +153,32 @@ public final class LoadWriter implements AutoCloseable {
   }
 
   /**
-   * Returns the number of keys whose row is not newer than the one in {@code store}, or throws
-   * INVALID_INPUT if the two cannot be ordered. All rows must have been added.
+   * Returns what the load would do to the current rows of {@code store}, or throws INVALID_INPUT if
+   * an if-newer cell cannot be ordered. No row can be added afterwards.
+   *
+   * @param sampleSize the number of inserted rows to sample
+   * @param comparesCells whether to count the changed cells, which reads all updated rows
    */
-  public long countSkippedRows(TableStore store) {
-    if (options.ifNewerColumn().isEmpty()) {
-      return 0;
-    }
+  public LoadEffect computeEffect(TableStore store, int sampleSize, boolean comparesCells) {
     flushSegment();
-    int column = options.ifNewerColumn().getAsInt();
-    return store.readRows(() ->
-        SkippedRowCounter.countRows(
-            duplicates.getSegments(),
-            store.openLive(),
-            /* commitTime= */ 0,
-            column,
-            (key, loaded, stored) ->
-                IfNewerCondition.compareCells(key, loaded, stored, "the stored row") > 0));
-  }
-
-  /**
-   * Returns the notation of the keys of {@code store} and of all rows, which must have been added.
-   */
-  public KeyNotation computeKeyNotation(TableStore store) {
-    flushSegment();
-    return store.readRows(() ->
-        KeyNotations.computeNotation(
-            store.copyLiveLayers(), duplicates.getSegments(), keyCellIndexes.length));
+    List<Integer> ifNewerColumns = options.ifNewerColumn().stream().boxed().toList();
+    return store.readRows(() -> {
+      List<TaggedSegment> segments = combineRows(key -> store.getRow(key, ifNewerColumns));
+      var columns = new BitSet();
+      options.columns().forEach(columns::set);
+      var load =
+          new Load(
+              SegmentList.EMPTY.withSegments(Lists.transform(segments, TaggedSegment::rows)),
+              Lists.transform(segments, TaggedSegment::actions),
+              columns,
+              ifNewerColumns.stream().findFirst().map(column -> new IfNewerCondition(column, true)),
+              options.isUpdateOnly(),
+              FormatVersion.STORAGE_FILE.getCurrent());
+      var sampler = new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
+      return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
+          .countEffect(store.openLive(), /* commitTime= */ 0, sampler::addRows)
+          .withSample(sampler.readRows());
+    });
   }
 
   /**
@@ -142,14 +188,31 @@ public final class LoadWriter implements AutoCloseable {
    */
   public StagedLoad finish() {
     flushSegment();
-    List<TableSegment> segments = duplicates.getSegments();
-    String fileName = SegmentList.writeLoad(files, segments, options);
+    List<TaggedSegment> tagged = ReadScope.readVerified(() -> combineRows(_ -> null));
+    List<TableSegment> segments = Lists.transform(tagged, TaggedSegment::rows);
+    String fileName =
+        SegmentList.writeLoad(
+            files, segments, Lists.transform(tagged, TaggedSegment::actions), options);
     return new StagedLoad(
         fileName,
         Stream.concat(
                 segments.stream().map(segment -> segment.base().getFileName()), Stream.of(fileName))
             .toList(),
         segments.stream().mapToLong(TableSegment::getLiveRowCount).sum());
+  }
+
+  /** Returns all segments. Only the first call combines rows. */
+  private List<TaggedSegment> combineRows(
+      Function<List<Value>, @Nullable List<@Nullable Value>> storedRowReader) {
+    List<TaggedSegment> combined = combinedSegments;
+    if (combined == null) {
+      combined = new ArrayList<>();
+      combinedSegments = combined;
+      new RowCombiner(duplicates.getSegments(), options, files.getSchema())
+          .combineRows(storedRowReader, this::addCombinedRow);
+      flushSegment();
+    }
+    return Stream.concat(duplicates.getSegments().stream(), combined.stream()).toList();
   }
 
   /** Lets the files be unmapped. It deletes none. */
@@ -164,8 +227,16 @@ public final class LoadWriter implements AutoCloseable {
     builder.excludeFromIndex(duplicateRows);
     var segment = new TableSegment(BaseSegment.writeDurably(files, builder), WriteStamp.NONE);
     onSegmentWritten.accept(segment.base().getFileName());
-    ReadScope.runVerified(
-        () -> duplicates.addSegment(segment.withDeletedRows(duplicateRows), keyHashes, sourceTags));
+    var tagged =
+        new TaggedSegment(
+            segment.withDeletedRows(duplicateRows),
+            actions.finishSegment(),
+            files.spillLongs(FileKind.SOURCE_TAGS, sourceTags));
+    if (combinedSegments == null) {
+      ReadScope.runVerified(() -> duplicates.addSegment(tagged, keyHashes));
+    } else {
+      combinedSegments.add(tagged);
+    }
     sourceTags.clear();
   }
 

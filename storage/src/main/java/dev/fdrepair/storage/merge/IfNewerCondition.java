@@ -27,6 +27,16 @@ public record IfNewerCondition(int column, boolean isExact) {
   }
 
   /**
+   * Like {@link #isNewer}, but a deletion also supersedes an equally new row, because a change feed
+   * describes a deleted row by its last values.
+   */
+  public boolean supersedes(@Nullable Value loaded, boolean isDeleting, @Nullable Value stored) {
+    return isDeleting
+        ? tryCompareCells(loaded, stored, SequenceValue::tryParseCommitted).orElse(-1) >= 0
+        : isNewer(loaded, stored);
+  }
+
+  /**
    * Compares a loaded cell with another of the same {@code key}, or throws INVALID_INPUT.
    *
    * @param otherOrigin names the row of {@code other} in the error

@@ -93,7 +93,10 @@ public record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMa
     if (overlay.estimateKeyCount() == 0) {
       return this;
     }
-    if (overlay instanceof Load load && base.isEmpty() && merges.isEmpty()) {
+    if (overlay instanceof Load load
+        && load.insertsAllRows()
+        && base.isEmpty()
+        && merges.isEmpty()) {
       return new LayerStack(load.rows(), merges, repairs);
     }
     return new LayerStack(

@@ -1,7 +1,12 @@
 package dev.fdrepair.storage.merge;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.storage.base.KeyJoin;
+import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.RowPairs;
 import dev.fdrepair.storage.base.SegmentList;
@@ -16,21 +21,53 @@ import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A staged or committed bulk load. Immutable.
  *
+ * @param actions one for each segment of {@code rows}
  * @param columns the columns that it writes; the others are NULL in {@code rows}
+ * @param isUpdateOnly whether it inserts no row
  */
 public record Load(
-    SegmentList rows, BitSet columns, Optional<IfNewerCondition> condition, int formatVersion)
+    SegmentList rows,
+    List<RowActions> actions,
+    BitSet columns,
+    Optional<IfNewerCondition> condition,
+    boolean isUpdateOnly,
+    int formatVersion)
     implements Overlay {
   public Load withCommit(WriteStamp commit) {
-    return new Load(rows.withCommit(commit), columns, condition, formatVersion);
+    return new Load(
+        rows.withCommit(commit), actions, columns, condition, isUpdateOnly, formatVersion);
+  }
+
+  public Load withFormatVersion(int version) {
+    return new Load(rows, actions, columns, condition, isUpdateOnly, version);
+  }
+
+  /** Returns the actions of one of the segments of {@link #rows}. */
+  public RowActions getActions(TableSegment segment) {
+    return actions.get(
+        Iterables.indexOf(rows.segments(), other -> other.base().equals(segment.base())));
+  }
+
+  /** Returns the index of the input file of the row with {@code key}, which the load must have. */
+  public int findFileNumber(PrimaryKey key) {
+    RowLocation loaded = requireNonNull(rows.findRow(key));
+    return getActions(loaded.segment()).getFile(loaded.row());
+  }
+
+  /** Whether every row whose key the table lacks is inserted. */
+  boolean insertsAllRows() {
+    return !isUpdateOnly
+        && actions.stream().allMatch(segment -> segment.getDeletingRows().isEmpty());
   }
 
   @Override
@@ -67,10 +104,29 @@ public record Load(
     if (loaded == null) {
       return row;
     }
-    if (row == null) {
-      return isNewerThanTombstone(loaded, tombstone) ? MergedRow.forRead(loaded) : null;
+    RowActions loadedActions = getActions(loaded.segment());
+    boolean isDeleting = loadedActions.getDeletingRows().get(loaded.row());
+    if (row == null && !isDeleting) {
+      return !isUpdateOnly && isNewerThanTombstone(loaded, tombstone)
+          ? MergedRow.forRead(loaded)
+          : null;
     }
-    var _ = updateRow(row, loaded, columns);
+    if (row == null) {
+      // The insert that this deletion follows can arrive in a later load.
+      if (condition.isPresent() && isNewerThanTombstone(loaded, tombstone)) {
+        tombstone.setTombstone(() -> createTombstone(loaded, MergedRow.forRead(loaded)));
+      }
+      return null;
+    }
+    if (!supersedes(loaded, isDeleting, row)) {
+      return row;
+    }
+    if (isDeleting) {
+      tombstone.setTombstone(() -> createTombstone(loaded, row));
+      return null;
+    }
+    BitSet writtenColumns = getWrittenColumns(loadedActions, loaded);
+    updateRow(row, loaded, writtenColumns, writtenColumns);
     return row;
   }
 
@@ -87,20 +143,28 @@ public record Load(
           mergeMatches(merger, loaded, target, join.removeMatches(target));
         }
       }
-      BitSet rows = join.getUnmatchedRows();
-      removeDeletedKeys(loaded, rows, merger.getSegments().tombstones());
-      rows.flip(0, loaded.getRowCount());
-      merger.addSegment(loaded.withDeletedRows(rows));
+      mergeNewKeys(merger, loaded, join.getUnmatchedRows());
     }
   }
 
-  private void removeDeletedKeys(TableSegment loaded, BitSet newRows, TombstoneList tombstones) {
-    if (condition.isEmpty() || tombstones.isEmpty()) {
-      return;
+  private void mergeNewKeys(LayerMerger merger, TableSegment loaded, BitSet newRows) {
+    TombstoneList tombstones = merger.getSegments().tombstones();
+    BitSet deletingRows = getActions(loaded).getDeletingRows();
+    if (condition.isPresent() && !(tombstones.isEmpty() && deletingRows.isEmpty())) {
+      for (int row = newRows.nextSetBit(0); row >= 0; row = newRows.nextSetBit(row + 1)) {
+        PrimaryKey key = loaded.segment().getKey(row);
+        var source = new RowLocation(loaded, row);
+        if (!isNewerThanTombstone(source, new TombstoneSlot(tombstones, key))) {
+          newRows.clear(row);
+        } else if (deletingRows.get(row)) {
+          merger.addTombstone(key, createTombstone(source, MergedRow.forRead(source)));
+        }
+      }
     }
-    for (int row = newRows.nextSetBit(0); row >= 0; row = newRows.nextSetBit(row + 1)) {
-      var slot = new TombstoneSlot(tombstones, loaded.segment().getKey(row));
-      newRows.set(row, isNewerThanTombstone(new RowLocation(loaded, row), slot));
+    if (!isUpdateOnly) {
+      newRows.andNot(deletingRows);
+      newRows.flip(0, loaded.getRowCount());
+      merger.addSegment(loaded.withDeletedRows(newRows));
     }
   }
 
@@ -116,11 +180,21 @@ public record Load(
         || condition.get().isNewer(loaded.getValue(column), tombstone.getValue(column));
   }
 
+  /** Returns the tombstone of {@code row}, with the if-newer cell of its {@code deletion}. */
+  private Tombstone createTombstone(RowLocation deletion, MergedRow row) {
+    int columnCount = deletion.segment().base().getColumnCount();
+    List<@Nullable Value> values = row.getValues(IntStream.range(0, columnCount).boxed().toList());
+    condition.ifPresent(
+        ifNewer -> values.set(ifNewer.column(), deletion.getValue(ifNewer.column())));
+    return Tombstone.create(values, stamp().time());
+  }
+
   private void mergeMatches(
       LayerMerger merger, TableSegment loaded, TableSegment target, RowPairs matches) {
     if (matches.getCount() == 0) {
       return;
     }
+    RowActions loadedActions = getActions(loaded);
     Int2ObjectMap<BitSet> differingPairs = new Int2ObjectArrayMap<>();
     columns.stream()
         .forEach(column ->
@@ -138,32 +212,58 @@ public record Load(
           changedColumns.set(differingColumns[i]);
         }
       }
-      MergedRow row = MergedRow.forMerge(new RowLocation(target, matches.getTargetRow(pair)));
-      if (updateRow(row, new RowLocation(loaded, matches.getSourceRow(pair)), changedColumns)) {
-        merger.addRow(row);
+      var source = new RowLocation(loaded, matches.getSourceRow(pair));
+      var stored = new RowLocation(target, matches.getTargetRow(pair));
+      MergedRow row = MergedRow.forMerge(stored);
+      boolean isDeleting = loadedActions.getDeletingRows().get(source.row());
+      boolean hasEqualSequence =
+          condition.isPresent() && !changedColumns.get(condition.get().column());
+      if ((hasEqualSequence && !isDeleting) || !supersedes(source, isDeleting, row)) {
+        continue;
       }
+      if (isDeleting) {
+        merger.deleteRow(stored);
+        merger.addTombstone(loaded.segment().getKey(source.row()), createTombstone(source, row));
+        continue;
+      }
+      BitSet writtenColumns = getWrittenColumns(loadedActions, source);
+      changedColumns.and(writtenColumns);
+      updateRow(
+          row,
+          source,
+          writtenColumns,
+          loadedActions.isReplacing(source.row()) ? writtenColumns : changedColumns);
+      merger.addRow(row);
     }
   }
 
-  /**
-   * Returns false if {@code loaded} is not newer. Its cells outside {@code changedColumns} must
-   * equal the row's.
-   */
-  private boolean updateRow(MergedRow row, RowLocation loaded, BitSet changedColumns) {
-    if (condition.isPresent()) {
-      int column = condition.get().column();
-      if (!changedColumns.get(column)
-          || !condition.get().isNewer(loaded.getValue(column), row.getValue(column))) {
-        return false;
-      }
+  private boolean supersedes(RowLocation loaded, boolean isDeleting, MergedRow row) {
+    if (condition.isEmpty()) {
+      return true;
     }
+    int column = condition.get().column();
+    return condition.get().supersedes(loaded.getValue(column), isDeleting, row.getValue(column));
+  }
+
+  /** Returns the columns that a row writes. The caller must not modify the set. */
+  public BitSet getWrittenColumns(RowActions loadedActions, RowLocation loaded) {
+    if (!loadedActions.isReplacing(loaded.row())) {
+      return loadedActions.removeKeptColumns(loaded.row(), columns);
+    }
+    var allColumns = new BitSet();
+    allColumns.set(0, loaded.segment().base().getColumnCount());
+    return allColumns;
+  }
+
+  /** The written cells outside {@code changedColumns} must equal the row's. */
+  private void updateRow(
+      MergedRow row, RowLocation loaded, BitSet writtenColumns, BitSet changedColumns) {
     row.setFormatVersion(formatVersion);
     for (int column = changedColumns.nextSetBit(0);
         column >= 0;
         column = changedColumns.nextSetBit(column + 1)) {
       row.writeCell(new Cell(column, loaded.getValue(column)), CellOrigin.LOAD, stamp());
     }
-    row.updateHistory(history -> history.recordWrite(columns, stamp().position()));
-    return true;
+    row.updateHistory(history -> history.recordWrite(writtenColumns, stamp().position()));
   }
 }

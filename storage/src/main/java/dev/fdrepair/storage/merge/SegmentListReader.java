@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.IndexFile;
+import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.delta.SegmentDelta;
@@ -67,8 +68,12 @@ public final class SegmentListReader {
         new Load(
             new SegmentList(
                 fileName, WriteStamp.NONE, segments, readTombstones(metadata), Set.of()),
+            metadata.getSegmentsList().stream()
+                .map(entry -> new RowActions(entry.getActions()))
+                .toList(),
             columns,
             condition,
+            metadata.getUpdateOnly(),
             file.getFormatVersion());
     return commit.position() == 0 ? load : load.withCommit(commit);
   }

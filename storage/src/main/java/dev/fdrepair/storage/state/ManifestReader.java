@@ -129,9 +129,7 @@ public final class ManifestReader {
           layer.hasFormatVersion() ? layer.getFormatVersion() : patch.formatVersion());
     }
     Load load = readList(layer);
-    return layer.hasFormatVersion()
-        ? new Load(load.rows(), load.columns(), load.condition(), layer.getFormatVersion())
-        : load;
+    return layer.hasFormatVersion() ? load.withFormatVersion(layer.getFormatVersion()) : load;
   }
 
   private Load readList(StoredLayer layer) {

@@ -8,7 +8,7 @@ import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.load.SkippedRowCounter;
+import dev.fdrepair.storage.load.LoadRecounter;
 import dev.fdrepair.storage.load.StagedLoad;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.List;
@@ -124,9 +124,9 @@ class TombstoneTest {
   private long loadRows(int sequenceValue) {
     long version = fixture.store.getVersion();
     StagedLoad load = fixture.writeLoad(options, createRows(sequenceValue));
-    try (var counter = new SkippedRowCounter(fixture.store, load)) {
+    try (var counter = new LoadRecounter(fixture.store, load)) {
       fixture.commitLoad(load);
-      return counter.countAtCommit(version);
+      return counter.countAtCommit(version).skippedCount();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fdrepair.server.shard.state;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.load.LoadWriter;
 import dev.fdrepair.storage.row.Cell;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,8 +73,10 @@ public final class RowSizeLimit {
     }
     int[] lengths = readCellLengths(store, columnCount, key.get());
     long oldRowBytes = sumLengths(lengths);
-    for (int cell = 0; cell < newLengths.length; cell++) {
-      lengths[columns.get(cell)] = Math.max(0, newLengths[cell]);
+    for (int cell = 0; cell < columns.size(); cell++) {
+      if (newLengths[cell] != LoadWriter.KEPT_LENGTH) {
+        lengths[columns.get(cell)] = Math.max(0, newLengths[cell]);
+      }
     }
     return sumLengths(lengths) > Math.max(oldRowBytes, maxRowBytes);
   }

@@ -1,0 +1,74 @@
+package dev.fdrepair.client.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fdrepair.client.load.proto.FeedSettings;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes the cells with which a change feed says that a value is unchanged. Immutable. */
+final class Placeholders {
+  private static final String DEBEZIUM = "__debezium_unavailable_value";
+
+  /** What PostgreSQL's logical decoding writes for a large value that an update did not change. */
+  private static final String POSTGRESQL = "unchanged-toast-datum";
+
+  private final Map<ByteBuffer, String> namesByText = new HashMap<>();
+  private final BitSet lengths = new BitSet();
+  private final BitSet firstBytes = new BitSet();
+
+  Placeholders(FeedSettings settings) {
+    if (!settings.getStoresPlaceholders()) {
+      addPlaceholder(DEBEZIUM);
+      addPlaceholder(POSTGRESQL);
+    }
+    settings.getUnchangedValuesList().forEach(this::addPlaceholder);
+  }
+
+  /** Returns the text by which {@code --unchanged-value} names the cell, or null for any other. */
+  @Nullable String findName(byte[] buffer, int offset, int length) {
+    return length >= 0
+            && lengths.get(length)
+            && (length == 0 || firstBytes.get(Byte.toUnsignedInt(buffer[offset])))
+        ? namesByText.get(ByteBuffer.wrap(buffer, offset, length))
+        : null;
+  }
+
+  private void addPlaceholder(String name) {
+    for (String text : name.equals(DEBEZIUM) ? listDebeziumTexts() : List.of(name)) {
+      byte[] bytes = text.getBytes(UTF_8);
+      namesByText.put(ByteBuffer.wrap(bytes), name);
+      lengths.set(bytes.length);
+      if (bytes.length > 0) {
+        firstBytes.set(Byte.toUnsignedInt(bytes[0]));
+      }
+    }
+  }
+
+  /** Debezium writes its placeholder in the type of the column: text, bytes, an array or a map. */
+  private static List<String> listDebeziumTexts() {
+    byte[] bytes = DEBEZIUM.getBytes(UTF_8);
+    String quoted = '"' + DEBEZIUM + '"';
+    String hex = HexFormat.of().formatHex(bytes);
+    return List.of(
+        DEBEZIUM,
+        quoted,
+        Base64.getEncoder().encodeToString(bytes),
+        hex,
+        "\\x" + hex,
+        "[" + quoted + "]",
+        "['" + DEBEZIUM + "']",
+        "{" + DEBEZIUM + "}",
+        "{" + quoted + ":" + quoted + "}",
+        "{" + quoted + ": " + quoted + "}",
+        Arrays.toString(bytes),
+        Arrays.toString(bytes).replace(" ", ""));
+  }
+}

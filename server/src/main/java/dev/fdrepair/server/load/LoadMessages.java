@@ -1,0 +1,125 @@
+package dev.fdrepair.server.load;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import dev.fdrepair.client.load.proto.DuplicateKey;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadCounts;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.NearDuplicateRequest;
+import dev.fdrepair.client.load.proto.NearDuplicateResponse;
+import dev.fdrepair.client.load.proto.OnDuplicate;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.load.DuplicateKeyException;
+import dev.fdrepair.storage.load.LoadEffect;
+import dev.fdrepair.storage.load.NearDuplicateScan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+
+/** Converts between the messages of a load and the types of the storage. */
+final class LoadMessages {
+  private LoadMessages() {}
+
+  static LoadOptions createOptions(LoadPlan plan) {
+    long[] startTags = Longs.toArray(plan.getFileStartTagsList());
+    return new LoadOptions(
+        plan.getColumnsList(),
+        plan.getOnDuplicate() == OnDuplicate.ERROR && plan.getHasPartialFiles()
+            ? DuplicatePolicy.DISJOINT
+            : DuplicatePolicy.valueOf(plan.getOnDuplicate().name()),
+        plan.hasIfNewerColumn() ? OptionalInt.of(plan.getIfNewerColumn()) : OptionalInt.empty(),
+        plan.getSettings().getUpdateOnly(),
+        sourceTag -> {
+          int index = Arrays.binarySearch(startTags, sourceTag);
+          int range = index >= 0 ? index : -index - 2;
+          return range < 0 ? 0 : plan.getFiles(range);
+        });
+  }
+
+  static DuplicateKey encodeDuplicate(DuplicateKeyException duplicate) {
+    return DuplicateKey.newBuilder()
+        .addAllKey(encodeKey(duplicate.getKey()))
+        .setFirstSourceTag(duplicate.getFirstSourceTag())
+        .setSecondSourceTag(duplicate.getSecondSourceTag())
+        .build();
+  }
+
+  /** {@code rowCount} includes the duplicates. */
+  static LoadCounts encodeCounts(LoadEffect effect, long rowCount) {
+    long keyCount =
+        effect.insertedCount()
+            + effect.updatedCount()
+            + effect.deletedCount()
+            + effect.skippedCount();
+    return LoadCounts.newBuilder()
+        .setRows(rowCount)
+        .setInserted(effect.insertedCount())
+        .setUpdated(effect.updatedCount())
+        .setDeleted(effect.deletedCount())
+        .setSkipped(effect.skippedCount())
+        .setDuplicates(rowCount - keyCount)
+        .setEditsOverwritten(effect.overwrittenEditCount())
+        .build();
+  }
+
+  static FinishShardResponse.Builder encodeEffect(LoadEffect effect, long rowCount) {
+    FinishShardResponse.Builder response =
+        FinishShardResponse.newBuilder()
+            .setRowCount(rowCount)
+            .setCounts(encodeCounts(effect, rowCount));
+    for (LoadEffect.CellCount count : effect.cellCounts()) {
+      response
+          .addCellCountsBuilder()
+          .setFile(count.file())
+          .setColumn(count.column())
+          .setWrittenCount(count.writtenCount())
+          .setChangedCount(count.changedCount());
+    }
+    for (LoadEffect.InsertedRow row : effect.sample()) {
+      response
+          .addSampleBuilder()
+          .setSourceTag(row.sourceTag())
+          .addAllKey(encodeKey(row.key()))
+          .addAllCellHashes(row.cellHashes());
+    }
+    return response;
+  }
+
+  /** Scans {@code store}, so it belongs in a task. */
+  static NearDuplicateResponse findNearDuplicates(NearDuplicateRequest request, TableStore store) {
+    Map<Integer, List<Long>> hashesByColumn = new TreeMap<>();
+    request
+        .getColumnsList()
+        .forEach(column -> hashesByColumn.put(column.getColumn(), column.getCellHashesList()));
+    var scan =
+        new NearDuplicateScan(
+            Lists.partition(
+                request.getKeyCellsList(), store.getFiles().getSchema().keyColumns().size()),
+            hashesByColumn);
+    NearDuplicateResponse.Builder response = NearDuplicateResponse.newBuilder().setDone(true);
+    for (NearDuplicateScan.Match match :
+        scan.findMatches(store, request.getId().getOperationId(), request.getMaxStride())) {
+      NearDuplicateResponse.Match.Builder message =
+          response
+              .addMatchesBuilder()
+              .setSample(match.sample())
+              .setStoredRowCount(match.storedRowCount())
+              .addAllStoredKey(encodeKey(match.storedKey()))
+              .setIsPadding(match.isPadding());
+      if (match.column() != NearDuplicateScan.KEY_COLUMN) {
+        message.setColumn(match.column());
+      }
+    }
+    return response.build();
+  }
+
+  private static List<String> encodeKey(List<Value> key) {
+    return key.stream().map(Value::toString).toList();
+  }
+}

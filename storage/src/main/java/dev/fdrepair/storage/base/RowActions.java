@@ -1,0 +1,127 @@
+package dev.fdrepair.storage.base;
+
+import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.proto.StoredRowActions;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What each row of one segment of a load does, and from which input file it comes. By default, a
+ * row writes all columns of its load and is from file 0. Immutable; callers must not modify the
+ * sets.
+ */
+public final class RowActions {
+  private static final BitSet NO_ROWS = new BitSet();
+
+  private final BitSet deletingRows;
+  private final BitSet replacingRows;
+  private final Map<Integer, BitSet> keptRowsByColumn = new TreeMap<>();
+  private final FileRuns files;
+  private final Map<Integer, FileRuns> filesByColumn = new TreeMap<>();
+
+  public RowActions(StoredRowActions message) {
+    deletingRows = Messages.decodeBitmap(message.getDeletingRows());
+    replacingRows = Messages.decodeBitmap(message.getReplacingRows());
+    message
+        .getKeptRowsByColumnMap()
+        .forEach((column, rows) -> keptRowsByColumn.put(column, Messages.decodeBitmap(rows)));
+    files = new FileRuns(message.getFiles());
+    message
+        .getFilesByColumnMap()
+        .forEach((column, runs) -> filesByColumn.put(column, new FileRuns(runs)));
+  }
+
+  /** Returns the rows that delete their key. They have only the key and the if-newer cell. */
+  public BitSet getDeletingRows() {
+    return deletingRows;
+  }
+
+  /**
+   * Whether the input deletes the row's key and then inserts it, so that the row writes all columns
+   * of the table, including those that the load lacks.
+   */
+  public boolean isReplacing(int row) {
+    return replacingRows.get(row);
+  }
+
+  /** Returns the rows that keep the stored cell of {@code column}. Their own cell is NULL. */
+  public BitSet getKeptRows(int column) {
+    return keptRowsByColumn.getOrDefault(column, NO_ROWS);
+  }
+
+  /**
+   * Returns those of {@code loadColumns} that {@code row} does not keep. It may be the argument.
+   */
+  public BitSet removeKeptColumns(int row, BitSet loadColumns) {
+    if (keptRowsByColumn.isEmpty()) {
+      return loadColumns;
+    }
+    var columns = (BitSet) loadColumns.clone();
+    keptRowsByColumn.forEach((column, rows) -> {
+      if (rows.get(row)) {
+        columns.clear(column);
+      }
+    });
+    return columns;
+  }
+
+  /** Whether every row writes exactly the columns of its load. */
+  public boolean isPlainUpsert() {
+    return deletingRows.isEmpty() && replacingRows.isEmpty() && keptRowsByColumn.isEmpty();
+  }
+
+  public int getFile(int row) {
+    return files.getFile(row);
+  }
+
+  /** Differs from the row's file only if the row combines several input rows. */
+  public int getFile(int row, int column) {
+    return filesByColumn.getOrDefault(column, files).getFile(row);
+  }
+
+  StoredRowActions toMessage() {
+    StoredRowActions.Builder message =
+        StoredRowActions.newBuilder()
+            .setDeletingRows(Messages.encodeBitmap(deletingRows))
+            .setReplacingRows(Messages.encodeBitmap(replacingRows))
+            .setFiles(files.toMessage());
+    keptRowsByColumn.forEach(
+        (column, rows) -> message.putKeptRowsByColumn(column, Messages.encodeBitmap(rows)));
+    filesByColumn.forEach((column, runs) -> message.putFilesByColumn(column, runs.toMessage()));
+    return message.build();
+  }
+
+  /** Collects the actions of ascending rows. Not thread-safe. */
+  public static final class Builder {
+    private RowActions actions = new RowActions(StoredRowActions.getDefaultInstance());
+
+    public void setDeleting(int row) {
+      actions.deletingRows.set(row);
+    }
+
+    public void setReplacing(int row) {
+      actions.replacingRows.set(row);
+    }
+
+    public void setKept(int row, int column) {
+      actions.keptRowsByColumn.computeIfAbsent(column, _ -> new BitSet()).set(row);
+    }
+
+    public void setFile(int row, int file) {
+      actions.files.addRow(row, file);
+    }
+
+    /** If it is called for one row of a segment, it must be called for all. */
+    public void setFile(int row, int column, int file) {
+      actions.filesByColumn.computeIfAbsent(column, _ -> new FileRuns()).addRow(row, file);
+    }
+
+    /** Returns the actions so far, and starts those of the next segment. */
+    public RowActions finishSegment() {
+      RowActions finished = actions;
+      actions = new RowActions(StoredRowActions.getDefaultInstance());
+      return finished;
+    }
+  }
+}

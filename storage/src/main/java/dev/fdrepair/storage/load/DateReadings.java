@@ -1,0 +1,155 @@
+package dev.fdrepair.storage.load;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads a cell as a date and a time, in every order of the fields that is valid. */
+final class DateReadings {
+  private static final Set<String> IGNORED_WORDS =
+      Set.of("t", "z", "utc", "gmt", "am", "pm", "st", "nd", "rd", "th");
+
+  /** The indexes of the year, the month and the day. A month without a day is its first day. */
+  private static final int[][] DAY_ORDERS = {{0, 1, 2}, {2, 0, 1}, {2, 1, 0}};
+
+  private static final int[][] MONTH_ORDERS = {{0, 1}, {1, 0}};
+  private static final LocalDate SPREADSHEET_EPOCH = LocalDate.of(1899, 12, 30);
+  private static final int FIRST_TWO_DIGIT_YEAR = 1950;
+  private static final int FRACTION_INDEX = 3;
+  private static final Pattern ZONE_OFFSET =
+      Pattern.compile("(.*:[\\d.]+) ?([+-]\\d\\d(:?\\d\\d)?)");
+  private static final Pattern TOKEN = Pattern.compile("\\d+|\\p{L}+");
+
+  private DateReadings() {}
+
+  /**
+   * Returns one text for each instant that the lower-case {@code text} can mean. The default zone
+   * is UTC.
+   */
+  static Set<String> readDates(String text) {
+    Matcher offset = ZONE_OFFSET.matcher(text);
+    boolean hasOffset = offset.matches();
+    List<String> tokens =
+        TOKEN
+            .matcher(hasOffset ? offset.group(1) : text)
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    try {
+      ZoneOffset zone = hasOffset ? ZoneOffset.of(offset.group(2)) : ZoneOffset.UTC;
+      return readLocalTimes(tokens).stream()
+          .map(time -> time.toInstant(zone).toString())
+          .collect(Collectors.toSet());
+    } catch (DateTimeException _) {
+      return Set.of();
+    }
+  }
+
+  private static Set<LocalDateTime> readLocalTimes(List<String> tokens) {
+    List<String> fields = new ArrayList<>(tokens);
+    fields.removeAll(IGNORED_WORDS);
+    if (fields.size() == 4 && fields.get(1).equals("w")) {
+      String weekDate = fields.get(0) + "-W" + fields.get(2) + "-" + fields.get(3);
+      return Set.of(LocalDate.parse(weekDate, DateTimeFormatter.ISO_WEEK_DATE).atStartOfDay());
+    }
+    if (fields.isEmpty() || fields.stream().anyMatch(field -> readField(field) < 0)) {
+      return Set.of();
+    }
+    String first = fields.removeFirst();
+    if (isNumber(first) && first.length() == 5 && fields.isEmpty()) {
+      return Set.of(SPREADSHEET_EPOCH.plusDays(readField(first)).atStartOfDay());
+    }
+    fields.addAll(
+        0,
+        isNumber(first) && (first.length() == 6 || first.length() == 8)
+            ? splitCompactDate(first)
+            : List.of(first));
+    Set<LocalDateTime> dates = new HashSet<>();
+    for (int[] order : fields.size() > 2 ? DAY_ORDERS : MONTH_ORDERS) {
+      if (order.length <= fields.size()) {
+        List<String> timeFields = fields.subList(order.length, fields.size());
+        readDate(fields, order)
+            .flatMap(date -> readTime(timeFields, tokens).map(date::atTime))
+            .ifPresent(dates::add);
+      }
+    }
+    return dates;
+  }
+
+  private static List<String> splitCompactDate(String digits) {
+    return Stream.of(digits.substring(0, 4), digits.substring(4, 6), digits.substring(6))
+        .filter(field -> !field.isEmpty())
+        .toList();
+  }
+
+  private static Optional<LocalDate> readDate(List<String> fields, int[] order) {
+    String yearField = fields.get(order[0]);
+    String monthField = fields.get(order[1]);
+    boolean hasDay = order.length > 2;
+    String dayField = hasDay ? fields.get(order[2]) : "1";
+    boolean hasShortYear = yearField.length() == 2 && (hasDay || !isNumber(monthField));
+    if (!isNumber(yearField + dayField) || !(hasShortYear || yearField.length() == 4)) {
+      return Optional.empty();
+    }
+    int year =
+        hasShortYear
+            ? FIRST_TWO_DIGIT_YEAR + Math.floorMod(readField(yearField) - FIRST_TWO_DIGIT_YEAR, 100)
+            : readField(yearField);
+    int month = readField(monthField);
+    int day = readField(dayField);
+    return month >= 1 && month <= 12 && YearMonth.of(year, month).isValidDay(day)
+        ? Optional.of(LocalDate.of(year, month, day))
+        : Optional.empty();
+  }
+
+  private static Optional<LocalTime> readTime(List<String> fields, List<String> tokens) {
+    int[] values = new int[FRACTION_INDEX + 1];
+    if (fields.size() > values.length) {
+      return Optional.empty();
+    }
+    for (int index = 0; index < fields.size(); index++) {
+      String field = fields.get(index);
+      values[index] = readField(index == FRACTION_INDEX ? Strings.padEnd(field, 9, '0') : field);
+    }
+    if (tokens.contains("am") || tokens.contains("pm")) {
+      values[0] = values[0] % 12 + (tokens.contains("pm") ? 12 : 0);
+    }
+    return values[0] < 24 && values[1] < 60 && values[2] < 60
+        ? Optional.of(LocalTime.of(values[0], values[1], values[2], values[FRACTION_INDEX]))
+        : Optional.empty();
+  }
+
+  /** Returns the value of a number or of an English month's name or abbreviation, or else -1. */
+  private static int readField(String field) {
+    if (isNumber(field)) {
+      return field.length() <= 9 ? Integer.parseInt(field) : -1;
+    }
+    for (Month month : Month.values()) {
+      if (field.length() >= 3 && month.name().regionMatches(true, 0, field, 0, field.length())) {
+        return month.getValue();
+      }
+    }
+    return -1;
+  }
+
+  private static boolean isNumber(String field) {
+    return CharMatcher.inRange('0', '9').matchesAllOf(field);
+  }
+}

@@ -1,0 +1,211 @@
+package dev.fdrepair.storage.load;
+
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.base.KeyJoin;
+import dev.fdrepair.storage.base.RowActions;
+import dev.fdrepair.storage.base.RowLocation;
+import dev.fdrepair.storage.base.RowPairs;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.merge.IfNewerCondition;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a load with a snapshot to count its {@link LoadEffect}. An instance counts once. */
+final class EffectCounter {
+  private final Load load;
+  private final boolean checksOrder;
+  private final boolean comparesCells;
+  private final Table<Integer, Integer, CellCounter> cellCounters = TreeBasedTable.create();
+  private long insertedCount;
+  private long updatedCount;
+  private long deletedCount;
+  private long overwrittenEditCount;
+
+  private static final class CellCounter {
+    long writtenCount;
+    long changedCount;
+  }
+
+  /** With {@code checksOrder}, an if-newer cell that cannot be ordered is an error, not a skip. */
+  EffectCounter(Load load, boolean checksOrder, boolean comparesCells) {
+    this.load = load;
+    this.checksOrder = checksOrder;
+    this.comparesCells = comparesCells;
+  }
+
+  /**
+   * Returns the effect on {@code snapshot}.
+   *
+   * @param commitTime the logical time of the commit, or 0 to apply every tombstone
+   * @param insertListener receives the inserted rows of each segment, and the segment's index
+   */
+  LoadEffect countEffect(
+      TableSnapshot snapshot, long commitTime, ObjIntConsumer<BitSet> insertListener) {
+    long keyCount = 0;
+    for (int index = 0; index < load.actions().size(); index++) {
+      TableSegment loaded = load.rows().segments().get(index);
+      RowActions actions = load.actions().get(index);
+      keyCount += loaded.getLiveRowCount();
+      BitSet insertedRows = loaded.getLiveRows();
+      if (!snapshot.getSegments().isEmpty()) {
+        var join = new KeyJoin(loaded.segment(), insertedRows);
+        for (TableSegment stored : snapshot.getSegments()) {
+          countMatches(loaded, actions, stored, join.removeMatches(stored));
+        }
+        insertedRows = join.getUnmatchedRows();
+      }
+      if (!load.isUpdateOnly()) {
+        insertedRows.andNot(actions.getDeletingRows());
+        removeDeletedKeys(loaded, insertedRows, snapshot.getTombstones(), commitTime);
+        insertedCount += insertedRows.cardinality();
+        insertListener.accept(insertedRows, index);
+        if (comparesCells) {
+          countInsertedCells(actions, insertedRows);
+        }
+      }
+    }
+    return new LoadEffect(
+        insertedCount,
+        updatedCount,
+        deletedCount,
+        keyCount - insertedCount - updatedCount - deletedCount,
+        overwrittenEditCount,
+        cellCounters.cellSet().stream()
+            .map(cell ->
+                new LoadEffect.CellCount(
+                    cell.getRowKey(),
+                    cell.getColumnKey(),
+                    cell.getValue().writtenCount,
+                    cell.getValue().changedCount))
+            .toList(),
+        List.of());
+  }
+
+  private void countMatches(
+      TableSegment loaded, RowActions actions, TableSegment stored, RowPairs matches) {
+    if (matches.getCount() == 0) {
+      return;
+    }
+    BitSet editedRows = stored.findRowsWithHistory(RowHistory.Feature.EDIT);
+    var updatingPairs = new BitSet();
+    for (int pair = 0; pair < matches.getCount(); pair++) {
+      var source = new RowLocation(loaded, matches.getSourceRow(pair));
+      var target = new RowLocation(stored, matches.getTargetRow(pair));
+      boolean isDeleting = actions.getDeletingRows().get(source.row());
+      if (!supersedes(source, isDeleting, target::getValue)) {
+        continue;
+      }
+      if (isDeleting) {
+        deletedCount++;
+        continue;
+      }
+      updatedCount++;
+      updatingPairs.set(pair);
+      if (editedRows.get(target.row())) {
+        countOverwrittenEdits(source, load.getWrittenColumns(actions, source), target);
+      }
+    }
+    if (comparesCells) {
+      load.columns().stream()
+          .forEach(column ->
+              countCells(
+                  actions,
+                  column,
+                  matches::getSourceRow,
+                  updatingPairs,
+                  matches.findDifferingPairs(loaded.getColumn(column), stored.getColumn(column))));
+    }
+  }
+
+  private void removeDeletedKeys(
+      TableSegment loaded, BitSet rows, TombstoneList tombstones, long commitTime) {
+    if (load.condition().isEmpty() || tombstones.isEmpty()) {
+      return;
+    }
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      Tombstone tombstone = tombstones.findTombstone(loaded.segment().getKey(row));
+      if (tombstone != null
+          && tombstone.isInForce(commitTime)
+          && !supersedes(
+              new RowLocation(loaded, row), /* isDeleting= */ false, tombstone::getValue)) {
+        rows.clear(row);
+      }
+    }
+  }
+
+  private boolean supersedes(
+      RowLocation source, boolean isDeleting, IntFunction<@Nullable Value> storedCells) {
+    if (load.condition().isEmpty()) {
+      return true;
+    }
+    IfNewerCondition condition = load.condition().get();
+    Value loaded = source.getValue(condition.column());
+    Value stored = storedCells.apply(condition.column());
+    Supplier<List<Value>> key = () -> source.segment().segment().getKey(source.row()).values();
+    return checksOrder
+        ? IfNewerCondition.compareCells(key, loaded, stored, "the stored row")
+            >= (isDeleting ? 0 : 1)
+        : condition.supersedes(loaded, isDeleting, stored);
+  }
+
+  private void countOverwrittenEdits(
+      RowLocation source, BitSet writtenColumns, RowLocation target) {
+    target
+        .segment()
+        .getHistory(target.row())
+        .cellsByColumn()
+        .forEach((column, cell) -> {
+          if (cell.getOrigin() == CellOrigin.EDIT
+              && writtenColumns.get(column)
+              && !Objects.equals(source.getValue(column), target.getValue(column))) {
+            overwrittenEditCount++;
+          }
+        });
+  }
+
+  private void countInsertedCells(RowActions actions, BitSet rows) {
+    load.columns().stream()
+        .forEach(
+            column -> countCells(actions, column, IntUnaryOperator.identity(), rows, new BitSet()));
+  }
+
+  /** {@code rowFinder} returns the loaded row of each element of the two sets. */
+  private void countCells(
+      RowActions actions,
+      int column,
+      IntUnaryOperator rowFinder,
+      BitSet written,
+      BitSet differing) {
+    BitSet keptRows = actions.getKeptRows(column);
+    Map<Integer, CellCounter> countersByFile = cellCounters.column(column);
+    CellCounter counter = null;
+    int counterFile = -1;
+    for (int index = written.nextSetBit(0); index >= 0; index = written.nextSetBit(index + 1)) {
+      int row = rowFinder.applyAsInt(index);
+      if (!keptRows.get(row)) {
+        int file = actions.getFile(row, column);
+        if (counter == null || file != counterFile) {
+          counter = countersByFile.computeIfAbsent(file, _ -> new CellCounter());
+          counterFile = file;
+        }
+        counter.writtenCount++;
+        counter.changedCount += differing.get(index) ? 1 : 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package dev.fdrepair.storage.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableMultiset;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.text.Normalizer;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key cell without the differences that an export or a spreadsheet introduces: letter case,
+ * Unicode form, spaces, punctuation, leading zeros, and the notation of a number or a date.
+ * Immutable.
+ */
+final class FoldedCell {
+  private static final Pattern TOKEN = Pattern.compile("\\d+|[\\p{L}\\p{M}\\p{So}]+|[+#-]+$");
+  private static final Pattern NUMBER =
+      Pattern.compile(
+          "[+-]?(\\d{1,40}|\\d{1,3}(,\\d{3}){1,12})(\\.\\d{0,40}(e[+-]?\\d{1,3})?|e[+-]\\d{1,3})?");
+  private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+  private static final CharMatcher ALPHANUMERIC = CharMatcher.inRange('a', 'z').or(DIGIT);
+  private static final CharMatcher ZERO = CharMatcher.is('0');
+
+  /** A spreadsheet replaces the further digits of a number with zeros. */
+  private static final MathContext SPREADSHEET_PRECISION = new MathContext(15, RoundingMode.DOWN);
+
+  private final String original;
+  private final String text;
+  private final List<String> digitGroups;
+  private final @Nullable BigDecimal number;
+  private final Set<String> dates;
+  private final Set<String> forms;
+
+  FoldedCell(String original) {
+    this.original = original;
+    text = normalizeText(original);
+    List<String> tokens = TOKEN.matcher(text).results().map(MatchResult::group).toList();
+    List<String> trimmedTokens = tokens.stream().map(ZERO::trimLeadingFrom).toList();
+    digitGroups = trimmedTokens.stream().filter(DIGIT::matchesAllOf).toList();
+    number =
+        NUMBER.matcher(text).matches()
+            ? new BigDecimal(text.replace(",", "")).stripTrailingZeros()
+            : null;
+    dates = DateReadings.readDates(text);
+    forms = new HashSet<>(dates);
+    if (number != null) {
+      forms.add(number.toPlainString());
+    } else {
+      forms.add(ZERO.trimLeadingFrom(String.join("", tokens)));
+      forms.add(String.join(" ", trimmedTokens));
+    }
+  }
+
+  /**
+   * Hashes the letters and the nonzero digits of ASCII text, without a number's exponent. That is
+   * much faster than folding, and equal for cells with a common form other than a date.
+   */
+  static long hashSignificantCharacters(byte[] bytes, int offset, int length) {
+    long hash = 0;
+    boolean hasLetter = false;
+    for (int index = offset; index < offset + length; index++) {
+      int character = bytes[index];
+      int lowerCase = character | ('a' - 'A');
+      if (lowerCase >= 'a' && lowerCase <= 'z') {
+        if (lowerCase == 'e' && !hasLetter && hasExponentAt(bytes, offset, length, index)) {
+          break;
+        }
+        hasLetter = true;
+        hash = 131 * hash + lowerCase;
+      } else if (character >= '1' && character <= '9') {
+        hash = 131 * hash + character;
+      }
+    }
+    return hash;
+  }
+
+  private static boolean hasExponentAt(byte[] bytes, int offset, int length, int index) {
+    return offset + length - index <= "e+308".length()
+        && NUMBER.matcher(normalizeText(new String(bytes, offset, length, UTF_8))).matches();
+  }
+
+  long hashSignificantCharacters() {
+    byte[] bytes = text.getBytes(UTF_8);
+    return hashSignificantCharacters(bytes, 0, bytes.length);
+  }
+
+  /** Returns the texts of which two cells share one if they are equal without rounding. */
+  Set<String> getForms() {
+    return forms;
+  }
+
+  /** Returns the form of this number after {@code rounding}. */
+  Optional<String> findRoundedForm(MathContext rounding) {
+    return number == null || text.contains("e")
+        ? Optional.empty()
+        : Optional.of(number.round(rounding).stripTrailingZeros().toPlainString());
+  }
+
+  /** Returns how a spreadsheet may have rounded a longer number to this one. */
+  Optional<MathContext> findRounding() {
+    if (number != null && text.contains("e")) {
+      return Optional.of(new MathContext(number.precision()));
+    }
+    int maxPrecision = SPREADSHEET_PRECISION.getPrecision();
+    return number != null
+            && number.precision() <= maxPrecision
+            && number.precision() - number.scale() > maxPrecision
+        ? Optional.of(SPREADSHEET_PRECISION)
+        : Optional.empty();
+  }
+
+  boolean canBeDate() {
+    return !dates.isEmpty();
+  }
+
+  boolean isNumber() {
+    return number != null;
+  }
+
+  /** Returns the number of characters from the last period on, or 0 without one. */
+  int getFractionLength() {
+    return text.contains(".") ? text.length() - text.lastIndexOf('.') : 0;
+  }
+
+  /** Whether this cell is like 7.10, and {@code stored} like 7.1. */
+  boolean extendsFraction(FoldedCell stored) {
+    return number != null
+        && number.scale() > 0
+        && getFractionLength() > stored.getFractionLength()
+        && !text.contains("e");
+  }
+
+  /** Whether this cell can be {@code stored}, written differently. */
+  boolean canEqual(FoldedCell stored) {
+    if (number != null && stored.number != null) {
+      return number.compareTo(stored.number) == 0
+          || findRounding().flatMap(stored::findRoundedForm).filter(forms::contains).isPresent();
+    }
+    if (!removeDigits().equals(stored.removeDigits())) {
+      return !Collections.disjoint(forms, stored.forms);
+    }
+    // In one format, other digits are another value, as 1-23 is beside 12-3, and 1/2/26 beside
+    // 2/1/26.
+    return digitGroups.equals(stored.digitGroups)
+        || (dates.size() == 1 && dates.equals(stored.dates))
+        || (!Collections.disjoint(dates, stored.dates)
+            && listLastDigits().equals(stored.listLastDigits()));
+  }
+
+  /** Whether the cells differ at most in surrounding spaces and leading zeros. */
+  boolean differsOnlyInPadding(FoldedCell other) {
+    return removePadding().equals(other.removePadding());
+  }
+
+  /**
+   * Whether this cell can be {@code stored} in a notation that folding does not know. Two numbers,
+   * dates or identifiers of one format cannot, unless they have the same groups of digits.
+   */
+  boolean canBeOtherNotation(FoldedCell stored) {
+    if (digitGroups.isEmpty() || stored.digitGroups.isEmpty()) {
+      return false;
+    }
+    boolean hasSameFormat =
+        removeDigits().equals(stored.removeDigits())
+            || ALPHANUMERIC
+                .replaceFrom(text, 'a')
+                .equals(ALPHANUMERIC.replaceFrom(stored.text, 'a'));
+    boolean isOtherMonth =
+        canBeDate() && stored.canBeDate() && digitGroups.equals(stored.digitGroups);
+    return !hasSameFormat
+        || (!isOtherMonth
+            && ImmutableMultiset.copyOf(digitGroups)
+                .equals(ImmutableMultiset.copyOf(stored.digitGroups)));
+  }
+
+  private String removeDigits() {
+    return DIGIT.collapseFrom(text, '0');
+  }
+
+  private String removePadding() {
+    return LEADING_ZEROS.matcher(CharMatcher.whitespace().trimFrom(original)).replaceAll("");
+  }
+
+  /** Removes the century from a year. */
+  private List<String> listLastDigits() {
+    return digitGroups.stream()
+        .map(group -> ZERO.trimLeadingFrom(group.substring(Math.max(0, group.length() - 2))))
+        .toList();
+  }
+
+  private static String normalizeText(String cell) {
+    return Normalizer.normalize(cell, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT).strip();
+  }
+}

@@ -1,0 +1,261 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.load.LoadMethods;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.LoadResult;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.testkit.history.ListRowSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the comparison of a load's inserted rows with the stored ones, which COPY shares. */
+class NearDuplicateTest {
+  private static final LoadRequest REQUEST = LoadRequest.of(TABLE, List.of("id"), List.of());
+  private static final List<String> COLUMNS = List.of("id", "note");
+
+  @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 1);
+  private int tableCount;
+
+  @Test
+  void refusesKeysThatFoldAlike() {
+    for (String storedAndFeed :
+        List.of(
+            "POL-1001>POL-1001    ",
+            "POL-1001>\tPOL-1001",
+            "POL-1001>POL-1001\u00a0",
+            "\ufeffPOL-1>POL-1",
+            "POL-1001>pol-1001",
+            "POL-1001>POL1001",
+            "POL-1001>pol 001001",
+            "ÉCOLE>école",
+            "caf\u00e9>cafe\u0301",
+            "１２３>123",
+            "007>7",
+            "7>'007",
+            "8>8.0",
+            "101.10>101.1",
+            "1001>1,001",
+            "+4917>4917",
+            "447700900123>4.47701E+11",
+            "447700000123>4.477E+11",
+            "1.0000001E7>10000001",
+            "-122.419416>-1.2241942E2",
+            "4111111111111119>4111111111111110",
+            "555-012-4567>(555) 012 4567",
+            "555-012-4567>5550124567",
+            "f81d4fae-7dec-11d0-a765-00a0c91e6bf6>{F81D4FAE7DEC11D0A76500A0C91E6BF6}",
+            "true>TRUE",
+            "2026-01-31>1/31/2026",
+            "2026-01-31>31.01.26",
+            "2026-01-31>31-Jan-26",
+            "2026-01-31>31JAN2026",
+            "2026-01-31>January 31st, 2026",
+            "2026-01-31>20260131",
+            "2026-01-31>46053",
+            "46053>2026-01-31",
+            "2026-01-31>2026-W05-6",
+            "2026-01-31>2026-01-31 00:00:00",
+            "01/10/2024>1/10/2024",
+            "1/2/2026>1/2/26",
+            "31/01/2026>01/31/2026",
+            "2026-01>Jan-26",
+            "2026-01>202601",
+            "2026-01>1/1/2026",
+            "2026-01-31 14:30:00>1/31/2026 2:30 PM",
+            "2026-01-01 08:30:00>2026-01-01T08:30:00Z",
+            "2026-01-31 22:00:00.25>31JAN2026:22:00:00.250")) {
+      List<String> keys = Splitter.on('>').splitToList(storedAndFeed);
+      LoadRequest request = createTable(List.of(List.of(keys.get(0), "old")));
+
+      assertThatThrownBy(
+              () -> loadRows(request, List.of(List.of(keys.get(1), "new"))), storedAndFeed)
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
+          .hasMessageContainingAll("row 1", "'" + keys.get(0) + "'", "--allow-near-duplicates");
+      assertThat(countRows(request.table())).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void acceptsOtherValuesOfOneFormat() {
+    for (String storedAndFeed :
+        List.of(
+            "15>1.5",
+            "1>-1",
+            "1.05>1.5",
+            "10>100",
+            "1-23>12-3",
+            "10.1.11.2>10.11.1.2",
+            "A+>A-",
+            "C>C#",
+            "US-1001>EU-1001",
+            "1/2/2026>2/1/2026",
+            "1/11/2026>11/1/2026",
+            "26/01/25>25/01/26",
+            "11/13/01>13/11/01",
+            "1/2/2026>1/2/1926",
+            "Jan-26>Feb-26",
+            "46053>20260131",
+            "12e4>120000",
+            "PRO-12>DES-12",
+            "2026-01-31 10:00>2026-01-31 10:01",
+            "1767225600000000011>1767225600000000012")) {
+      List<String> keys = Splitter.on('>').splitToList(storedAndFeed);
+      LoadRequest request = createTable(List.of(List.of(keys.get(0), "x")));
+
+      assertThat(loadRows(request, List.of(List.of(keys.get(1), "x"))).notices())
+          .as(storedAndFeed)
+          .isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "%d/03/26, 26/03/%d",
+    "SEP-%d, SET-%d",
+    "2026-01-%d, 2026-0%d",
+    "2026-01-%d, %d janv. 2026"
+  })
+  void refusesAnUnknownNotationOfRowsWithTheSameUniqueCell(String storedFormat, String feedFormat) {
+    LoadRequest request = createTable(createRows(13, 20, storedFormat, "note %d"));
+
+    assertThatThrownBy(() -> loadRows(request, createRows(14, 18, feedFormat, "note %d")))
+        .hasMessageContainingAll("for the row with this \"note\"", "4 of 4");
+    assertThat(loadRows(request, createRows(14, 18, feedFormat, "other %d")).notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1%d, 2%d", "P%d 2026-01-09, P%d 2026-01-10", "9%d, 10%d", "a%dfe-12, 3%dc7-b4"})
+  void acceptsNewKeysOfRowsThatRepeatAUniqueCell(String storedFormat, String feedFormat) {
+    LoadRequest request = createTable(createRows(10, 90, storedFormat, "customer %d"));
+
+    assertThat(loadRows(request, createRows(10, 90, feedFormat, "customer %d")).notices())
+        .isEmpty();
+  }
+
+  @Test
+  void cellsThatRepeatInTheTableIdentifyNoRow() {
+    LoadRequest request = createTable(createRows(10, 40, "A-%d", "zip %d"));
+    loadRows(request, createRows(10, 20, "A-1%d", "zip %d"));
+
+    assertThat(loadRows(request, createRows(10, 40, "claim/%d", "zip %d")).notices()).isEmpty();
+  }
+
+  @Test
+  void fewKeysMayFoldAlikeUnlessTheyDifferOnlyInPadding() {
+    LoadRequest request = createTable(createRows(0, 5, "key%d", "x"));
+    List<List<String>> rows = new ArrayList<>(createRows(5, 50, "key%d", "x"));
+
+    rows.add(List.of("key1 ", "x"));
+    assertThatThrownBy(() -> loadRows(request, rows)).hasMessageContaining("1 of 46");
+    rows.set(45, List.of("KEY1", "x"));
+    assertThat(loadRows(request, rows).notices()).singleElement().asString().contains("'KEY1'");
+  }
+
+  @Test
+  void comparesEveryColumnOfTheKey() {
+    List<String> columns = List.of("policy", "day");
+    var request = LoadRequest.of(TABLE, columns, List.of("policy"));
+    Consumer<List<String>> loader =
+        key ->
+            fixture
+                .client
+                .getLoader()
+                .loadRows(request, new ListRowSource(columns, List.of(key)), _ -> {});
+    loader.accept(List.of("P1", "2026-01-31"));
+    loader.accept(List.of("P2", "1/31/2026"));
+
+    assertThatThrownBy(() -> loader.accept(List.of("p1", "1/31/2026")))
+        .hasMessageContaining("'P1,2026-01-31'");
+  }
+
+  @Test
+  void comparesWithWrittenKeysButNotWithDeletedOrLoadedOnes() {
+    loadRows(REQUEST, createRows(1, 3, "%d", "x"));
+    Table table = fixture.client.openTable(TABLE);
+    table.write(Mutation.put(Key.of("03")).set("note", "x"));
+    table.write(Mutation.delete(Key.of("2")));
+
+    assertThatThrownBy(() -> loadRows(REQUEST, createRows(3, 4, "%d", "x")))
+        .hasMessageContaining("'03'");
+    loadRows(REQUEST, List.of(List.of("02", "x"), List.of("1", "x"), List.of("01", "x")));
+    assertThat(countRows(TABLE)).isEqualTo(4);
+  }
+
+  @Test
+  void requestOrTableCanAllowNearDuplicates() {
+    loadRows(REQUEST, createRows(1, 3, "%d", "x"));
+
+    loadRows(REQUEST.withNearDuplicatesAllowed(), createRows(1, 3, "0%d", "x"));
+    fixture.admin.setNearDuplicatesAllowed(TABLE, true);
+    loadRows(REQUEST, createRows(1, 3, "00%d", "x"));
+    fixture.admin.setNearDuplicatesAllowed(TABLE, false);
+
+    assertThatThrownBy(() -> loadRows(REQUEST, createRows(1, 3, "000%d", "x")))
+        .hasMessageContaining("another row");
+    assertThat(countRows(TABLE)).isEqualTo(6);
+  }
+
+  @Test
+  void findsASmallAndALargeFeedInALargeTable() {
+    loadRows(REQUEST, createRows(0, 300_000, "POL-%d", "x"));
+
+    assertThatThrownBy(() -> loadRows(REQUEST, createRows(99_999, 100_000, "pol-%d", "x")))
+        .hasMessageContaining("1 of 1");
+    assertThatThrownBy(() -> loadRows(REQUEST, createRows(297_000, 306_000, "pol-%d", "x")))
+        .hasMessageContaining("of 1024");
+    assertThat(loadRows(REQUEST, createRows(297_000, 306_000, "POL-%d", "x")).notices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void checkSurvivesTheLossOfANode(int nodeId) {
+    try (var cluster = new ClusterFixture(1, 3)) {
+      cluster.loadRows(COLUMNS, createRows(0, 100, "%d", "x"));
+      cluster.runOnNextRequest(
+          LoadMethods.FIND_NEAR_DUPLICATES.name(), cluster.cluster.getProcess(nodeId)::kill);
+
+      assertThatThrownBy(() -> cluster.loadRows(COLUMNS, createRows(0, 100, "%d.0", "x")))
+          .hasMessageContaining("100 of 100");
+      assertThat(cluster.cluster.getProcess(nodeId).isAlive()).isFalse();
+    }
+  }
+
+  private static List<List<String>> createRows(
+      int first, int end, String keyFormat, String noteFormat) {
+    return IntStream.range(first, end)
+        .mapToObj(number -> List.of(keyFormat.formatted(number), noteFormat.formatted(number)))
+        .toList();
+  }
+
+  private LoadRequest createTable(List<List<String>> rows) {
+    var request = LoadRequest.of("table" + tableCount++, List.of("id"), List.of());
+    loadRows(request, rows);
+    return request;
+  }
+
+  @CanIgnoreReturnValue
+  private LoadResult loadRows(LoadRequest request, List<List<String>> rows) {
+    return fixture.client.getLoader().loadRows(request, new ListRowSource(COLUMNS, rows), _ -> {});
+  }
+
+  private int countRows(String table) {
+    return fixture.client.openTable(table).scan(Scan.ALL).toList().size();
+  }
+}
