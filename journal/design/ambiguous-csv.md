@@ -24,6 +24,10 @@ five thresholds and the notice are gone.
 such as `"Paid⏎1,200 USD"` or `"12 Main St⏎Springfield,IL"`; and text that is indented with tabs in a TSV file of two columns. The same bytes are valid
 rows with literal quotes.
 
+That includes the [numbered list](../bugs/tsv-list-cell-refused.md) of nine lines `1.<TAB>step` in a TSV file of two columns, which an earlier fix
+accepted. Ten of its eleven lines are rows. Only the look of the keys tells it from literal quotes around one malformed line, and that guess is what lost
+rows. Its test now expects the refusal, and a complete load with `--quote`.
+
 **Limit.** Two adjacent rows still merge if a cell between the quotes starts with a space while none outside them does, or if one of the two is malformed.
 
 ## Headers

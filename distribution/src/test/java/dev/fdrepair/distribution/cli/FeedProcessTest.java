@@ -443,12 +443,13 @@ class FeedProcessTest {
   }
 
   @Test
-  void loadsAQuotedTsvCellThatContainsAList() throws IOException {
+  void tsvCellWhoseLinesAreMostlyRowsNeedsTheQuoteOption() throws IOException {
     CLUSTER.writeFile(
         "feed.tsv", "id\tnote\n0\tplain\n1\t\"Steps:\nIn order" + "\n1.\tstep".repeat(9) + "\"\n");
+    String command = "load " + table + " DIR/feed.tsv --key id";
 
-    assertThat(CLUSTER.runJson("load " + table + " DIR/feed.tsv --key id").get("rows").asInt())
-        .isEqualTo(2);
+    assertThat(CLUSTER.runCommand(2, command).stderr()).contains("feed.tsv:3:", "--quote '\"'");
+    assertThat(CLUSTER.runJson(command + " --quote \"").get("rows").asInt()).isEqualTo(2);
   }
 
   @Test
