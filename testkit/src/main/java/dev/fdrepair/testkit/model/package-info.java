@@ -1,0 +1,2 @@
+/** Exhaustive checks of small protocol models. */
+package dev.fdrepair.testkit.model;
