@@ -10,6 +10,9 @@ import java.util.function.Supplier;
  * @param reducesMeasure whether it has reduced the measure that bounds the iterations of its kind
  */
 record IterationProgress(boolean isActive, boolean reducesMeasure) {
+  /** Lets a phase run its first iteration. */
+  static final IterationProgress INITIAL = new IterationProgress(true, true);
+
   /** Adds the progress of all workers to {@code reduction}. */
   Supplier<IterationProgress> shareProgress(ReductionBatch reduction) {
     Supplier<Boolean> isAnyActive = reduction.addDisjunction(isActive);

@@ -111,6 +111,14 @@ final class VotingIteration implements AutoCloseable {
     searches = new SearchRunner(context);
   }
 
+  int getIndex() {
+    return iteration;
+  }
+
+  DecisionModel getModel() {
+    return model;
+  }
+
   /**
    * Reads the selected rows, and returns the status after the first round of the support.
    *

@@ -3,8 +3,8 @@
  * {@code docs/inference.md} its execution.
  *
  * <p>{@link dev.fdrepair.repair.decision.DecisionEngine} estimates the statistics, and {@code
- * UnambiguousRepairPhase} repairs the rows that need no vote. Each {@code VotingIteration} then has
- * these steps:
+ * UnambiguousRepairPhase} repairs the rows that need no vote. {@code Iterations} then runs the
+ * {@code VotingPhase} and the {@code FallbackPhase}. A {@code VotingIteration} has these steps:
  *
  * <ol>
  *   <li>{@code SelectedRows} loads the rows of the violating groups, one batch at a time.

@@ -1,0 +1,88 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.table.DecisionList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Runs the {@link IterationPhase}s until every exact rule holds. The pass task owns an instance,
+ * and every method is collective.
+ */
+final class Iterations {
+  private final EngineContext context;
+  private final Supplier<DecisionModel> model;
+  private final ProtectedDetachLimit detachLimit;
+  private DecisionList withheldDecisions;
+
+  /** The first count completes {@code model}. */
+  Iterations(
+      EngineContext context, Supplier<DecisionModel> model, ProtectedDetachLimit detachLimit) {
+    this.context = context;
+    this.model = model;
+    this.detachLimit = detachLimit;
+    withheldDecisions = new DecisionList(context.getTable());
+  }
+
+  /**
+   * Returns a withheld decision for each conflict that remains under an approximate rule.
+   *
+   * @param groupsToLoad the groups all of whose rows the first vote reads
+   */
+  List<Decision> runPhases(GroupKeySet groupsToLoad) {
+    var references = ReferenceViolations.scanSnapshot(context);
+    Optional<IterationPhase> next = Optional.of(new VotingPhase(context, this, groupsToLoad));
+    for (int index = 0; next.isPresent(); index++) {
+      IterationPhase phase = next.get();
+      Violations violations = phase.findViolations();
+      context.timer().endPhase("count" + index);
+      if (violations.isTableConsistent()
+          && context.getTable().getRuleSet().referenceValues().isEmpty()) {
+        return List.of();
+      }
+      SelectedRows rows =
+          SelectedRows.indexRows(context, references.addViolations(violations.localGroups()));
+      try (var iteration = new VotingIteration(context, model.get(), index, rows)) {
+        VotingIteration.Status status =
+            iteration.shareStatus(phase.getProgress(), violations.selectedRowCount());
+        if (!status.hasViolation()) {
+          return List.of();
+        }
+        next = phase.runIteration(iteration, status, violations);
+      }
+    }
+    return withheldDecisions;
+  }
+
+  /** Selects the minority rows of all violating groups, and all rows of {@code groupsToLoad}. */
+  Violations findViolations(GroupKeySet groupsToLoad) {
+    List<Integer> dependents =
+        context.getTable().getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
+    return context
+        .counter()
+        .findViolations(dependents, RowSelection.MINORITY, groupsToLoad.getKeys());
+  }
+
+  /**
+   * Runs {@link VotingIteration#decideViolations}, whose withheld decisions replace the last ones.
+   */
+  VotingIteration.Result holdVote(
+      VotingIteration iteration, VotingIteration.Status status, boolean appliesRepairs) {
+    withheldDecisions.releaseMemory();
+    VotingIteration.Result result = iteration.decideViolations(status, detachLimit, appliesRepairs);
+    withheldDecisions = result.withheldDecisions;
+    return result;
+  }
+
+  /** Makes the withheld decisions those of the final table, which {@code iteration} has read. */
+  void listApproximateConflicts(VotingIteration iteration, VotingIteration.Status status) {
+    // A vote that changed nothing has listed them.
+    if (status.progress().isActive()) {
+      holdVote(iteration, status, false).groupsToLoad.close();
+    }
+  }
+}
