@@ -7,21 +7,29 @@ import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.NodeSource;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Continues {@link MainJob} under the same traffic: the repaired table takes writes, feeds are
- * loaded one after another, and a pass with the default options starts at once. The last night's
- * pass is checked, and the latencies are those of the last night.
+ * loaded, and a pass with the default options starts at once. The last night's pass is checked, and
+ * the latencies are those of the last night.
  */
 final class NightlyJob {
   private final FdRepairClient client;
   private final Terminal terminal;
   private final JobOptions jobOptions;
   private final Duration writeTime;
+  private final int concurrentFeedCount;
   private final MainJob mainJob;
   private final List<List<NodeSource>> feedsByNight;
   private final NodePoller nodes;
@@ -37,6 +45,8 @@ final class NightlyJob {
     this.terminal = terminal;
     this.jobOptions = jobOptions;
     writeTime = options.writeTime;
+    concurrentFeedCount =
+        Math.clamp(options.concurrentFeedCount, 1, Math.max(1, options.feedCount));
     mainJob = new MainJob(client, terminal, workload, jobOptions);
     nodes = new NodePoller(client, terminal);
     feedsByNight =
@@ -95,12 +105,7 @@ final class NightlyJob {
     client.getEnvironment().scheduler().sleep(writeTime);
     startPeriod.accept("merge");
     var mergeTime = Stopwatch.createStarted();
-    var request = LoadRequest.of(table, List.of(), List.of());
-    long rowCount = 0;
-    for (NodeSource feed : feeds) {
-      rowCount += client.getLoader().loadRows(request, feed, _ -> {}).rowCount();
-      terminal.printProgress("merged " + rowCount + " rows");
-    }
+    long rowCount = loadFeeds(table, feeds);
     double mergeSeconds = MainJob.getSeconds(mergeTime);
     startPeriod.accept("nightly_pass");
     JobReport.Measurement pass =
@@ -116,6 +121,27 @@ final class NightlyJob {
         pass,
         MainJob.getSeconds(compactionTime),
         disk.measureUsage());
+  }
+
+  /** Returns the number of rows. Each task acts like one command of a scheduler. */
+  private long loadFeeds(String table, List<NodeSource> feeds) {
+    var request = LoadRequest.of(table, List.of(), List.of());
+    Queue<NodeSource> remainingFeeds = new ConcurrentLinkedQueue<>(feeds);
+    var rowCount = new AtomicLong();
+    Runnable loop =
+        () -> {
+          for (NodeSource feed; (feed = remainingFeeds.poll()) != null; ) {
+            long feedRowCount = client.getLoader().loadRows(request, feed, _ -> {}).rowCount();
+            terminal.printProgress("merged " + rowCount.addAndGet(feedRowCount) + " rows");
+          }
+        };
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    scheduler.await(
+        Futures.collectResults(
+            Stream.generate(() -> scheduler.startTask("feed", Executors.callable(loop)))
+                .limit(concurrentFeedCount)
+                .toList()));
+    return rowCount.get();
   }
 
   /** Waits until the nodes have indexed the repaired table, and returns the time of that build. */

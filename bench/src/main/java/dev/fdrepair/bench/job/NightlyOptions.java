@@ -18,6 +18,12 @@ final class NightlyOptions {
   int feedCount = 30;
 
   @Option(
+      names = "--concurrent-feeds",
+      paramLabel = "N",
+      description = "How many of those loads run at the same time. Default: all.")
+  int concurrentFeedCount = Integer.MAX_VALUE;
+
+  @Option(
       names = "--nights",
       paramLabel = "N",
       description =

@@ -19,9 +19,11 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -33,6 +35,9 @@ import java.util.function.LongConsumer;
 public final class BulkLoader {
   /** The rejected rows are kept on the heap, and a node returns its own in one message. */
   public static final int MAX_REJECT_COUNT = 100_000;
+
+  /** How long a load waits for a lock under which nothing commits. A long pass can hold it. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(15);
 
   private final ControllerClient controller;
   private final AdminClient admin;
@@ -101,37 +106,75 @@ public final class BulkLoader {
   private LoadResult loadInput(
       LoadRequest request, LoadInput input, LongConsumer progressListener) {
 
+    Optional<TableDescriptor> found = admin.findTable(request.table());
     long tableId =
         expectedTable.tableId() != 0
             ? expectedTable.tableId()
-            : admin.findTable(request.table()).map(TableDescriptor::getTableId).orElse(0L);
-    boolean tableExists = tableId != 0;
+            : found.map(TableDescriptor::getTableId).orElse(0L);
     InputLayout layout = input.describeInput();
-    try (LoadOperation operation =
-        tableExists
-            ? admin
-                .withExpectedTable(new ExpectedTable(tableId, expectedTable.version()))
-                .beginLoad(request.table())
-            : admin.beginFirstLoad(
-                request.table(), request.createSchema(layout.getColumnNames()))) {
-      TableDescriptor table = operation.getTable();
-      // The lock keeps the history as it is until the commit.
-      LoadHistory history =
-          table.getVersion() == 0
-              ? LoadHistory.getDefaultInstance()
-              : admin.getLoadHistory(request.table(), request.settings().getLoadId());
-      return LoadResult.findRepeated(table, history)
-          .orElseGet(() ->
-              runLoad(
-                  operation,
-                  createPlan(request, layout, operation, history),
-                  history.getLastNumber() + 1,
-                  new ShardStager(calls, controller, input, layout, progressListener)));
+    var stager = new ShardStager(calls, controller, input, layout, progressListener);
+    try (var lease = new UploadLease(calls, controller)) {
+      if (found.isPresent() && found.get().getTableId() == tableId) {
+        LoadHistory history = readHistory(found.get(), request);
+        Optional<LoadResult> repeated = LoadResult.findRepeated(found.get(), history);
+        if (repeated.isPresent()) {
+          return repeated.get();
+        }
+        if (!stager.uploadRows(createPlan(request, layout, found.get(), history, lease).build())) {
+          lease.discardRows();
+        }
+      }
+      try (LoadOperation operation =
+          tableId != 0
+              ? lockTable(request.table(), tableId)
+              : admin.beginFirstLoad(
+                  request.table(), request.createSchema(layout.getColumnNames()))) {
+        TableDescriptor table = operation.getTable();
+        // The lock keeps the history as it is until the commit.
+        LoadHistory history = readHistory(table, request);
+        LoadPlan.Builder plan = createPlan(request, layout, table, history, lease);
+        plan.getIdBuilder()
+            .setOperationId(operation.getOperationId())
+            .setLoadToken(operation.getLoadToken());
+        return LoadResult.findRepeated(table, history)
+            .orElseGet(
+                () -> runLoad(operation, plan.build(), history.getLastNumber() + 1, stager, lease));
+      }
+    }
+  }
+
+  private LoadHistory readHistory(TableDescriptor table, LoadRequest request) {
+    return table.getVersion() == 0
+        ? LoadHistory.getDefaultInstance()
+        : admin.getLoadHistory(request.table(), request.settings().getLoadId());
+  }
+
+  /** Waits behind any number of other loads. */
+  private LoadOperation lockTable(String table, long tableId) {
+    AdminClient tableAdmin =
+        admin.withExpectedTable(new ExpectedTable(tableId, expectedTable.version()));
+    long version = 0;
+    long commitNanos = calls.scheduler().getNanoTime();
+    while (true) {
+      try {
+        return tableAdmin.beginLoad(table);
+      } catch (FdRepairException failure) {
+        if (failure.getCode() != ErrorCode.TABLE_LOCKED) {
+          throw failure;
+        }
+        long currentVersion = admin.getTable(table).getVersion();
+        if (currentVersion != version) {
+          version = currentVersion;
+          commitNanos = calls.scheduler().getNanoTime();
+        } else if (calls.scheduler().getNanoTime() - commitNanos > LOCK_TIMEOUT.toNanos()) {
+          throw failure;
+        }
+      }
     }
   }
 
   private LoadResult runLoad(
-      LoadOperation operation, LoadPlan plan, int number, ShardStager stager) {
+      LoadOperation operation, LoadPlan plan, int number, ShardStager stager, UploadLease lease) {
     TableDescriptor table = operation.getTable();
     InputLayout layout = stager.getLayout();
     Collection<FinishShardResponse> shards = stager.stageAllShards(plan);
@@ -170,15 +213,19 @@ public final class BulkLoader {
       counts = sumCounts(recount.shardCounts(), rejectedRows.size());
       isExact = recount.isExact();
     }
+    lease.closeWithoutWaiting();
     if (table.getVersion() > 0) {
       awaitCompaction(committedTable);
     }
     return new LoadResult(committedTable, number, false, counts, isExact, changes, notices);
   }
 
-  private LoadPlan createPlan(
-      LoadRequest request, InputLayout layout, LoadOperation operation, LoadHistory history) {
-    TableDescriptor table = operation.getTable();
+  private LoadPlan.Builder createPlan(
+      LoadRequest request,
+      InputLayout layout,
+      TableDescriptor table,
+      LoadHistory history,
+      UploadLease lease) {
     LoadPlan.Builder plan =
         new LoadPlanner(request)
             .createPlan(Schemas.fromTable(table), layout)
@@ -188,11 +235,8 @@ public final class BulkLoader {
         && !request.settings().getAllowsNearDuplicates()) {
       plan.setSampleSize(NearDuplicateCheck.getSampleSizePerShard(getShardMap().getShardCount()));
     }
-    plan.getIdBuilder()
-        .setTableId(table.getTableId())
-        .setOperationId(operation.getOperationId())
-        .setLoadToken(operation.getLoadToken());
-    return plan.build();
+    plan.getIdBuilder().setTableId(table.getTableId()).setUploadId(lease.getId());
+    return plan;
   }
 
   private static LoadCounts sumCounts(List<LoadCounts> shards, long rejectedCount) {

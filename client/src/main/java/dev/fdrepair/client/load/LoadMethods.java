@@ -15,6 +15,7 @@ import dev.fdrepair.client.load.proto.RecountResponse;
 import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.client.load.proto.UploadId;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
@@ -51,12 +52,21 @@ public final class LoadMethods {
           .withTrafficClass(TrafficClass.BULK);
   public static final Method<RecountRequest, RecountResponse> RECOUNT =
       Method.of("load.recount", Role.WRITER, RecountRequest.parser(), RecountResponse.parser());
+  public static final Method<UploadId, Empty> RENEW_UPLOAD =
+      Method.of("load.renew_upload", Role.WRITER, UploadId.parser(), Empty.parser());
+
+  public static final Method<UploadId, Empty> END_UPLOAD =
+      Method.of("load.end_upload", Role.WRITER, UploadId.parser(), Empty.parser());
+
   public static final Method<AwaitCompactionRequest, Empty> AWAIT_COMPACTION =
       Method.of(
           "load.await_compaction", Role.WRITER, AwaitCompactionRequest.parser(), Empty.parser());
 
   /** The longest time between a load's commit and its return. */
   public static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(4);
+
+  /** A node discards an upload that its client has not renewed for this long. */
+  public static final Duration UPLOAD_LEASE_DURATION = Duration.ofSeconds(20);
 
   private LoadMethods() {}
 }

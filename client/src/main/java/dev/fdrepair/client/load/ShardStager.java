@@ -2,6 +2,7 @@ package dev.fdrepair.client.load;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.BadRow;
@@ -20,12 +21,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +51,14 @@ final class ShardStager {
   private volatile @Nullable FdRepairException lastFailure;
 
   private List<BadRow> badRows = List.of();
+  private int attemptCount;
+
+  /** The shards that {@link #uploadRows} has left ready for staging. */
+  private final Map<Integer, Upload> uploads = new TreeMap<>();
+
+  private LoadPlan uploadedPlan = LoadPlan.getDefaultInstance();
+
+  private record Upload(int nodeId, long rowCount) {}
 
   private record Staging(int nodeId, AttemptId attemptId, int shard, LoadCounts counts) {}
 
@@ -75,13 +86,43 @@ final class ShardStager {
     return layout;
   }
 
-  /** Returns the final response of each shard. */
+  /**
+   * Sends the rows without the table's lock, so that other loads and passes go on meanwhile. {@link
+   * #stageAllShards} repeats the shards that fail. Returns false, and sends nothing, if a node
+   * lacks the memory.
+   */
+  boolean uploadRows(LoadPlan unlockedPlan) {
+    LoadPlan plan = withAttempt(unlockedPlan, ++attemptCount);
+    uploadedPlan = plan.toBuilder().clearId().build();
+    Map<Integer, OpenShardResponse> opened = openShards(plan);
+    if (opened.values().stream().anyMatch(OpenShardResponse::getRequiresLock)) {
+      return false;
+    }
+    Map<Integer, Integer> nodeByShard = getNodeIds(opened);
+    loadShards(plan, nodeByShard)
+        .forEach((shard, response) -> {
+          if (response.hasIsUploaded()) {
+            uploads.put(
+                shard, new Upload(requireNonNull(nodeByShard.get(shard)), response.getRowCount()));
+          }
+        });
+    return true;
+  }
+
+  /** Returns the final response of each shard. {@code plan} has the operation that is open. */
   Collection<FinishShardResponse> stageAllShards(LoadPlan plan) {
-    for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
-      runAttempt(plan.toBuilder().setId(plan.getId().toBuilder().setAttempt(attempt)).build());
-      if (stagedShards.size() == controller.getShardMap().getShardCount()) {
-        return stagedShards.values();
-      }
+    // The table's columns or settings may have changed before the lock.
+    if (plan.toBuilder().clearId().build().equals(uploadedPlan)) {
+      stageUploads(withAttempt(plan, attemptCount).getId());
+    }
+    int shardCount = controller.getShardMap().getShardCount();
+    while (stagedShards.size() < shardCount && attemptCount < MAX_ATTEMPTS) {
+      LoadPlan attempt = withAttempt(plan, ++attemptCount);
+      Map<Integer, Integer> nodeByShard = getNodeIds(openShards(attempt));
+      recordStagings(attempt.getId(), nodeByShard, loadShards(attempt, nodeByShard));
+    }
+    if (stagedShards.size() == shardCount) {
+      return stagedShards.values();
     }
     throw new FdRepairException(
         ErrorCode.UNAVAILABLE,
@@ -128,43 +169,65 @@ final class ShardStager {
     return new Recount(counts, isExact);
   }
 
-  private void runAttempt(LoadPlan plan) {
-    Map<Integer, Integer> nodeByShard = openShards(plan);
-    List<Integer> shards = List.copyOf(nodeByShard.keySet());
-    List<FinishShardResponse> responses = loadShards(plan, nodeByShard);
-    checkNoDuplicate(responses);
-    for (int index = 0; index < shards.size(); index++) {
-      if (responses.get(index).hasStagedRowCount()) {
-        int shard = shards.get(index);
-        stagedShards.put(shard, responses.get(index));
-        stagings.add(
-            new Staging(
-                requireNonNull(nodeByShard.get(shard)),
-                plan.getId(),
-                shard,
-                responses.get(index).getCounts()));
-      }
-    }
+  private static LoadPlan withAttempt(LoadPlan plan, int attempt) {
+    return plan.toBuilder().setId(plan.getId().toBuilder().setAttempt(attempt)).build();
   }
 
-  private List<FinishShardResponse> loadShards(LoadPlan plan, Map<Integer, Integer> nodeByShard) {
+  private static Map<Integer, Integer> getNodeIds(Map<Integer, OpenShardResponse> opened) {
+    return new TreeMap<>(Maps.transformValues(opened, OpenShardResponse::getNodeId));
+  }
+
+  private void stageUploads(AttemptId id) {
+    Map<Integer, Integer> nodeByShard = Maps.transformValues(uploads, Upload::nodeId);
+    IntFunction<FinishShardRequest.Builder> requestFactory =
+        shard ->
+            FinishShardRequest.newBuilder()
+                .setExpectedRowCount(requireNonNull(uploads.get(shard)).rowCount());
+    recordStagings(id, nodeByShard, finishShards(id, nodeByShard, requestFactory));
+  }
+
+  private void recordStagings(
+      AttemptId id,
+      Map<Integer, Integer> nodeByShard,
+      Map<Integer, FinishShardResponse> responses) {
+    responses.forEach((shard, response) -> {
+      if (response.hasStagedRowCount()) {
+        stagedShards.put(shard, response);
+        stagings.add(
+            new Staging(requireNonNull(nodeByShard.get(shard)), id, shard, response.getCounts()));
+      }
+    });
+  }
+
+  private Map<Integer, FinishShardResponse> loadShards(
+      LoadPlan plan, Map<Integer, Integer> nodeByShard) {
     readRowCount.set(0);
     LoadInput.SentRows sent = input.sendRows(plan, nodeByShard, this::addProgress);
     badRows = sent.badRows();
     if (badRows.size() > plan.getMaxBadRowCount()) {
       throw new BadRowsException(badRows, plan.getMaxBadRowCount(), layout);
     }
-    return calls.awaitAll(
-        nodeByShard.keySet().stream()
-            .map(shard ->
-                finishShard(
-                    requireNonNull(nodeByShard.get(shard)),
-                    sent.requestFactory().apply(shard).setId(plan.getId()).setShard(shard).build()))
-            .toList());
+    return finishShards(plan.getId(), nodeByShard, sent.requestFactory());
   }
 
-  /** Opens the shards that have not staged, and returns the node that leads each. */
-  private Map<Integer, Integer> openShards(LoadPlan plan) {
+  private Map<Integer, FinishShardResponse> finishShards(
+      AttemptId id,
+      Map<Integer, Integer> nodeByShard,
+      IntFunction<FinishShardRequest.Builder> requestFactory) {
+    List<CompletableFuture<FinishShardResponse>> futures = new ArrayList<>();
+    nodeByShard.forEach((shard, nodeId) ->
+        futures.add(
+            finishShard(nodeId, requestFactory.apply(shard).setId(id).setShard(shard).build())));
+    List<FinishShardResponse> responses = calls.awaitAll(futures);
+    checkNoDuplicate(responses);
+    Iterator<FinishShardResponse> inShardOrder = responses.iterator();
+    Map<Integer, FinishShardResponse> responsesByShard = new TreeMap<>();
+    nodeByShard.keySet().forEach(shard -> responsesByShard.put(shard, inShardOrder.next()));
+    return responsesByShard;
+  }
+
+  /** Opens the shards that have not staged, on their leaders. */
+  private Map<Integer, OpenShardResponse> openShards(LoadPlan plan) {
     Map<Integer, CompletableFuture<OpenShardResponse>> responses = new TreeMap<>();
     for (int shard = 0; shard < controller.getShardMap().getShardCount(); shard++) {
       if (!stagedShards.containsKey(shard)) {
@@ -176,10 +239,7 @@ final class ShardStager {
                 .callLeader(shard, LoadMethods.OPEN_SHARD, request, OPEN_TIMEOUT));
       }
     }
-    Map<Integer, Integer> nodeByShard = new TreeMap<>();
-    responses.forEach(
-        (shard, response) -> nodeByShard.put(shard, calls.scheduler().await(response).getNodeId()));
-    return nodeByShard;
+    return new TreeMap<>(Maps.transformValues(responses, calls.scheduler()::await));
   }
 
   /** Yields a response without an outcome if the next attempt has to repeat the shard. */
@@ -195,7 +255,7 @@ final class ShardStager {
                 addProgress(
                     response.getRowCount() - reportedRowCount.getAndSet(response.getRowCount()));
               }
-              return response.hasStagedRowCount() || response.hasDuplicate();
+              return response.getOutcomeCase() != FinishShardResponse.OutcomeCase.OUTCOME_NOT_SET;
             })
         .exceptionally(cause -> {
           FdRepairException failure = NodeCalls.requireRetryable(cause);

@@ -4,15 +4,16 @@
  * <h2>Protocol</h2>
  *
  * <ol>
- *   <li>The client locks the table in the controller and keeps renewing the lock's lease.
- *   <li>It opens each shard on that shard's leader.
+ *   <li>The client opens each shard on that shard's leader, under a lease that it keeps renewing.
  *   <li>The client, or each node for its own part, partitions the rows into blocks and appends them
  *       to the shards. A shard acknowledges a block after encoding it, and a sender bounds its
  *       unacknowledged bytes.
- *   <li>The client finishes each shard, which checks its row count and stages its segments in its
- *       Raft log.
+ *   <li>The client finishes each shard, which checks its row count and writes its last segment.
+ *   <li>It locks the table in the controller. Any number of loads can run the earlier steps at the
+ *       same time. A load takes the lock first if it creates the table, or a node lacks the memory.
+ *   <li>Each shard counts the load's effect, and stages its segments in its Raft log.
  *   <li>If some shards failed, for example because their leader changed, the next attempt repeats
- *       steps 2 to 4 for only those shards.
+ *       their steps, and keeps the lock.
  *   <li>Once every shard has staged, the client runs the {@link NearDuplicateCheck}, and commits in
  *       the controller.
  *   <li>It waits for a few seconds at most, until the leaders have compacted the load.

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.PartSender;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.NearDuplicateRequest;
@@ -15,7 +16,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +30,29 @@ final class LoadAttempt {
       new HashMap<>();
   private final LongAdder sentRowCount = new LongAdder();
   private @Nullable RunningPart part;
+  private volatile long renewalNanos;
 
   LoadAttempt(LoadContext context, AttemptId id) {
     this.context = context;
     this.id = id;
+    renewalNanos = context.getScheduler().getNanoTime();
   }
 
-  AttemptId getId() {
-    return id;
+  long getUploadId() {
+    return id.getUploadId();
+  }
+
+  int getNumber() {
+    return id.getAttempt();
+  }
+
+  void renewLease() {
+    renewalNanos = context.getScheduler().getNanoTime();
+  }
+
+  boolean hasExpired() {
+    return context.getScheduler().getNanoTime() - renewalNanos
+        > LoadMethods.UPLOAD_LEASE_DURATION.toNanos();
   }
 
   synchronized void openShard(int shard, Supplier<ShardLoad> factory) {
@@ -76,10 +91,6 @@ final class LoadAttempt {
     }
     return LongPoll.awaitResult(
         context.getScheduler(), part.result(), () -> createProgress().build());
-  }
-
-  synchronized boolean hasShard(Predicate<ShardLoad> condition) {
-    return shardLoads.values().stream().anyMatch(condition);
   }
 
   /** Stops the work, and releases the files that have not been staged. */

@@ -2,10 +2,6 @@ package dev.fdrepair.server.load;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
-import dev.fdrepair.client.controller.ControllerMethods;
-import dev.fdrepair.client.controller.proto.OperationDecision;
-import dev.fdrepair.client.controller.proto.OperationId;
-import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.load.InputLayout;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.NodeCalls;
@@ -14,45 +10,39 @@ import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
-import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.FinishShardRequest;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.NearDuplicateRequest;
 import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
 import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.client.load.proto.UploadId;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
- * Serves the requests of bulk loads. It keeps the latest attempt of each table's load in memory,
- * until the controller has decided that load. Thread-safe.
+ * Serves the requests of bulk loads. It keeps the latest attempt of each upload in memory, until
+ * its client ends it or stops renewing it. Thread-safe.
  */
 public final class LoadService {
-  private static final Duration DECISION_POLL_INTERVAL = Duration.ofSeconds(2);
-
-  /** Lengthens the interval by node id, which bounds and staggers the polls of a large cluster. */
-  private static final Duration POLL_INTERVAL_PER_NODE_ID = Duration.ofMillis(100);
-
-  /** Short, because a call probes all of the controller's replicas for as long as it waits. */
-  private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Comparator<AttemptId> ATTEMPT_ORDER =
-      Comparator.comparingLong(AttemptId::getOperationId).thenComparingInt(AttemptId::getAttempt);
+  private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final LoadContext context;
-  private final Map<Long, LoadAttempt> attemptsByTableId = new ConcurrentHashMap<>();
+  private final Map<Long, LoadAttempt> attemptsByUploadId = new ConcurrentHashMap<>();
 
   public LoadService(
       Environment environment,
@@ -79,10 +69,10 @@ public final class LoadService {
         LoadMethods.APPEND_BLOCK,
         request -> getShardLoad(request.getId(), request.getShard()).appendBlock(request));
     dispatcher.register(
-        LoadMethods.SEND_PART, request -> joinAttempt(request.getPlan()).sendPart(request));
-    dispatcher.register(
-        LoadMethods.FINISH_SHARD,
-        request -> getShardLoad(request.getId(), request.getShard()).finish(request));
+        LoadMethods.SEND_PART, request -> joinAttempt(request.getPlan().getId()).sendPart(request));
+    dispatcher.register(LoadMethods.FINISH_SHARD, this::finishShard);
+    dispatcher.register(LoadMethods.RENEW_UPLOAD, id -> useAttempt(id, LoadAttempt::renewLease));
+    dispatcher.register(LoadMethods.END_UPLOAD, id -> useAttempt(id, this::discardAttempt));
     dispatcher.register(
         LoadMethods.RECOUNT,
         request ->
@@ -112,10 +102,8 @@ public final class LoadService {
 
   /** Returns whichever attempt of the load this node has. A new leader of a shard may have none. */
   private synchronized LoadAttempt joinAnyAttempt(AttemptId id) {
-    LoadAttempt attempt = attemptsByTableId.get(id.getTableId());
-    return attempt != null && attempt.getId().getOperationId() == id.getOperationId()
-        ? attempt
-        : joinAttempt(LoadPlan.newBuilder().setId(id).build());
+    LoadAttempt attempt = attemptsByUploadId.get(id.getUploadId());
+    return attempt != null ? attempt : joinAttempt(id);
   }
 
   private SourceDescription describeSource(RowSource source, DescribeSourceRequest request) {
@@ -136,47 +124,64 @@ public final class LoadService {
   private CompletableFuture<OpenShardResponse> openShard(OpenShardRequest request) {
     AttemptId id = request.getPlan().getId();
     LocalShard shard = context.shards().getLocalShard(request.getShard());
-    // A first attempt opens all shards at once, directly after the controller has begun the load.
-    CompletableFuture<Boolean> decision =
-        id.getAttempt() == 1
-            ? CompletableFuture.completedFuture(false)
-            : fetchOutcome(id).thenApply(outcome -> outcome != Outcome.UNDECIDED);
-    return decision
-        .thenCompose(isDecided -> {
-          if (isDecided) {
-            throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
-          }
-          return shard.getStoreForLoad(id);
-        })
+    boolean hasLock = id.getOperationId() != 0;
+    return (hasLock ? shard.getStoreForLoad(id) : shard.getTableStore(id.getTableId()))
         .thenApply(store -> {
-          joinAttempt(request.getPlan())
-              .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, store));
-          return OpenShardResponse.newBuilder().setNodeId(context.nodeId()).build();
+          var response = OpenShardResponse.newBuilder().setNodeId(context.nodeId());
+          synchronized (this) {
+            if (!hasLock && !hasMemoryForUpload()) {
+              return response.setRequiresLock(true).build();
+            }
+            joinAttempt(id)
+                .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, store));
+          }
+          return response.build();
         });
   }
 
-  /** Returns the attempt of {@code plan}, which replaces any earlier attempt on its table. */
-  private synchronized LoadAttempt joinAttempt(LoadPlan plan) {
-    AttemptId id = plan.getId();
-    LoadAttempt current = attemptsByTableId.get(id.getTableId());
+  /**
+   * Loads that each hold the memory of some shards, and wait for that of others, would deadlock. So
+   * those without a lock never wait, and leave room for those that have one.
+   */
+  private boolean hasMemoryForUpload() {
+    MemoryBudget memory = context.memory();
+    return memory.getAvailableBytes(MemoryPool.LOADS)
+        >= Math.max(
+            ShardLoad.WRITER_RESERVATION_BYTES, memory.getReservedBytes(MemoryPool.LOADS) / 2);
+  }
+
+  private CompletableFuture<FinishShardResponse> finishShard(FinishShardRequest request) {
+    ShardLoad load = getShardLoad(request.getId(), request.getShard());
+    return request.getId().getOperationId() == 0
+        ? load.finishUpload(request)
+        : context
+            .shards()
+            .getLocalShard(request.getShard())
+            .getStoreForLoad(request.getId())
+            .thenCompose(_ -> load.stageRows(request));
+  }
+
+  /** Returns the attempt {@code id}, which replaces any earlier attempt of its upload. */
+  private synchronized LoadAttempt joinAttempt(AttemptId id) {
+    LoadAttempt current = attemptsByUploadId.get(id.getUploadId());
     if (current != null) {
-      if (current.getId().equals(id)) {
+      if (current.getNumber() == id.getAttempt()) {
         return current;
       }
-      if (ATTEMPT_ORDER.compare(current.getId(), id) > 0) {
+      if (current.getNumber() > id.getAttempt()) {
         throw new FdRepairException(ErrorCode.FENCED, "a later load attempt has begun");
       }
       current.cancel();
     }
     var attempt = new LoadAttempt(context, id);
-    attemptsByTableId.put(id.getTableId(), attempt);
-    scheduleDecisionPoll(attempt);
+    attemptsByUploadId.put(id.getUploadId(), attempt);
+    scheduleExpiryCheck(attempt);
     return attempt;
   }
 
   private ShardLoad getShardLoad(AttemptId id, int shard) {
-    return Optional.ofNullable(attemptsByTableId.get(id.getTableId()))
-        .filter(attempt -> attempt.getId().equals(id))
+    return Optional.ofNullable(attemptsByUploadId.get(id.getUploadId()))
+        .filter(attempt -> attempt.getNumber() == id.getAttempt())
         .flatMap(attempt -> attempt.findShard(shard))
         .orElseThrow(() ->
             new FdRepairException(
@@ -184,53 +189,27 @@ public final class LoadService {
                 "node %d has no open load of shard %d".formatted(context.nodeId(), shard)));
   }
 
-  private void scheduleDecisionPoll(LoadAttempt attempt) {
-    Duration interval =
-        DECISION_POLL_INTERVAL.plus(POLL_INTERVAL_PER_NODE_ID.multipliedBy(context.nodeId()));
-    context.getScheduler().schedule(interval, () -> discardIfDecided(attempt));
+  private CompletableFuture<Empty> useAttempt(UploadId id, Consumer<LoadAttempt> action) {
+    Optional.ofNullable(attemptsByUploadId.get(id.getId())).ifPresent(action);
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
-  private void discardIfDecided(LoadAttempt attempt) {
-    Futures.onCompletion(
-        fetchOutcome(attempt.getId()),
-        (outcome, failure) -> {
-          if (failure == null ? outcome == Outcome.UNDECIDED : failure.getCode().isRetryable()) {
-            scheduleDecisionPoll(attempt);
-          } else if (outcome == Outcome.COMMITTED && attempt.hasShard(ShardLoad::needsRecount)) {
-            discardAfterRecount(attempt);
-          } else {
-            discardAttempt(attempt);
-          }
-        });
-  }
-
-  /** The client can start a recount for as long as its pin lasts. */
-  private void discardAfterRecount(LoadAttempt attempt) {
+  private void scheduleExpiryCheck(LoadAttempt attempt) {
     context
         .getScheduler()
         .schedule(
-            ControllerClient.PIN_LEASE_DURATION,
+            EXPIRY_CHECK_INTERVAL,
             () -> {
-              if (attempt.hasShard(ShardLoad::isRecounting)) {
-                discardAfterRecount(attempt);
-              } else {
+              if (attempt.hasExpired()) {
                 discardAttempt(attempt);
+              } else if (attempt.equals(attemptsByUploadId.get(attempt.getUploadId()))) {
+                scheduleExpiryCheck(attempt);
               }
             });
   }
 
   private synchronized void discardAttempt(LoadAttempt attempt) {
-    attemptsByTableId.remove(attempt.getId().getTableId(), attempt);
+    attemptsByUploadId.remove(attempt.getUploadId(), attempt);
     attempt.cancel();
-  }
-
-  private CompletableFuture<Outcome> fetchOutcome(AttemptId id) {
-    return context
-        .controller()
-        .callLeader(
-            ControllerMethods.GET_DECISION,
-            OperationId.newBuilder().setId(id.getOperationId()).build(),
-            DECISION_TIMEOUT)
-        .thenApply(OperationDecision::getOutcome);
   }
 }

@@ -8,6 +8,7 @@ import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
+import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.FeedSettings;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
@@ -51,13 +52,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any thread may call the methods. The writer is confined to {@code executor}. Each segment
  * starts to replicate as soon as it is written. The first failure or duplicate key completes {@code
- * outcome}; later blocks are discarded, and {@link #finish} reports it.
+ * outcome}; later blocks are discarded, and the next poll reports it.
  */
 final class ShardLoad {
   /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
   private static final int QUEUE_POOL_DIVISOR = 16;
 
-  private static final int WRITER_RESERVATION_BYTES = 4 << 20;
+  static final int WRITER_RESERVATION_BYTES = 4 << 20;
   private static final int ROW_OVERHEAD_BYTES = 32;
   private static final int CELL_OVERHEAD_BYTES = 8;
 
@@ -88,7 +89,10 @@ final class ShardLoad {
   private final MemoryAccount queueMemory;
   private final MemoryAccount writerMemory;
   private final AtomicLong rowCount = new AtomicLong();
-  private final AtomicBoolean isFinishing = new AtomicBoolean();
+  private final CompletableFuture<FinishShardResponse> uploadResult = outcome.copy();
+  private final AtomicBoolean hasAllRows = new AtomicBoolean();
+  private final AtomicBoolean isStaging = new AtomicBoolean();
+  private final long openedVersion;
   private final LongSet blockIds = new LongOpenHashSet();
   private final List<String> unstagedFiles = new CopyOnWriteArrayList<>();
 
@@ -106,6 +110,9 @@ final class ShardLoad {
   /** What encoding their long cells needs in addition. */
   private long encodingBytes;
 
+  /** Whether the size of some row was accepted because of its stored cells. */
+  private boolean dependsOnStoredRows;
+
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableStore store) {
     this.context = context;
     this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
@@ -114,6 +121,7 @@ final class ShardLoad {
     this.shardNumber = request.getShard();
     this.shard = shard;
     this.store = store;
+    this.openedVersion = store.getVersion();
     this.maxRowBytes =
         Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
     this.partitioner = new RowPartitioner(plan, context.getShardCount());
@@ -150,15 +158,21 @@ final class ShardLoad {
         executor);
   }
 
-  /** Starts to stage the rows unless that has started, and polls it. */
-  CompletableFuture<FinishShardResponse> finish(FinishShardRequest request) {
-    if (isFinishing.compareAndSet(false, true)) {
+  /** Starts to write the remaining rows unless that has started, and polls it. */
+  CompletableFuture<FinishShardResponse> finishUpload(FinishShardRequest request) {
+    startLastSegment(request);
+    return pollResult(uploadResult);
+  }
+
+  /** Starts to stage the rows unless that has started, and polls it. The load holds the lock. */
+  CompletableFuture<FinishShardResponse> stageRows(FinishShardRequest request) {
+    startLastSegment(request);
+    if (isStaging.compareAndSet(false, true)) {
       executor.execute(() ->
           useWriter(openWriter -> {
-            if (request.hasSource()) {
-              readSource(request.getSource(), createSink(openWriter));
-            } else {
-              checkRowCount(request.getExpectedRowCount());
+            if (dependsOnStoredRows && store.getVersion() != openedVersion) {
+              throw new FdRepairException(
+                  ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
             }
             FeedSettings settings = plan.getSettings();
             LoadEffect effect =
@@ -172,10 +186,31 @@ final class ShardLoad {
             if (plan.hasIfNewerColumn()) {
               recounter = new LoadRecounter(store, load);
             }
-            stageFiles(load, response.setStagedRowCount(load.rowCount()).build());
+            stageFiles(request.getId(), load, response.setStagedRowCount(load.rowCount()).build());
           }));
     }
-    return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build())
+    return pollResult(outcome);
+  }
+
+  private void startLastSegment(FinishShardRequest request) {
+    if (hasAllRows.compareAndSet(false, true)) {
+      executor.execute(() ->
+          useWriter(openWriter -> {
+            if (request.hasSource()) {
+              readSource(request.getSource(), createSink(openWriter));
+            } else {
+              checkRowCount(request.getExpectedRowCount());
+            }
+            openWriter.releaseBuffers();
+            writerMemory.forceResizeTo(0);
+            uploadResult.complete(createProgress().setIsUploaded(true).build());
+          }));
+    }
+  }
+
+  private CompletableFuture<FinishShardResponse> pollResult(
+      CompletableFuture<FinishShardResponse> result) {
+    return LongPoll.awaitResult(context.getScheduler(), result, () -> createProgress().build())
         .exceptionallyCompose(ShardLoad::createFinalFailure);
   }
 
@@ -192,15 +227,6 @@ final class ShardLoad {
     }
     return LongPoll.awaitResult(context.getScheduler(), result, RecountResponse::getDefaultInstance)
         .exceptionallyCompose(ShardLoad::createFinalFailure);
-  }
-
-  boolean needsRecount() {
-    return plan.hasIfNewerColumn();
-  }
-
-  boolean isRecounting() {
-    CompletableFuture<RecountResponse> result = recount;
-    return result != null && !result.isDone();
   }
 
   private RecountResponse countAtCommit(long endedVersion) {
@@ -307,6 +333,7 @@ final class ShardLoad {
         && Ints.min(lengths) != RowSink.KEPT_LENGTH) {
       return;
     }
+    dependsOnStoredRows |= RowSizeLimit.requiresRead(lengths, schema.getColumnCount(), maxRowBytes);
     List<Integer> columns = plan.getColumnsList();
     Supplier<List<Value>> key = () -> copyKey(buffer, offsets, lengths);
     if (RowSizeLimit.isExceededByLoad(
@@ -371,12 +398,12 @@ final class ShardLoad {
     }
   }
 
-  private void stageFiles(StagedLoad load, FinishShardResponse response) {
+  private void stageFiles(AttemptId id, StagedLoad load, FinishShardResponse response) {
     // From here on, the shard releases the files.
     unstagedFiles.clear();
     closeWriter();
     Futures.onCompletion(
-        shard.stageLoad(plan.getId(), load),
+        shard.stageLoad(id, load),
         (_, failure) -> {
           if (failure == null) {
             outcome.complete(response);

@@ -145,6 +145,12 @@ public final class LoadWriter implements AutoCloseable {
     return files.getLimits().loadSegments().maxHeapBytes();
   }
 
+  /** Completes the current segment, and frees the heap that further rows would have reused. */
+  public void releaseBuffers() {
+    flushSegment();
+    builder.releaseBuffers();
+  }
+
   /** Completes the current segment early, so that later rows reuse its buffers. */
   public void flushSegment() {
     if (builder.getRowCount() > 0) {

@@ -47,10 +47,10 @@ public final class SegmentBuilder {
   private final ColumnBuilder[] columns;
 
   /** The key columns, in key order, as of {@link #codedKeyRowCount} rows. */
-  private final List<CodedColumn> codedKeys;
+  private List<CodedColumn> codedKeys;
 
-  private final CodedColumn codedColumn = new CodedColumn();
-  private final SectionBuffer buffer = new SectionBuffer();
+  private CodedColumn codedColumn = new CodedColumn();
+  private SectionBuffer buffer = new SectionBuffer();
   private final BitSet unindexedRows = new BitSet();
   private int codedKeyRowCount = NOT_CODED;
   private int measuredRowCount;
@@ -178,6 +178,14 @@ public final class SegmentBuilder {
               ? packedSections.openReader(offset, packedOffsets.getInt(index + 1) - offset)
               : section.openReader();
         });
+  }
+
+  /** Frees the arrays of an empty builder. */
+  public void releaseBuffers() {
+    Arrays.stream(columns).forEach(ColumnBuilder::clear);
+    codedKeys = layout.keyColumns().stream().map(_ -> new CodedColumn()).toList();
+    codedColumn = new CodedColumn();
+    buffer = new SectionBuffer();
   }
 
   /** Returns the size of the latest result of {@link #buildInMemory}. */

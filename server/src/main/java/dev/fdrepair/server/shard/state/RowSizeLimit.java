@@ -68,7 +68,7 @@ public final class RowSizeLimit {
       List<Integer> columns,
       int[] newLengths,
       long maxRowBytes) {
-    if ((long) Ints.max(newLengths) * columnCount <= maxRowBytes) {
+    if (!requiresRead(newLengths, columnCount, maxRowBytes)) {
       return false;
     }
     int[] lengths = readCellLengths(store, columnCount, key.get());
@@ -79,6 +79,11 @@ public final class RowSizeLimit {
       }
     }
     return sumLengths(lengths) > Math.max(oldRowBytes, maxRowBytes);
+  }
+
+  /** Whether one of {@code newLengths} exceeds its column's share of {@code maxRowBytes}. */
+  public static boolean requiresRead(int[] newLengths, int columnCount, long maxRowBytes) {
+    return (long) Ints.max(newLengths) * columnCount > maxRowBytes;
   }
 
   private static long sumLengths(int[] cellLengths) {

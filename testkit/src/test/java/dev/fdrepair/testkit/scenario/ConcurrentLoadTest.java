@@ -1,0 +1,196 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadMethods;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.LoadResult;
+import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loads send their rows without the table's lock, and commit one after another. */
+class ConcurrentLoadTest {
+  private static final List<String> COLUMNS = List.of("id", "zip", "city");
+  private static final LoadRequest REQUEST = LoadRequest.of(TABLE, List.of(), List.of());
+  private static final int NODE_COUNT = 3;
+  private static final int FEED_ROW_COUNT = 50;
+
+  private final ClusterFixture fixture = new ClusterFixture(1, NODE_COUNT);
+  private final Scheduler scheduler = fixture.client.getEnvironment().scheduler();
+  private final AtomicInteger readCount = new AtomicInteger();
+
+  @BeforeEach
+  void createTable() {
+    fixture.loadDirtyTable(1);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void thirtyLoadsReadTheirInputsOnceAndAtTheSameTime() {
+    long startNanos = scheduler.getNanoTime();
+
+    List<LoadResult> results = awaitAll(startFeeds(30, Duration.ofMinutes(1)));
+
+    assertThat(Duration.ofNanos(scheduler.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMinutes(2));
+    assertThat(readCount).hasValue(30);
+    assertThat(results).map(result -> result.table().getVersion()).doesNotHaveDuplicates();
+    assertFeedCount(30);
+  }
+
+  @Test
+  void passCommitsWhileALoadReadsItsInput() {
+    List<CompletableFuture<LoadResult>> loads = startFeeds(1, Duration.ofMinutes(5));
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    Pass pass =
+        fixture.passes.repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+
+    assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(loads.getFirst()).isNotDone();
+    var _ = awaitAll(loads);
+    assertFeedCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadedLoadsOutlastALongLock(boolean restartsNode) {
+    List<CompletableFuture<LoadResult>> loads;
+    try (var _ = fixture.admin.beginLoad(TABLE)) {
+      loads = startFeeds(3, Duration.ZERO);
+      fixture.simulation.runFor(Duration.ofMinutes(1));
+      if (restartsNode) {
+        fixture.cluster.getProcess(1).kill();
+        fixture.cluster.startNode(1);
+      }
+      fixture.simulation.runFor(Duration.ofMinutes(1));
+    }
+
+    var _ = awaitAll(loads);
+
+    assertThat(readCount).hasValue(restartsNode ? 6 : 3);
+    assertFeedCount(3);
+  }
+
+  @Test
+  void loadsTakeTheLockFirstOnANodeWithLittleMemory() {
+    try (MemoryAccount memory = getMemory(1).openAccount(MemoryPool.LOADS)) {
+      memory.reserveBytes(memory.getAvailableBytes() * 3 / 4);
+      long startNanos = scheduler.getNanoTime();
+
+      var _ = awaitAll(startFeeds(4, Duration.ofSeconds(30)));
+
+      assertThat(Duration.ofNanos(scheduler.getNanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMinutes(2));
+    }
+    assertThat(readCount).hasValue(4);
+    assertFeedCount(4);
+  }
+
+  @Test
+  void nodesReleaseTheUploadOfAKilledClient() {
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    var _ = startFeed(fixture.cluster.connectClient(process), REQUEST, 0, Duration.ofMinutes(5));
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(getMemory(1).getReservedBytes(MemoryPool.LOADS)).isPositive();
+
+    process.kill();
+    fixture.simulation.runFor(LoadMethods.UPLOAD_LEASE_DURATION.plusSeconds(5));
+
+    for (int node = 0; node < NODE_COUNT; node++) {
+      assertThat(getMemory(node).getReservedBytes(MemoryPool.LOADS)).isZero();
+    }
+    assertFeedCount(0);
+  }
+
+  @Test
+  void onlyOneOfTwoLoadsWithTheSameIdCommits() {
+    LoadRequest request = REQUEST.withLoadId("night");
+
+    var _ =
+        awaitAll(
+            IntStream.range(0, 2)
+                .mapToObj(feed -> startFeed(fixture.client, request, feed, Duration.ofSeconds(5)))
+                .toList());
+
+    assertFeedCount(1);
+  }
+
+  private List<CompletableFuture<LoadResult>> startFeeds(int feedCount, Duration readTime) {
+    return IntStream.range(0, feedCount)
+        .mapToObj(feed -> startFeed(fixture.client, REQUEST, feed, readTime))
+        .toList();
+  }
+
+  private CompletableFuture<LoadResult> startFeed(
+      FdRepairClient client, LoadRequest request, int feed, Duration readTime) {
+    Scheduler clientScheduler = client.getEnvironment().scheduler();
+    var rows =
+        new ListRowSource(
+            COLUMNS,
+            IntStream.range(0, FEED_ROW_COUNT)
+                .mapToObj(
+                    row -> List.of("feed" + feed + "row" + row, "zip" + feed + "x" + row, "city"))
+                .toList());
+    var source =
+        new RowSource() {
+          @Override
+          public List<String> getColumnNames() {
+            return COLUMNS;
+          }
+
+          @Override
+          public int getSplitCount() {
+            return 1;
+          }
+
+          @Override
+          public void readSplit(int split, RowSink sink) {
+            readCount.incrementAndGet();
+            rows.readSplit(split, sink);
+            clientScheduler.sleep(readTime);
+          }
+        };
+    return clientScheduler.startTask(
+        "feed", () -> client.getLoader().loadRows(request, source, _ -> {}));
+  }
+
+  private List<LoadResult> awaitAll(List<CompletableFuture<LoadResult>> loads) {
+    return scheduler.await(Futures.collectResults(loads));
+  }
+
+  private MemoryBudget getMemory(int node) {
+    return fixture.cluster.getProcess(node).getEnvironment().memory();
+  }
+
+  private void assertFeedCount(int feedCount) {
+    assertThat(fixture.client.openTable(TABLE).scan(Scan.ALL).toList())
+        .hasSize(5 + feedCount * FEED_ROW_COUNT);
+  }
+}
