@@ -79,7 +79,10 @@ def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[None
     hosts_file = directory / "hosts"
     hosts_file.write_text("".join(f"127.0.0.1:{port}\n" for port in ports))
     os.environ["FDREPAIR_CLUSTER"] = str(directory / "cluster")
-    subprocess.check_output([launcher, "cluster", "init", "--hosts-file", hosts_file])
+    if not (directory / "cluster").exists():
+        subprocess.check_output(
+            [launcher, "cluster", "init", "--hosts-file", hosts_file]
+        )
     memory_bytes = int(MEMORY_BYTES_PER_CORE * core_share / options.nodes)
     quota = int(CPU_PERIOD_MICROSECONDS * core_share) if options.fraction < 1 else -1
     cpu_settings = {
@@ -113,6 +116,7 @@ def run_benchmark(options: argparse.Namespace, bench_options: list[str]) -> None
         f" --write-rate {round(WRITES_PER_CORE_SECOND * core_share)}"
         f" --write-time {options.write_time} --audit-rows 1000000"
     )
+    print(command, file=sys.stderr)
     arguments = [options.launcher, *command.split(), *bench_options]
     json.dump(json.loads(subprocess.check_output(arguments)), sys.stdout, indent=1)
 
@@ -129,9 +133,12 @@ def main() -> None:
     parser.add_argument("--write-time", default="10m")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--port", type=int, default=17400, help="the first port")
+    parser.add_argument(
+        "--directory", type=Path, help="keeps the cluster, for --skip-load"
+    )
     options, bench_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory:
-        with start_cluster(options, Path(directory)):
+        with start_cluster(options, options.directory or Path(directory)):
             run_benchmark(options, bench_options)
 
 

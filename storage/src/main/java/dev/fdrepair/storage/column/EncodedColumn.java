@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.column;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.MappedPages;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.ReadBlocks;
@@ -31,18 +32,28 @@ public final class EncodedColumn implements ColumnVector {
   /**
    * Returns, for each i, the cell of {@code columns[i]} in {@code rows[i]}. Each cell takes three
    * dependent cache misses, so each of these steps has a short loop of its own, in which the misses
-   * of different cells overlap.
+   * of different cells overlap. So do the reads from the disk, if pages are missing.
    */
   public static @Nullable Value[] readCells(EncodedColumn[] columns, int[] rows) {
     var reads = new ReadBlocks[columns.length];
     Arrays.setAll(reads, i -> columns[i].dictionary.getReads());
+    int prefetchCount = MappedPages.getFaultEpoch() == MappedPages.NO_FAULTS ? 0 : columns.length;
+    for (int i = 0; i < prefetchCount; i++) {
+      columns[i].rowCodes.prefetch(rows[i]);
+    }
     int[] codes = new int[columns.length];
     for (int i = 0; i < columns.length; i++) {
       codes[i] = columns[i].rowCodes.get(rows[i], reads[i]);
     }
+    for (int i = 0; i < prefetchCount; i++) {
+      columns[i].dictionary.prefetchLocation(codes[i]);
+    }
     long[] ranges = new long[columns.length];
     for (int i = 0; i < columns.length; i++) {
       ranges[i] = columns[i].dictionary.locateEntry(codes[i], reads[i]);
+    }
+    for (int i = 0; i < prefetchCount; i++) {
+      columns[i].dictionary.prefetchEntry(ranges[i]);
     }
     long[] firstWords = new long[columns.length];
     for (int i = 0; i < columns.length; i++) {

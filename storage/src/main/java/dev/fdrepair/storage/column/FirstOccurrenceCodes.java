@@ -55,8 +55,15 @@ final class FirstOccurrenceCodes implements RowCodes {
   }
 
   @Override
+  public void prefetch(int row) {
+    repeatBitmap.prefetchBlock(getWordOffset(row));
+    repeatsBeforeWord.prefetch(row >>> WORD_SHIFT);
+  }
+
+  @Override
   public void readRange(int first, int count, int[] output) {
     ReadBlocks reads = repeatBitmap.getReads();
+    reads.expectAccesses(count);
     int index = 0;
     while (index < count) {
       int row = first + index;
@@ -82,6 +89,8 @@ final class FirstOccurrenceCodes implements RowCodes {
   /** Reads the repeats in a loop of their own, so that the first loop has no branch. */
   @Override
   public void gatherValues(int[] rows, int count, int[] output) {
+    ReadBlocks reads = repeatBitmap.getReads();
+    reads.expectAccesses(count);
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long word = repeatBitmap.readUnrecordedLong(getWordOffset(row));
@@ -91,7 +100,6 @@ final class FirstOccurrenceCodes implements RowCodes {
       int repeatMask = -((int) (word >>> row) & 1);
       output[i] = (row + 1 - repeatCount) ^ repeatMask;
     }
-    ReadBlocks reads = repeatBitmap.getReads();
     for (int i = 0; i < count && !reads.isFull(); i++) {
       repeatBitmap.recordWord(getWordOffset(rows[i]), reads);
       repeatsBeforeWord.recordRead(rows[i] >>> WORD_SHIFT, reads);

@@ -60,6 +60,11 @@ public final class PackedInts implements RowCodes {
     return value;
   }
 
+  @Override
+  public void prefetch(int index) {
+    words.prefetchBlock(((long) index * bitWidth) >>> 3);
+  }
+
   /** Returns the greatest value that an element can have. */
   int getMaxValue() {
     return mask;
@@ -89,6 +94,8 @@ public final class PackedInts implements RowCodes {
 
   @Override
   public void readRange(int first, int count, int[] output) {
+    ReadBlocks reads = getReads();
+    reads.expectAccesses(count);
     int readCount = 0;
     if (4 * bitWidth <= BITS_PER_LOAD) {
       readCount = readQuadruples(first, count, output);
@@ -100,15 +107,16 @@ public final class PackedInts implements RowCodes {
     }
     long firstByte = (long) first * bitWidth / Byte.SIZE;
     long endByte = Math.ceilDiv((long) (first + count) * bitWidth, Byte.SIZE);
-    words.recordRange(firstByte, endByte - firstByte, getReads());
+    words.recordRange(firstByte, endByte - firstByte, reads);
   }
 
   @Override
   public void gatherValues(int[] indexes, int count, int[] output) {
+    ReadBlocks reads = getReads();
+    reads.expectAccesses(count);
     for (int i = 0; i < count; i++) {
       output[i] = getUnrecorded(indexes[i]);
     }
-    ReadBlocks reads = getReads();
     for (int i = 0; i < count && !reads.isFull(); i++) {
       recordRead(indexes[i], reads);
     }

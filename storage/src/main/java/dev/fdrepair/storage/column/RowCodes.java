@@ -6,6 +6,9 @@ import dev.fdrepair.storage.file.ReadBlocks;
 interface RowCodes {
   int get(int row, ReadBlocks reads);
 
+  /** Starts to read from the disk what {@link #get} reads first. */
+  void prefetch(int row);
+
   /** Writes the codes of {@code count} rows from {@code first} to the start of {@code output}. */
   void readRange(int first, int count, int[] output);
 

@@ -139,6 +139,17 @@ final class ValueDictionary {
     return range;
   }
 
+  /** Starts to read from the disk what {@link #locateEntry} reads. */
+  void prefetchLocation(int code) {
+    int block = code >>> BLOCK_SHIFT;
+    relativeOffsets.prefetch(code + block);
+    blockOffsets.prefetchBlock((long) block * Integer.BYTES);
+  }
+
+  void prefetchEntry(long range) {
+    entryBytes.prefetchBlock(getOffset(range));
+  }
+
   private void recordLocation(int code, ReadBlocks reads) {
     int block = code >>> BLOCK_SHIFT;
     relativeOffsets.recordRead(code + block, reads);
@@ -184,6 +195,7 @@ final class ValueDictionary {
     @Override
     public int decodeChunk(int[] codes, int start, int end) {
       ReadBlocks reads = entryBytes.getReads();
+      reads.expectAccesses(end - start);
       int entryCount = BLOCK_ENTRY_COUNT;
       if (!startsWithWholeBlock(codes, start, end)
           || !tryCopyBlock(codes[start] >>> BLOCK_SHIFT, reads)) {

@@ -13,6 +13,7 @@ import com.google.protobuf.WireFormat;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.core.env.MappedPages;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -66,7 +67,9 @@ public final class FramedFile {
 
   /** Maps {@code path} until {@code arena} is closed, and verifies its frame and its kind. */
   public static FramedFile open(Disk disk, Path path, FileKind kind, Arena arena) {
-    var file = new FramedFile(path, disk.mapFile(path, arena), arena.scope());
+    MemorySegment content = disk.mapFile(path, arena);
+    MappedPages.disableReadAhead(content);
+    var file = new FramedFile(path, content, arena.scope());
     file.checkKind(kind);
     return file;
   }
@@ -93,6 +96,7 @@ public final class FramedFile {
 
   /** Returns a verified copy of the whole file. */
   public byte[] copyContent() {
+    MappedPages.prefetchPages(content);
     byte[] copy = Section.checkPages(path, () -> content.toArray(ValueLayout.JAVA_BYTE));
     wrap(path, copy).sections.verifyAllSections();
     return copy;
@@ -156,8 +160,8 @@ public final class FramedFile {
   private Frame readFrame() {
     long size = content.byteSize();
     checkFormat(size >= HEADER_BYTES + TRAILER_BYTES, "it is shorter than a header and a trailer");
-    loadPages(content.asSlice(0, HEADER_BYTES));
-    loadPages(content.asSlice(Math.max(0, size - LOADED_TAIL_BYTES)));
+    MappedPages.prefetchPages(content.asSlice(0, HEADER_BYTES));
+    MappedPages.prefetchPages(content.asSlice(Math.max(0, size - LOADED_TAIL_BYTES)));
     checkFormat(content.get(LittleEndian.INT, 0) == MAGIC, "wrong magic number at offset 0");
     int version = content.get(LittleEndian.SHORT, VERSION_OFFSET);
     checkFormat(
@@ -186,18 +190,6 @@ public final class FramedFile {
         checksum == content.get(LittleEndian.INT, checksumOffset),
         "checksum mismatch in the frame at offset " + entriesOffset);
     return frame;
-  }
-
-  /**
-   * Reads only the pages of {@code range} into the page cache. A page fault would read the device's
-   * whole read-ahead window, which can be 8 MiB, and so delay a restart by seconds.
-   */
-  @CanIgnoreReturnValue
-  static MemorySegment loadPages(MemorySegment range) {
-    if (range.isMapped()) {
-      range.load();
-    }
-    return range;
   }
 
   private long getEntriesOffset(int sectionCount) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.file;
 
+import dev.fdrepair.core.env.MappedPages;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.function.IntConsumer;
@@ -10,7 +12,7 @@ import java.util.function.IntConsumer;
  */
 public final class ReadBlocks {
   /** Ignores all reads, for a section that is not in a file. */
-  static final ReadBlocks UNTRACKED = new ReadBlocks(0);
+  static final ReadBlocks UNTRACKED = new ReadBlocks(MemorySegment.NULL);
 
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int WORD_SHIFT = 6;
@@ -20,6 +22,13 @@ public final class ReadBlocks {
 
   private static final int MIN_FULL_BLOCK_COUNT = 32;
 
+  /** Reading one page by itself costs about as much as reading this many blocks in sequence. */
+  private static final int BLOCKS_PER_RANDOM_READ = 32;
+
+  /** More than a point read has in one section. */
+  private static final int MIN_PREFETCH_ACCESS_COUNT = 16;
+
+  private final MemorySegment content;
   private final int blockCount;
   private final long[] words;
 
@@ -29,8 +38,14 @@ public final class ReadBlocks {
   /** If true, the set has every block, whatever {@link #words} says. */
   private boolean isFull;
 
-  ReadBlocks(int blockCount) {
-    this.blockCount = blockCount;
+  /** The accesses that may still happen in {@link #faultEpoch} before the section is prefetched. */
+  private int remainingAccessCount;
+
+  private int faultEpoch;
+
+  ReadBlocks(MemorySegment content) {
+    this.content = content;
+    blockCount = (int) Math.ceilDiv(content.byteSize(), Section.BLOCK_BYTES);
     words = new long[Math.ceilDiv(blockCount, Long.SIZE)];
     isFull = blockCount == 0;
   }
@@ -38,6 +53,26 @@ public final class ReadBlocks {
   /** Whether the reads that precede this call need no record. */
   public boolean isFull() {
     return isFull;
+  }
+
+  /**
+   * Announces {@code count} accesses. While pages are being read from the disk, it prefetches the
+   * whole section once that is cheaper than a page fault for each. A race only repeats or delays
+   * it.
+   */
+  public void expectAccesses(int count) {
+    int epoch = MappedPages.getFaultEpoch();
+    if (epoch == MappedPages.NO_FAULTS || blockCount == 0) {
+      return;
+    }
+    if (epoch != faultEpoch) {
+      faultEpoch = epoch;
+      remainingAccessCount =
+          Math.max(MIN_PREFETCH_ACCESS_COUNT, blockCount / BLOCKS_PER_RANDOM_READ);
+    }
+    if (remainingAccessCount > 0 && (remainingAccessCount -= count) <= 0) {
+      MappedPages.prefetchPages(content);
+    }
   }
 
   void addBlock(int block) {
@@ -56,6 +91,7 @@ public final class ReadBlocks {
 
   /** Removes each block and then passes it to {@code action}. If that throws, the block stays. */
   void drainBlocks(IntConsumer action) {
+    expectAccesses(isFull ? blockCount : addedCount / 2);
     addedCount = 0;
     if (isFull) {
       isFull = false;
@@ -81,6 +117,7 @@ public final class ReadBlocks {
   }
 
   private void addNewBlock(int block) {
+    expectAccesses(1);
     addBits(block >>> WORD_SHIFT, 1L << block);
     if (++addedCount
         >= Math.min(blockCount, Math.max(MIN_FULL_BLOCK_COUNT, blockCount / FULL_SHARE_DIVISOR))) {

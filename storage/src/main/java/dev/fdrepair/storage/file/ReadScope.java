@@ -62,7 +62,7 @@ public final class ReadScope {
 
   SectionReads getReads(Section section) {
     return readsBySection.computeIfAbsent(
-        section, key -> new SectionReads(this, new ReadBlocks(key.getBlockCount())));
+        section, key -> new SectionReads(this, new ReadBlocks(key.getContent())));
   }
 
   private void verifyReads() {

@@ -47,7 +47,7 @@ final class Section {
     this.content = content;
     this.mappingScope = scope;
     this.blockChecksums = new int[(int) Math.ceilDiv(content.byteSize(), BLOCK_BYTES)];
-    this.sharedReads = new ReadBlocks(blockChecksums.length);
+    this.sharedReads = new ReadBlocks(content);
   }
 
   /**
@@ -93,12 +93,14 @@ final class Section {
     return content;
   }
 
-  int getBlockCount() {
-    return blockChecksums.length;
-  }
-
   /** Returns the set in which the calling thread records its reads. */
   ReadBlocks getReads() {
+    ReadBlocks reads = selectReads();
+    reads.expectAccesses(1);
+    return reads;
+  }
+
+  private ReadBlocks selectReads() {
     if (!mappingScope.isAlive()) {
       throw createUnmappedException();
     }

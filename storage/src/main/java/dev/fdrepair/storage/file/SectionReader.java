@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.file;
 
+import dev.fdrepair.core.env.MappedPages;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * copies of the blocks, so they can be cached. Not thread-safe.
  */
 public final class SectionReader {
+  private static final int MAX_UNPREFETCHED_BYTES = 2 * Section.BLOCK_BYTES;
+
   private final Path path;
   private final MemorySegment content;
   private final @Nullable Section section;
@@ -98,6 +101,10 @@ public final class SectionReader {
 
   private byte[] readBytes(long byteCount) {
     byte[] bytes = new byte[Math.toIntExact(byteCount)];
+    if (byteCount > MAX_UNPREFETCHED_BYTES
+        && MappedPages.getFaultEpoch() != MappedPages.NO_FAULTS) {
+      MappedPages.prefetchPages(content.asSlice(offset, byteCount));
+    }
     int copiedCount = 0;
     while (copiedCount < bytes.length) {
       int start = copyBlockAt(offset);

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.file;
 
+import dev.fdrepair.core.env.MappedPages;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,19 @@ public final class SectionSlice {
     int lastBlock = length > 0 && !reads.isFull() ? getBlock(offset + length - 1) : -1;
     for (int block = getBlock(offset); block <= lastBlock; block++) {
       reads.addBlock(block);
+    }
+  }
+
+  /**
+   * Starts to read the block of {@code offset} from the disk, so that several such reads overlap.
+   */
+  public void prefetchBlock(long offset) {
+    if (section != null) {
+      MemorySegment content = section.getContent();
+      long start =
+          Math.clamp((long) getBlock(offset) << Section.BLOCK_SHIFT, 0, content.byteSize());
+      MappedPages.prefetchPages(
+          content.asSlice(start, Math.min(Section.BLOCK_BUFFER_BYTES, content.byteSize() - start)));
     }
   }
 

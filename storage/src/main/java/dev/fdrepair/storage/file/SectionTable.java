@@ -2,6 +2,7 @@ package dev.fdrepair.storage.file;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fdrepair.core.env.MappedPages;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
@@ -87,7 +88,7 @@ final class SectionTable {
     int group = findGroup(Objects.checkIndex(index, sectionCount));
     Section section = openGroups.get(group);
     if (section == null) {
-      Section.checkPages(path, () -> FramedFile.loadPages(sliceGroup(group)));
+      MappedPages.prefetchPages(sliceGroup(group));
       // Of two threads that race, both must use the instance whose reads will be verified.
       openGroups.compareAndSet(group, null, openGroup(group));
       section = requireNonNull(openGroups.get(group));

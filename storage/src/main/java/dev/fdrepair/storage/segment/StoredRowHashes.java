@@ -46,11 +46,11 @@ final class StoredRowHashes implements RowHashes {
 
   @Override
   public void gatherHashes(int[] rows, int start, int rowCount, long[] hashes) {
-
+    ReadBlocks reads = sums.getReads();
+    reads.expectAccesses(rowCount);
     for (int i = 0; i < rowCount; i++) {
       hashes[i] = sums.readUnrecordedLong((long) rows[start + i] * Long.BYTES);
     }
-    ReadBlocks reads = sums.getReads();
     for (int i = 0; i < rowCount && !reads.isFull(); i++) {
       sums.recordWord((long) rows[start + i] * Long.BYTES, reads);
     }
