@@ -12,11 +12,14 @@ import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
+import dev.fdrepair.repair.count.index.IndexFormat;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
+import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +94,21 @@ public record WorkerContext(
     return planCount(
             new WorkingTable(schema, rules, batches), options, null, indexMemory, indexSpace)
         .buildRetainedIndex();
+  }
+
+  /**
+   * Reads an index that this worker has built on the same rows. It does not communicate.
+   *
+   * @param indexMemory pays for the heap that the index keeps
+   */
+  public RetainedIndex readRetainedIndex(ArrayReader reader, MemoryAccount indexMemory) {
+    return IndexFormat.readIndex(
+        reader,
+        new WorkingTable(schema, rules.withReferenceValues(Map.of()), batches),
+        exchange,
+        scheduler,
+        new SlabPool(memoryBudgetBytes, indexMemory, ScratchSpace.HEAP),
+        tupleCache);
   }
 
   /** Whether few enough rows have changed since {@code index} was built to keep it. Collective. */

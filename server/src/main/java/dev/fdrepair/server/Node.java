@@ -316,9 +316,11 @@ public final class Node implements AutoCloseable {
     var patches =
         new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
     patches.registerHandlers(dispatcher);
-    var indexes = new RetainedIndexStore(environment, shards, scratchSpace);
+    var indexes =
+        new RetainedIndexStore(
+            environment, shards, options.dataDirectory().resolve("retained-index"), scratchSpace);
     indexes.scheduleExpiry();
-    new IndexWorker(scheduler, snapshots, indexes).registerFunctions(workers);
+    new IndexWorker(snapshots, indexes).registerFunctions(workers);
     RepairWorker.registerFunction(workers, snapshots, indexes, patches);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);

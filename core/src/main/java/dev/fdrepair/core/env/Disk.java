@@ -56,6 +56,11 @@ public interface Disk {
   /** Atomically renames a file, replacing {@code target}. */
   void renameFile(Path source, Path target);
 
+  /** Creates a hard link. Returns false if the file is gone or the file system has no links. */
+  default boolean tryLinkFile(Path file, Path link) {
+    return false;
+  }
+
   /** Deletes a file or a directory tree, if it exists. */
   void deleteRecursively(Path path);
 

@@ -134,6 +134,16 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public boolean tryLinkFile(Path file, Path link) {
+    try {
+      Files.createLink(link, file);
+      return true;
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
+    }
+  }
+
+  @Override
   public void deleteRecursively(Path path) {
     if (Files.isDirectory(path)) {
       runUnchecked(() -> MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE));

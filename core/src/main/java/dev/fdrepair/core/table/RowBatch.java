@@ -1,5 +1,6 @@
 package dev.fdrepair.core.table;
 
+import com.google.common.base.Equivalence;
 import dev.fdrepair.core.Value;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,6 +52,11 @@ public interface RowBatch {
    */
   default RowBatch getBase() {
     return this;
+  }
+
+  /** Returns equal objects for batches whose bases have the same encoding, such as one file. */
+  default Object getBaseId() {
+    return Equivalence.identity().wrap(getBase());
   }
 
   /** Returns a new set of the rows whose cell may differ from that of {@link #getBase}. */

@@ -3,7 +3,10 @@ package dev.fdrepair.repair.spill;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.repair.wire.ByteSlice;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -13,7 +16,13 @@ import java.util.Objects;
 /** Copies many arrays into slabs, and releases them together. Thread-safe. */
 public final class SpillableStore {
   private static final int GROWTH_FACTOR = 2;
-  private static final Slab EMPTY_SLAB = new Slab(new ScratchBuffer(ByteBuffer.allocate(0)));
+  static final Slab EMPTY_SLAB = Slab.wrapBytes(ByteBuffer.allocate(0));
+
+  // A virtual call would have three receiver classes: on the heap, direct, and mapped read-only.
+  private static final VarHandle INTS =
+      MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONGS =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final SlabPool pool;
   private final long maxHeapBytes;
@@ -30,13 +39,18 @@ public final class SpillableStore {
   @GuardedBy("this")
   private long totalLength;
 
-  private record Slab(ScratchBuffer buffer, ByteBuffer bytes, IntBuffer ints, LongBuffer longs) {
+  record Slab(ScratchBuffer buffer, ByteBuffer bytes, IntBuffer ints, LongBuffer longs) {
     Slab(ScratchBuffer buffer) {
       this(
           buffer,
           buffer.getBytes(),
           buffer.getBytes().asIntBuffer(),
           buffer.getBytes().asLongBuffer());
+    }
+
+    /** Returns a slab that is only read. */
+    static Slab wrapBytes(ByteBuffer bytes) {
+      return new Slab(new ScratchBuffer(bytes));
     }
   }
 
@@ -114,7 +128,7 @@ public final class SpillableStore {
     private final int offset;
     private final int length;
 
-    private StoredArray(Slab slab, int offset, int length) {
+    StoredArray(Slab slab, int offset, int length) {
       this.slab = slab;
       this.offset = offset;
       this.length = length;
@@ -125,11 +139,15 @@ public final class SpillableStore {
     }
 
     public int getInt(int index) {
-      return slab.bytes.getInt(offset + Integer.BYTES * Objects.checkIndex(index, length));
+      return (int) INTS.get(slab.bytes, offset + Integer.BYTES * Objects.checkIndex(index, length));
     }
 
     public long getLong(int index) {
-      return slab.bytes.getLong(offset + Long.BYTES * Objects.checkIndex(index, length));
+      return (long) LONGS.get(slab.bytes, offset + Long.BYTES * Objects.checkIndex(index, length));
+    }
+
+    ByteBuffer sliceBytes(int elementBytes) {
+      return slab.bytes.slice(offset, length * elementBytes);
     }
 
     public byte[] copyBytes() {

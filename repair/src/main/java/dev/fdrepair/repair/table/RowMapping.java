@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 
@@ -83,14 +83,14 @@ public final class RowMapping {
   }
 
   private void pairBatches() {
-    var indexesByBase = new IdentityHashMap<RowBatch, Integer>();
+    var indexesByBase = new HashMap<Object, Integer>();
     for (int i = 0; i < newSnapshot.getBatchCount(); i++) {
-      indexesByBase.put(newSnapshot.getBatch(i).getBase(), i);
+      indexesByBase.put(newSnapshot.getBatch(i).getBaseId(), i);
     }
     int[] oldBatchIndexes = new int[newSnapshot.getBatchCount()];
     Arrays.fill(oldBatchIndexes, NO_BATCH);
     for (int i = 0; i < oldSnapshot.getBatchCount(); i++) {
-      Integer newIndex = indexesByBase.remove(oldSnapshot.getBatch(i).getBase());
+      Integer newIndex = indexesByBase.remove(oldSnapshot.getBatch(i).getBaseId());
       newBatchIndexes[i] = newIndex == null ? NO_BATCH : newIndex;
       if (newIndex != null) {
         oldBatchIndexes[newIndex] = i;

@@ -16,12 +16,17 @@ import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
+import dev.fdrepair.repair.count.index.IndexFormat;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
+import dev.fdrepair.repair.spill.ArrayReader;
+import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -188,6 +193,17 @@ final class CounterComparison {
           indexedBatches == null
               ? null
               : plannerFactory.apply(createIndexedTable(firstBatch), null).buildRetainedIndex();
+      // The others keep the index as they have built it.
+      if (index != null && (exchange.getWorkerIndex() + options.seed()) % 2 == 0) {
+        index =
+            IndexFormat.readIndex(
+                new ArrayReader(MemorySegment.ofArray(encodeIndex(index))),
+                createIndexedTable(firstBatch),
+                exchange,
+                scheduler,
+                new SlabPool(options.memoryBudgetBytes(), exchange.getMemory(), scratchSpace),
+                new SegmentTupleCache(exchange.getMemory(), options.memoryBudgetBytes()));
+      }
       CountPlanner planner = plannerFactory.apply(table, index);
       plans.add(planner.getPlan());
       var counter = new DistributedGroupCounter(planner);
@@ -201,6 +217,16 @@ final class CounterComparison {
       return part;
     });
     return cluster;
+  }
+
+  private static byte[] encodeIndex(RetainedIndex index) {
+    var bytes = new ByteArrayOutputStream();
+    var writer =
+        new ArrayWriter(
+            buffer -> bytes.write(buffer.array(), buffer.arrayOffset(), buffer.limit()));
+    IndexFormat.writeIndex(index, writer);
+    writer.finish();
+    return bytes.toByteArray();
   }
 
   private WorkingTable createIndexedTable(int firstBatch) {

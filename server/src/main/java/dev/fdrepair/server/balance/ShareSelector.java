@@ -15,9 +15,11 @@ import dev.fdrepair.server.balance.WorkerShare.Layout;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +101,7 @@ public final class ShareSelector {
     FixedShare share = requireNonNull(fixedShare);
     List<Part> parts = new ArrayList<>();
     Map<Integer, Map<String, BitSet>> requestsByShard = new TreeMap<>();
-    for (Part part : share.parts()) {
+    for (FixedShare.Part part : share.parts()) {
       parts.add(getPart(part.shardNumber()).withPrimaryWorker(part.primaryWorker()));
       if (fixedWorkers.get(part.primaryWorker()) != worker) {
         requestsByShard.put(part.shardNumber(), part.snapshot().listDurableRows());
@@ -209,9 +211,17 @@ public final class ShareSelector {
       List<Integer> workers = workersByJob.get(share.jobId());
       workers.add(index);
       if (workers.size() == share.workerCount()) {
-        return List.copyOf(workers);
+        return coversAllShards(reports, workers) ? List.copyOf(workers) : List.of();
       }
     }
     return List.of();
+  }
+
+  /** The table may have gained a shard since the earlier job. */
+  private static boolean coversAllShards(List<WorkerReport> reports, List<Integer> workers) {
+    Set<Integer> fixedShards = new HashSet<>();
+    workers.forEach(index -> fixedShards.addAll(reports.get(index).fixedShare().shards()));
+    return reports.stream()
+        .allMatch(report -> fixedShards.containsAll(report.rowCountsByShard().keySet()));
   }
 }

@@ -90,7 +90,9 @@ public final class WorkBalancer {
             estimate,
             rowCountsByShard,
             Lists.transform(otherParts, Part::shardNumber),
-            fixedShare != null && fixedShare.isReadable(partsByShard)
+            fixedShare != null
+                    && fixedShare.parts().stream()
+                        .allMatch(part -> partsByShard.containsKey(part.shardNumber()))
                 ? describeShare(fixedShare)
                 : FixedShareReport.NONE);
     return new ShareSelector(
@@ -118,6 +120,7 @@ public final class WorkBalancer {
     return new FixedShareReport(
         share.jobId(),
         share.workerCount(),
+        Lists.transform(share.parts(), FixedShare.Part::shardNumber),
         share.layout().load(),
         (scheduler.getNanoTime() - share.endNanos()) / 1e9);
   }

@@ -23,8 +23,9 @@ record WorkerReport(
     List<Integer> otherShards,
     FixedShareReport fixedShare) {
   /** The {@link FixedShare} that the worker can repeat. */
-  record FixedShareReport(long jobId, int workerCount, double load, double ageSeconds) {
-    static final FixedShareReport NONE = new FixedShareReport(0, 0, 0, 0);
+  record FixedShareReport(
+      long jobId, int workerCount, List<Integer> shards, double load, double ageSeconds) {
+    static final FixedShareReport NONE = new FixedShareReport(0, 0, List.of(), 0, 0);
   }
 
   /** Returns the reports of all workers, in one round. */
@@ -42,6 +43,7 @@ record WorkerReport(
     writer.writeList(otherShards, shard -> writer.writeVarint(shard));
     writer.writeFixedLong(fixedShare.jobId());
     writer.writeVarint(fixedShare.workerCount());
+    writer.writeList(fixedShare.shards(), shard -> writer.writeVarint(shard));
     writeFloat(writer, fixedShare.load());
     writeFloat(writer, fixedShare.ageSeconds());
     var reader = new MessageReader(exchange.reduceAll(writer.toByteArray(), Bytes::concat));
@@ -63,7 +65,11 @@ record WorkerReport(
         rowCountsByShard,
         reader.readList(reader::readInt),
         new FixedShareReport(
-            reader.readFixedLong(), reader.readInt(), readFloat(reader), readFloat(reader)));
+            reader.readFixedLong(),
+            reader.readInt(),
+            reader.readList(reader::readInt),
+            readFloat(reader),
+            readFloat(reader)));
   }
 
   private static void writeFloat(MessageWriter writer, double number) {

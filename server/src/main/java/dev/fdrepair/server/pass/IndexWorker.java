@@ -2,10 +2,9 @@ package dev.fdrepair.server.pass;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
-import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountOptions;
-import dev.fdrepair.repair.count.index.RetainedIndex;
-import dev.fdrepair.server.balance.FixedShare;
 import dev.fdrepair.server.balance.ShareSelector;
 import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
@@ -15,10 +14,15 @@ import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.LocalSnapshots.WorkerInput;
 import dev.fdrepair.server.pass.proto.IndexParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
+import java.io.UncheckedIOException;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's part of the jobs that check a table's retained index, and that rebuild it. */
 public final class IndexWorker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexWorker.class);
+
   /** The index is current if any worker returns true. */
   static final JobType<IndexParameters, BoolValue> CHECK_JOB =
       new JobType<>(
@@ -27,12 +31,10 @@ public final class IndexWorker {
   static final JobType<IndexParameters, Empty> BUILD_JOB =
       new JobType<>("index", IndexParameters.parser(), Empty.parser(), JobType.Kind.BACKGROUND);
 
-  private final Scheduler scheduler;
   private final LocalSnapshots snapshots;
   private final RetainedIndexStore indexes;
 
-  public IndexWorker(Scheduler scheduler, LocalSnapshots snapshots, RetainedIndexStore indexes) {
-    this.scheduler = scheduler;
+  public IndexWorker(LocalSnapshots snapshots, RetainedIndexStore indexes) {
     this.snapshots = snapshots;
     this.indexes = indexes;
   }
@@ -66,14 +68,20 @@ public final class IndexWorker {
                 input,
                 _ ->
                     new WorkBalancer.Request(
-                        entry.map(IndexEntry::share).orElse(null), !parameters.getHasEqualShares()),
+                        entry.map(IndexEntry::getShare).orElse(null),
+                        !parameters.getHasEqualShares()),
                 selector -> selectCurrentShare(selector, lease),
-                local ->
-                    local
-                        .context()
-                        .isIndexCurrent(
-                            entry.orElseThrow().index(),
-                            CountOptions.createDefault(input.getSeed())))
+                local -> {
+                  WorkerContext context = local.context();
+                  boolean hasFewChanges =
+                      context.isIndexCurrent(
+                          entry.orElseThrow().getIndex(context),
+                          CountOptions.createDefault(input.getSeed()));
+                  if (hasFewChanges) {
+                    saveIndex(entry.orElseThrow(), local);
+                  }
+                  return hasFewChanges;
+                })
             .orElse(false);
     if (isCurrent) {
       lease.recordUse();
@@ -89,45 +97,38 @@ public final class IndexWorker {
     Optional<WorkerShare> share = selector.selectFixedShare();
     if (share.isEmpty()) {
       // The other workers have built a newer index without this one.
-      lease.replaceEntry(null);
+      lease.deleteEntry();
     }
     return share;
   }
 
-  /** The old index stays until the new one is complete, and its input has been verified. */
   private void buildIndex(
       JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
     TableInput input = parameters.getInput();
-    IndexEntry.Resources resources = indexes.openResources();
-    try {
-      snapshots
-          .readBalancedShare(
-              job,
-              input,
-              _ -> new WorkBalancer.Request(null, !parameters.getHasEqualShares()),
-              ShareSelector::selectNewShare,
-              local -> buildEntry(local, input, resources))
-          .ifPresentOrElse(lease::replaceEntry, resources::release);
-    } catch (RuntimeException | Error failure) {
-      resources.release();
-      throw failure;
-    }
+    var _ =
+        snapshots.readBalancedShare(
+            job,
+            input,
+            _ -> new WorkBalancer.Request(null, !parameters.getHasEqualShares()),
+            ShareSelector::selectNewShare,
+            local -> {
+              local.prepareFullExchange();
+              IndexEntry built = lease.buildEntry(input, local);
+              local.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
+              saveIndex(built, local);
+              return built;
+            });
   }
 
-  private IndexEntry buildEntry(
-      WorkerInput local, TableInput input, IndexEntry.Resources resources) {
-    local.prepareFullExchange();
-    local.parts().forEach(part -> resources.pins().add(part.snapshot().pinFiles()));
-    RetainedIndex index =
-        local
-            .context()
-            .buildRetainedIndex(
-                CountOptions.createDefault(input.getSeed()),
-                resources.memory(),
-                resources.scratchSpace());
-    local.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
-    resources.scratchSpace().verifyChecksum();
-    var share = new FixedShare(input.getSeed(), local.share(), scheduler.getNanoTime());
-    return new IndexEntry(input.getRulesText(), share, index, resources);
+  /**
+   * An index that a full disk or a cancellation keeps in scratch files is saved by a later check.
+   */
+  private static void saveIndex(IndexEntry entry, WorkerInput local) {
+    try {
+      entry.saveIndex(local.cancellation());
+    } catch (DiskReserve.DiskFullException | UncheckedIOException failure) {
+      LOGGER.warn("The retained index will not survive a restart: {}", failure.getMessage());
+    }
+    var _ = entry.getIndex(local.context());
   }
 }

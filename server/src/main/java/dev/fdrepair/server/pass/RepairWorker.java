@@ -75,7 +75,7 @@ public final class RepairWorker {
 
   private static boolean allowsIndex(PassOptions options, IndexEntry entry) {
     return !options.getFull()
-        && (entry.share().layout().isEqual()
+        && (entry.getShare().layout().isEqual()
             || EngineOptions.findBalanceChoice(options).orElse(true));
   }
 
@@ -87,7 +87,7 @@ public final class RepairWorker {
       Optional<IndexEntry> index) {
     Optional<FixedShare> share =
         index
-            .map(IndexEntry::share)
+            .map(IndexEntry::getShare)
             .filter(fixed ->
                 fixed.layout().isEqual()
                     || !parameters.getIsScheduled()
@@ -159,7 +159,8 @@ public final class RepairWorker {
     boolean isIndexRead = true;
     try {
       RepairResult result =
-          RepairPass.runPass(context, options, touchedCells, index.index(), staging::stageResult);
+          RepairPass.runPass(
+              context, options, touchedCells, index.getIndex(context), staging::stageResult);
       isIndexRead = result.plan() == CountPlan.INDEXED;
       return result;
     } catch (RecheckException failure) {
@@ -168,7 +169,7 @@ public final class RepairWorker {
       throw new FdRepairException(ErrorCode.CORRUPT_DATA, message, failure);
     } finally {
       if (isIndexRead) {
-        index.resources().scratchSpace().verifyChecksum();
+        index.verifyReads();
       }
     }
   }

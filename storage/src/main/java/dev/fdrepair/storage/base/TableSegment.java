@@ -76,6 +76,11 @@ public record TableSegment(
   }
 
   @Override
+  public Object getBaseId() {
+    return base.isDurable() ? base.getFileName() : base;
+  }
+
+  @Override
   public ColumnVector getColumn(int column) {
     ColumnVector vector = base.getColumn(column);
     for (int i = 0; i < deltas.size(); i++) {
@@ -349,7 +354,7 @@ public record TableSegment(
         base, stamp, deletedRows, newDeltas, indexFiles, repairPosition, determinants);
   }
 
-  TableSegment withIndexFiles(List<IndexFile> files) {
+  public TableSegment withIndexFiles(List<IndexFile> files) {
     return new TableSegment(base, stamp, deletedRows, deltas, files, repairPosition, determinants);
   }
 
@@ -366,7 +371,7 @@ public record TableSegment(
   private int countSharedDeltas(TableSegment other) {
     int count = 0;
     while (count < Math.min(deltas.size(), other.deltas.size())
-        && deltas.get(count).equals(other.deltas.get(count))) {
+        && deltas.get(count).isSameAs(other.deltas.get(count))) {
       count++;
     }
     return count;

@@ -69,6 +69,11 @@ public final class SegmentDelta {
     return !reference.getFileName().isEmpty();
   }
 
+  /** Whether both are one object, or one section of a file that has been opened twice. */
+  public boolean isSameAs(SegmentDelta other) {
+    return isDurable() ? reference.equals(other.reference) : equals(other);
+  }
+
   /** Returns about the heap that a builder needs for the cells. */
   public long getByteCount() {
     return reference.getCellByteCount();

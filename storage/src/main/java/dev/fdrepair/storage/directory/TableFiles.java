@@ -85,6 +85,19 @@ public final class TableFiles {
     return withReclaimer(reclaimer);
   }
 
+  /** Returns a copy for {@code otherDirectory}, whose files stay mapped until it unmaps them. */
+  public TableFiles withDirectory(Path otherDirectory) {
+    return new TableFiles(
+        environment, otherDirectory, schema, limits, rowHashSeed, new MappingReclaimer());
+  }
+
+  /** Gives this directory the file {@code name} of {@code source}, as a hard link if possible. */
+  public void importFile(TableFiles source, String name, FileKind kind) {
+    if (!environment.disk().exists(resolveName(name))) {
+      source.openFile(name, kind).linkOrCopy(environment.disk(), resolveName(name));
+    }
+  }
+
   public FileCache getCache() {
     return cache;
   }

@@ -103,6 +103,13 @@ public final class FileCache {
     entries.forEach(Entry::verifySharedReads);
   }
 
+  /** Unmaps all files at once, for an owner that knows all readers. A later read throws. */
+  public synchronized void unmapAllFiles() {
+    entriesByName.values().forEach(Entry::unmapFile);
+    entriesByName.clear();
+    reclaimer.removeCache(this);
+  }
+
   void unmapUnusedFiles() {
     removeUnusedEntries(references.get()).forEach(Entry::unmapFile);
   }

@@ -102,6 +102,21 @@ public final class FramedFile {
     return copy;
   }
 
+  /** Gives the file the further name {@code target}, or else writes and fsyncs a copy there. */
+  public void linkOrCopy(Disk disk, Path target) {
+    if (disk.tryLinkFile(path, target)) {
+      return;
+    }
+    DiskReserve.checkFreeSpace(disk, requireNonNull(target.getParent()), target, getByteCount());
+    try (Disk.OutputFile output = disk.createFile(target)) {
+      for (long offset = 0; offset < getByteCount(); offset += Writer.SYNC_INTERVAL_BYTES) {
+        long length = Math.min(Writer.SYNC_INTERVAL_BYTES, getByteCount() - offset);
+        output.append(content.asSlice(offset, length).asByteBuffer());
+        output.sync();
+      }
+    }
+  }
+
   /** Returns the number of sections before the metadata. */
   public int getDataSectionCount() {
     return sections.getSectionCount() - 1;

@@ -77,19 +77,8 @@ public final class TableSnapshot {
     });
   }
 
-  /** Whether both come from one opening of one replica's store, and so can share segments. */
-  public boolean hasSameStore(TableSnapshot other) {
-    return files.getCache().equals(other.files.getCache());
-  }
-
-  /**
-   * Returns a snapshot of the same batches that does not keep the memtables reachable. It merges
-   * like {@link #getBatches}.
-   */
-  public TableSnapshot withoutOverlays() {
-    SegmentList merged = rows.get();
-    return new TableSnapshot(
-        files, LayerStack.of(merged, List.of(), layers.repairs()), () -> merged);
+  TableFiles getFiles() {
+    return files;
   }
 
   /** Keeps the snapshot readable beyond the caller's lease. It merges like {@link #getBatches}. */

@@ -110,7 +110,7 @@ class IncrementalBaselineTest {
   }
 
   @Test
-  void passScreensAfterARestartUntilTheIndexIsRebuilt() {
+  void passUsesTheIndexDirectlyAfterARestart() {
     fixture = new ClusterFixture(1, 4);
     random = new SplittableRandom(1);
     fixture.loadDirtyTable(GROUP_COUNT);
@@ -118,9 +118,6 @@ class IncrementalBaselineTest {
     assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("indexed");
 
     restartNode();
-    assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("full");
-
-    fixture.simulation.runFor(Duration.ofMinutes(2));
     Pass pass = fixture.passes.repairTable(TABLE, OPTIONS);
     assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);

@@ -9,6 +9,8 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,7 +19,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -28,6 +32,7 @@ class IndexedPassTest {
   private static final List<String> COLUMNS = List.of("id", "a", "b", "c", "d");
   private static final String RULES =
       "a -> b\nb -> c where d != 'v1'\nc ~> d\nignore a = 'v2'\ntrust d = 'v3' weight 3";
+  private static final int NODE_COUNT = 3;
   private static final int ROW_COUNT = 90;
   private static final int GROUP_COUNT = 15;
 
@@ -43,6 +48,9 @@ class IndexedPassTest {
   private ClusterFixture fixture;
   private SplittableRandom random;
   private Table table;
+
+  /** A node that has a part of the index. */
+  private int workerNode;
 
   @AfterEach
   void stopCluster() {
@@ -85,10 +93,81 @@ class IndexedPassTest {
     fixture.cluster.getProcess(0).kill();
     fixture.cluster.startNode(0);
     fixture.cluster.awaitReady();
-    assertPassEqualsFullPass("full");
-    fixture.awaitRetainedIndex();
-    deleteAndInsertRows();
     assertPassEqualsFullPass("indexed");
+    deleteAndInsertRows();
+    compactTable();
+    assertPassEqualsFullPass("indexed");
+  }
+
+  @Test
+  void indexSurvivesAPowerLossOfAllNodesAndEndsWithItsTable() {
+    startIndexedTable();
+    compactTable();
+
+    for (int node = 0; node < NODE_COUNT; node++) {
+      fixture.cluster.getProcess(node).losePower();
+    }
+    IntStream.range(0, NODE_COUNT).forEach(fixture.cluster::startNode);
+    fixture.cluster.awaitReady();
+
+    assertPassEqualsFullPass("indexed");
+    fixture.awaitRetainedIndex();
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isZero();
+    fixture.admin.dropTable(TABLE);
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(listIndexFiles("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/index, false", "/index, true", ".segment, false", ".segment, true", ".list, true"})
+  void damagedIndexIsRebuilt(String suffix, boolean restartsNode) {
+    startIndexedTable();
+    List<Path> damagedFiles = listIndexFiles(suffix);
+    for (Path file : damagedFiles) {
+      long byteCount = fixture.cluster.getDisk(workerNode).mount().getFileSize(file);
+      for (long offset = 0; offset < byteCount; offset += 16) {
+        fixture.cluster.getDisk(workerNode).flipBit(file, Byte.SIZE * offset);
+      }
+    }
+    if (restartsNode) {
+      fixture.cluster.getProcess(workerNode).kill();
+      fixture.cluster.startNode(workerNode);
+      fixture.cluster.awaitReady();
+    }
+    loadRows(0, ROW_COUNT);
+
+    // The periodic check may find the damage before the pass.
+    assertPassEqualsFullPass("full", "indexed");
+    assertThat(listIndexFiles(suffix)).doesNotContainAnyElementsOf(damagedFiles);
+    // The pass may have noticed the damage first in its recheck.
+    loggedErrors.clear();
+    editRows();
+    commitRepair();
+    fixture.awaitRetainedIndex();
+    assertPassEqualsFullPass("indexed");
+  }
+
+  /** The indexed rows include inserts, changes and deletions that no compaction has written. */
+  private void startIndexedTable() {
+    random = new SplittableRandom(1);
+    fixture = new ClusterFixture(1, NODE_COUNT);
+    loadRows(0, ROW_COUNT);
+    table = fixture.client.openTable(TABLE);
+    compactTable();
+    editRows();
+    deleteAndInsertRows();
+    fixture.admin.setRules(TABLE, RULES);
+    fixture.awaitRetainedIndex();
+    while (listIndexFiles("/index").isEmpty()) {
+      workerNode++;
+    }
+  }
+
+  private List<Path> listIndexFiles(String suffix) {
+    return fixture.cluster.getDisk(workerNode).listFiles().stream()
+        .filter(file -> file.toString().contains("retained-index"))
+        .filter(file -> file.toString().endsWith(suffix))
+        .toList();
   }
 
   /** The checksums of the columns cannot show these changes. */
@@ -170,10 +249,10 @@ class IndexedPassTest {
     assertThat(fixture.awaitPass(number).getState()).isEqualTo(Pass.State.COMMITTED);
   }
 
-  private void assertPassEqualsFullPass(String expectedPlan) {
+  private void assertPassEqualsFullPass(String... expectedPlans) {
     Pass pass = runDryRun(OPTIONS.toBuilder().putTuning("broadcast", "false"));
     List<List<Object>> rewrites = describeRewrites(pass);
-    assertThat(pass.getStatistics().getPlan()).isEqualTo(expectedPlan);
+    assertThat(pass.getStatistics().getPlan()).isIn((Object[]) expectedPlans);
     assertThat(rewrites)
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(

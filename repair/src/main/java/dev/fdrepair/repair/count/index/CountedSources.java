@@ -1,6 +1,8 @@
 package dev.fdrepair.repair.count.index;
 
 import com.google.common.base.Suppliers;
+import dev.fdrepair.repair.spill.ArrayReader;
+import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -36,6 +38,24 @@ final class CountedSources {
     this.fingerprints = fingerprints;
     this.lastSources = lastSources;
     this.previousSources = previousSources;
+  }
+
+  static CountedSources readFrom(ArrayReader reader, CountContext context, IndexSpec spec) {
+    return new CountedSources(
+        context,
+        spec,
+        reader.readLongs(),
+        reader.readInts(),
+        reader.readNumber() == 0 ? null : reader.readStoredArray(Integer.BYTES));
+  }
+
+  void writeTo(ArrayWriter writer) {
+    writer.writeLongs(fingerprints);
+    writer.writeInts(lastSources);
+    writer.writeNumber(previousSources == null ? 0 : 1);
+    if (previousSources != null) {
+      writer.writeStoredArray(previousSources, Integer.BYTES);
+    }
   }
 
   /** Returns the array for the lists, or null if it is not worth its memory. */

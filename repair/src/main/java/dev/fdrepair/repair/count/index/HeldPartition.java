@@ -3,6 +3,8 @@ package dev.fdrepair.repair.count.index;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
+import dev.fdrepair.repair.spill.ArrayReader;
+import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -38,6 +40,20 @@ final class HeldPartition {
     this.context = context;
     this.spec = spec;
     this.layout = layout;
+  }
+
+  /** Writes what remains after the rounds. */
+  void writeTo(ArrayWriter writer) {
+    writer.writeStoredArray(sources, Integer.BYTES);
+    writer.writeStoredArray(entryStarts, Integer.BYTES);
+    writer.writeNumber(uniformChecksum);
+  }
+
+  /** Restores the result of the rounds. */
+  void readFrom(ArrayReader reader) {
+    sources = reader.readStoredArray(Integer.BYTES);
+    entryStarts = reader.readStoredArray(Integer.BYTES);
+    uniformChecksum = reader.readNumber();
   }
 
   /**

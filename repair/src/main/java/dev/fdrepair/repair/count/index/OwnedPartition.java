@@ -7,6 +7,8 @@ import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
 import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.spill.ArrayReader;
+import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Ranges;
@@ -59,6 +61,32 @@ final class OwnedPartition {
     firstEntriesByHolder = new int[context.getWorkerCount() + 1];
     holderOffsets = new int[context.getWorkerCount()];
     measures = new StoredArray[spec.aggregateFormat().getWidth()];
+    Arrays.fill(measures, StoredArray.EMPTY);
+  }
+
+  /** Writes what remains after the rounds. */
+  void writeTo(ArrayWriter writer) {
+    writer.writeInts(firstEntriesByHolder);
+    writer.writeInts(holderOffsets);
+    writer.writeStoredArray(nextEntries, Integer.BYTES);
+    writer.writeStoredArray(prefixes, Integer.BYTES);
+    writer.writeStoredArray(representatives, Integer.BYTES);
+    writer.writeStoredArray(candidates, Integer.BYTES);
+    for (StoredArray values : measures) {
+      writer.writeStoredArray(values, Long.BYTES);
+    }
+  }
+
+  /** Restores the result of the rounds. */
+  void readFrom(ArrayReader reader) {
+    System.arraycopy(reader.readInts(), 0, firstEntriesByHolder, 0, firstEntriesByHolder.length);
+    System.arraycopy(reader.readInts(), 0, holderOffsets, 0, holderOffsets.length);
+    nextEntries = reader.readStoredArray(Integer.BYTES);
+    prefixes = reader.readStoredArray(Integer.BYTES);
+    representatives = reader.readStoredArray(Integer.BYTES);
+    candidates = reader.readStoredArray(Integer.BYTES);
+    Arrays.setAll(measures, _ -> reader.readStoredArray(Long.BYTES));
+    variantsPerPrefix = (double) getVariantCount() / prefixCount;
   }
 
   /**

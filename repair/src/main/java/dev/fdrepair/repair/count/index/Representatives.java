@@ -2,11 +2,15 @@ package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
+import dev.fdrepair.repair.spill.ArrayReader;
+import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +50,22 @@ final class Representatives {
         .runInParallel(parts.size(), index -> copyFields(parts.get(index), rowBitmap, ranks));
   }
 
+  /** Reads an instance that has only the row counts, because no scan uses it again. */
+  Representatives(ArrayReader reader, CountContext context, KeyIndex duplicateIndex) {
+    this.duplicateIndex = duplicateIndex;
+    sources = new Sources(context.getSnapshot(), reader.readInts());
+    addresses = reader.readLongs();
+    measures = new long[duplicateIndex.getSpec().aggregateFormat().getWidth()][0];
+    measures[AggregateFormat.ROW_COUNT] = reader.readLongs();
+    smallRowCounts = new byte[0];
+  }
+
+  void writeTo(ArrayWriter writer) {
+    writer.writeInts(IntStream.range(0, sources.getCount()).map(sources::getRow).toArray());
+    writer.writeLongs(addresses);
+    writer.writeLongs(measures[AggregateFormat.ROW_COUNT]);
+  }
+
   static void appendRepresentative(int row, long address, long[] aggregate, LongList part) {
     part.add(row);
     part.add(address);
@@ -62,8 +82,9 @@ final class Representatives {
   }
 
   long getHeapBytes() {
-    return (long) addresses.length
-        * (Integer.BYTES + Byte.BYTES + Long.BYTES * (1 + measures.length));
+    return (long) addresses.length * (Integer.BYTES + Long.BYTES)
+        + smallRowCounts.length
+        + Long.BYTES * Arrays.stream(measures).mapToLong(values -> values.length).sum();
   }
 
   KeyIndex getDuplicateIndex() {

@@ -31,7 +31,7 @@ public final class RetainedIndex {
   private final CountContext context;
   private final Map<Grouping, KeyIndex> indexes;
 
-  private RetainedIndex(CountContext context, Map<Grouping, KeyIndex> indexes) {
+  RetainedIndex(CountContext context, Map<Grouping, KeyIndex> indexes) {
     this.context = context;
     this.indexes = indexes;
   }
@@ -58,6 +58,10 @@ public final class RetainedIndex {
         .distinct()
         .forEach(representatives -> context.slabs().reserveBytes(representatives.getHeapBytes()));
     return new RetainedIndex(context, indexes);
+  }
+
+  CountContext getContext() {
+    return context;
   }
 
   /** Returns the hash functions that a pass must share with the index. */
