@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.similarity;
 
+import java.util.stream.IntStream;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.EditDistance;
@@ -38,6 +39,9 @@ public final class ValueSimilarity {
   /** Text in mixed case that has neither padding nor other punctuation than names have. */
   private static final Pattern NAME =
       Pattern.compile("(?=.*\\p{Ll})(?=.*\\p{Lu})[\\p{L}\\d](?:[-'.,&/]?+ ?+[\\p{L}\\d&]++)*+");
+
+  /** By unsigned byte, its normal form, or 0 if it is removed. */
+  private static final byte[] NORMAL_BYTES = Bytes.toArray(IntStream.range(0, 1 << Byte.SIZE).mapToObj(code -> code > Byte.MAX_VALUE ? code : Character.isLetterOrDigit(code) ? Character.toLowerCase(code) : 0).toList());
 
   private ValueSimilarity() {}
 
@@ -96,9 +100,7 @@ public final class ValueSimilarity {
     if (ValueFeature.hashShape(left.getBytes()) == ValueFeature.hashShape(right.getBytes())) {
       return left.getLength() != right.getLength() && Arrays.equals(leftBytes, rightBytes);
     }
-    Arrays.sort(leftBytes);
-    Arrays.sort(rightBytes);
-    return Arrays.equals(leftBytes, rightBytes);
+    return isPermutation(leftBytes, rightBytes);
   }
 
   /** Whether one value is the other one reformatted, or abbreviated by more than a typo drops. */
@@ -278,9 +280,21 @@ public final class ValueSimilarity {
     if (uneditedCount > 0 || left.length != right.length) {
       return uneditedCount;
     }
+    return isPermutation(left, right) ? (left.length + 1) / 2 : 0;
+  }
+
+  /** Takes arrays of equal length, and may sort them. */
+  private static boolean isPermutation(byte[] left, byte[] right) {
+    int squareDifference = 0;
+    for (int index = 0; index < left.length; index++) {
+      squareDifference += left[index] * left[index] - right[index] * right[index];
+    }
+    if (squareDifference != 0) {
+      return false;
+    }
     Arrays.sort(left);
     Arrays.sort(right);
-    return Arrays.equals(left, right) ? (left.length + 1) / 2 : 0;
+    return Arrays.equals(left, right);
   }
 
   private static int countUneditedBytes(byte[] left, byte[] right) {
@@ -295,13 +309,11 @@ public final class ValueSimilarity {
     byte[] normalized = new byte[bytes.length];
     int length = 0;
     for (byte character : bytes) {
-      if (character < 0) {
-        normalized[length++] = character;
-      } else if (Character.isLetterOrDigit(character)) {
-        normalized[length++] = (byte) Character.toLowerCase(character);
-      }
+      byte normal = NORMAL_BYTES[Byte.toUnsignedInt(character)];
+      normalized[length] = normal;
+      length += normal == 0 ? 0 : 1;
     }
-    return Arrays.copyOf(normalized, length);
+    return length == bytes.length ? normalized : Arrays.copyOf(normalized, length);
   }
 
   private static boolean isSubsequence(byte[] shorter, byte[] longer) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.table;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
@@ -42,7 +44,10 @@ public final class NullMarkers {
           "notprovided",
           "objectobject");
 
-  private static final ImmutableSet<String> PERSONAL_NAMES =
+  private static final IntSet AMBIGUOUS_WORD_HASHES = IntOpenHashSet.toSet(AMBIGUOUS_WORDS.stream().mapToInt(String::hashCode));
+ private static final int LOWER_CASE_BIT = 0x20;
+
+ private static final ImmutableSet<String> PERSONAL_NAMES =
       ImmutableSet.of("Na", "Nan", "Nat", "Nil", "Null");
   private static final CharMatcher WORD_PUNCTUATION =
       CharMatcher.anyOf(" -_./\\?()[]<>\u2013\u2014");
@@ -113,12 +118,28 @@ public final class NullMarkers {
   /** Whether {@code value} is a word such as None or NA, or only punctuation such as a dash. */
   static boolean isAmbiguousNullWord(Value value) {
     Value trimmed = trimPadding(value);
-    if (trimmed.getLength() > MAX_WORD_LENGTH) {
+    if (trimmed.getLength() > MAX_WORD_LENGTH || !mayBeAmbiguousWord(trimmed.getBytes())) {
       return false;
     }
     String text = trimmed.toString();
     return AMBIGUOUS_WORDS.contains(Ascii.toLowerCase(WORD_PUNCTUATION.removeFrom(text)))
         && !PERSONAL_NAMES.contains(text);
+  }
+
+  /** Rejects nearly every value without creating a string. */
+  private static boolean mayBeAmbiguousWord(byte[] bytes) {
+    int hash = 0;
+    for (byte character : bytes) {
+      if (character >= '0' && character <= '9') {
+        return false;
+      }
+      hash = isAsciiLetter(character) ? 31 * hash + (character | LOWER_CASE_BIT) : hash;
+    }
+    return AMBIGUOUS_WORD_HASHES.contains(hash);
+  }
+
+  static boolean isAsciiLetter(byte character) {
+    return (character | LOWER_CASE_BIT) >= 'a' && (character | LOWER_CASE_BIT) <= 'z';
   }
 
   private static Value trimPadding(Value value) {

@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.table;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.ToIntFunction;
+import java.util.Collection;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -25,7 +28,9 @@ public final class ValueDomain {
   /** A category is at most so many times rarer than the column's average one. */
   private static final int MAX_CATEGORY_RARITY = 4;
 
-  private enum Type {
+  private static final long NO_FORMAT = -1;
+
+ private enum Type {
     UNKNOWN,
     /** Mostly letters: names, cities, streets. */
     TEXT,
@@ -37,39 +42,38 @@ public final class ValueDomain {
   private final Type type;
   private final Set<Value> categories;
 
-  /** A value with the length and shape that nearly all have, or the empty string. */
-  private final Value codeExample;
+  /** The {@linkplain #hashFormat format} that nearly all values have, or {@link #NO_FORMAT}. */
+  private final long codeFormat;
 
   private ValueDomain() {
     type = Type.UNKNOWN;
     categories = Set.of();
-    codeExample = Value.of("");
+    codeFormat = NO_FORMAT;
   }
 
-  /** Derives the domain from the non-NULL {@code cells} of a sample. */
-  public ValueDomain(Multiset<Value> cells) {
-    categories = findCategories(cells);
-    Set<Value> values =
-        ImmutableSet.copyOf(
-            Sets.filter(cells.elementSet(), value -> !NullMarkers.resemblesMarker(value)));
+  /** Derives the domain from the distinct non-NULL {@code values} of a sample. */
+  public ValueDomain(Collection<Value> values, ToIntFunction<Value> cellCounts) {
+    categories = findCategories(values, cellCounts);
+    var formats = new LongArrayList(values.size());
     long letterCount = 0;
     long digitCount = 0;
     int valuesWithDigitCount = 0;
     for (Value value : values) {
-      letterCount += countLetters(value);
-      digitCount += countDigits(value);
-      valuesWithDigitCount += Math.min(1, countDigits(value));
+      if (!NullMarkers.resemblesMarker(value)) {
+        int valueDigitCount = countDigits(value);
+        letterCount += countLetters(value);
+        digitCount += valueDigitCount;
+        valuesWithDigitCount += Math.min(1, valueDigitCount);
+        formats.add(hashFormat(value));
+      }
     }
-    codeExample = findCodeExample(values);
-    type =
-        digitCount > 2 * letterCount && valuesWithDigitCount >= MIN_CONFORMING_SHARE * values.size()
-            ? Type.NUMERIC
-            : letterCount > digitCount ? Type.TEXT : Type.OTHER;
+    codeFormat = findCodeFormat(formats.toLongArray());
+    type = digitCount > 2 * letterCount && valuesWithDigitCount >= MIN_CONFORMING_SHARE * formats.size() ? Type.NUMERIC : letterCount > digitCount ? Type.TEXT : Type.OTHER;
   }
 
   /** Whether the values are mostly letters, and no codes of one format. */
   public boolean isFreeText() {
-    return type == Type.TEXT && codeExample.getLength() == 0;
+    return type == Type.TEXT && codeFormat == NO_FORMAT;
   }
 
   /** Whether {@code value} is a word for a missing value that this column does not use as data. */
@@ -77,7 +81,7 @@ public final class ValueDomain {
     return type != Type.UNKNOWN
         && NullMarkers.isAmbiguousNullWord(value)
         && !categories.contains(value)
-        && !haveSameFormat(value, codeExample);
+        && hashFormat(value) != codeFormat;
   }
 
   /** Whether {@code value} has no digit in a numeric column, in any language or notation. */
@@ -90,44 +94,40 @@ public final class ValueDomain {
     return type == Type.TEXT && countLetters(value) == 0;
   }
 
-  private static Set<Value> findCategories(Multiset<Value> cells) {
-    int distinctCount = cells.elementSet().size();
-    return distinctCount > MAX_CATEGORY_COUNT
-        ? Set.of()
-        : ImmutableSet.copyOf(
-            Sets.filter(
-                cells.elementSet(),
-                value ->
-                    cells.count(value) >= MIN_CATEGORY_CELL_COUNT
-                        && MAX_CATEGORY_RARITY * distinctCount * cells.count(value)
-                            >= cells.size()));
+  private static Set<Value> findCategories(Collection<Value> values, ToIntFunction<Value> cellCounts) {
+    if (values.size() > MAX_CATEGORY_COUNT) {
+      return Set.of();
+    }
+    double meanCount = values.stream().mapToInt(cellCounts).average().orElse(0);
+    double minCount = Math.max(MIN_CATEGORY_CELL_COUNT, meanCount / MAX_CATEGORY_RARITY);
+    return values.stream().filter(value -> cellCounts.applyAsInt(value) >= minCount).collect(ImmutableSet.toImmutableSet());
   }
 
   /** Finds the most frequent format by the majority vote of Boyer and Moore. */
-  private static Value findCodeExample(Set<Value> values) {
-    Value candidate = Value.of("");
+  private static long findCodeFormat(long[] formats) {
+    long candidate = NO_FORMAT;
     int lead = 0;
-    for (Value value : values) {
-      candidate = lead == 0 ? value : candidate;
-      lead += haveSameFormat(value, candidate) ? 1 : -1;
+    for (long format : formats) {
+      candidate = lead == 0 ? format : candidate;
+      lead += format == candidate ? 1 : -1;
     }
     int conformingCount = 0;
-    for (Value value : values) {
-      conformingCount += haveSameFormat(value, candidate) ? 1 : 0;
+    for (long format : formats) {
+      conformingCount += format == candidate ? 1 : 0;
     }
-    return conformingCount >= MIN_CONFORMING_SHARE * values.size() ? candidate : Value.of("");
+    return conformingCount >= MIN_CONFORMING_SHARE * formats.length ? candidate : NO_FORMAT;
   }
 
-  private static boolean haveSameFormat(Value left, Value right) {
-    return left.getLength() == right.getLength()
-        && ValueFeature.hashShape(left.getBytes()) == ValueFeature.hashShape(right.getBytes());
+  /** Returns the length of {@code value} above the hash of its shape. */
+  private static long hashFormat(Value value) {
+    return ((long) value.getLength() << Integer.SIZE) | Integer.toUnsignedLong(ValueFeature.hashShape(value.getBytes()));
   }
 
   /** Each byte of a non-ASCII character counts as a letter. */
   private static int countLetters(Value value) {
     int count = 0;
     for (byte character : value.getBytes()) {
-      count += character < 0 || Character.isLetter(character) ? 1 : 0;
+      count += character < 0 || NullMarkers.isAsciiLetter(character) ? 1 : 0;
     }
     return count;
   }

@@ -59,7 +59,7 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
   /** Disregards the cells of the group itself, which can be most of a small table. */
   private boolean holdsForOtherKeys(ColumnSummary counts) {
     ValueModel values = errors.getValueModel(counts.column());
-    int cellCount = values.getSampledValues().size();
+    int cellCount = values.getSampledCellCount();
     long otherCellCount = cellCount - counts.rowCount();
     return otherCellCount > 0
         && values.getMinorityCellShare() * cellCount - counts.rowCount()

@@ -59,6 +59,6 @@ public final class LatestValueDomains {
       }
     }
     cellsByColumn.forEach(
-        (column, cells) -> table.setDomainIfUnknown(column, new ValueDomain(cells)));
+        (column, cells) -> table.setDomainIfUnknown(column, new ValueDomain(cells.elementSet(), cells::count)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision.statistics;
 
+import java.util.Arrays;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,7 +54,7 @@ final class SourceFormats {
    */
   SourceFormats(List<SampledColumn.Cell> cells, long[] sourceMasks, int sourceCount) {
     record SourceValue(long sourceMask, @Nullable Value value, long format) {}
-    Set<SourceValue> countedValues = new HashSet<>();
+    Set<SourceValue> countedValues = HashSet.newHashSet(cells.size());
     int[] valueCounts = new int[sourceCount];
     List<List<Value>> valuesBySource =
         Stream.<List<Value>>generate(ArrayList::new).limit(sourceCount).toList();
@@ -78,8 +79,13 @@ final class SourceFormats {
     addingSources = new long[Long.SIZE];
     removingSources = new long[Long.SIZE];
     long features = 0;
+ int[] zeroCounts = new int[sourceCount];
     for (int feature = 0; feature < Long.SIZE; feature++) {
       int[] counts = countsByFeature[feature];
+      // No source deviates in a feature that all values have, or none.
+      if (Arrays.equals(counts, valueCounts) || Arrays.equals(counts, zeroCounts)) {
+        continue;
+      }
       removingSources[feature] = findDeviatingSources(valueCounts, counts);
       for (int source = 0; source < sourceCount; source++) {
         counts[source] = valueCounts[source] - counts[source];
@@ -129,14 +135,16 @@ final class SourceFormats {
    * What more than half of the sources do is therefore no deviation.
    */
   private static long findDeviatingSources(int[] valueCounts, int[] eventCounts) {
-    double[] shares =
-        IntStream.range(0, valueCounts.length)
-            .filter(source -> valueCounts[source] > 0)
-            .mapToDouble(source -> eventCounts[source] / (valueCounts[source] + 0.1))
-            .sorted()
-            .toArray();
+    double[] shares = new double[valueCounts.length];
+    int shareCount = 0;
+    for (int source = 0; source < valueCounts.length; source++) {
+      if (valueCounts[source] > 0) {
+        shares[shareCount++] = eventCounts[source] / (valueCounts[source] + 0.1);
+      }
+    }
+    Arrays.sort(shares, 0, shareCount);
     // The lower median of the others, given that the tested source is below it.
-    double usualShare = shares.length == 0 ? 0 : shares[shares.length / 2];
+    double usualShare = shareCount == 0 ? 0 : shares[shareCount / 2];
     long sourceMask = 0;
     for (int source = 0; source < valueCounts.length; source++) {
       if (MIN_CONSISTENCY_RATIO * eventCounts[source] <= usualShare * valueCounts[source]

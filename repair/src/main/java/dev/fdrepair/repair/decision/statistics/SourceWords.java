@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision.statistics;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.Value;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ final class SourceWords {
     Map<String, int[]> countsByWord = new HashMap<>();
     for (int source = 0; source < valuesBySource.size(); source++) {
       for (Value value : valuesBySource.get(source)) {
-        List<String> words = WORD_SPLITTER.splitToList(value.toString());
+        List<String> words = Bytes.contains(value.getBytes(), (byte) ' ') ? WORD_SPLITTER.splitToList(value.toString()) : List.of();
         for (int index = 0; words.size() > 1 && index < words.size(); index++) {
           countsByWord
               .computeIfAbsent(words.get(index), _ -> new int[valuesBySource.size()])[source]++;
@@ -27,8 +28,9 @@ final class SourceWords {
     }
     double valueCount = valuesBySource.stream().mapToInt(List::size).sum();
     countsByWord.forEach((word, counts) -> {
-      int wordCount = Arrays.stream(counts).sum();
-      for (int source = 0; source < counts.length; source++) {
+      int wordCount = 0;
+ for (int count : counts) { wordCount += count; }
+      for (int source = 0; wordCount > 1 && source < counts.length; source++) {
         double share = valuesBySource.get(source).size() / valueCount;
         if (counts[source] > 1
             && counts[source] * (1 - share)

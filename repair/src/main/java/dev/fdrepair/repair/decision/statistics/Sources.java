@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.decision.statistics;
 
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param values the most frequent sampled values, in ascending order
  * @param rowShares the share of the table's rows that has each of them
  */
-public record Sources(int column, List<Value> values, List<Double> rowShares) {
+public record Sources(int column, List<Value> values, List<Double> rowShares, Object2LongMap<Value> masksByValue) {
   private static final Sources NONE = new Sources(RuleIndex.NONE, List.of(), List.of());
   private static final int MAX_DISTINCT_COUNT = 128;
   private static final int MIN_SAMPLED_ROWS_PER_SOURCE = 4;
@@ -34,6 +36,11 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
 
   /** The smallest significant chi-square statistic, in standard deviations above its mean. */
   private static final double MIN_SIGNIFICANCE = 5;
+
+  private Sources(int column, List<Value> values, List<Double> rowShares) {
+    this(column, values, rowShares, new Object2LongOpenHashMap<>());
+    values.forEach(value -> masksByValue.put(value, 1L << masksByValue.size()));
+  }
 
   /** Returns the possible source columns, without row shares. */
   static List<Sources> listCandidates(RuleIndex rules, TableSample sample) {
@@ -96,24 +103,17 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
   }
 
   private long getMask(@Nullable Value source) {
-    int index = source == null ? -1 : Collections.binarySearch(values, source);
-    return index < 0 ? 0 : 1L << index;
+    return source == null ? 0 : masksByValue.getLong(source);
+
   }
 
-  private static Sources createCandidate(int column, Multiset<Value> sampled) {
-    if (sampled.elementSet().size()
-        > Math.min(MAX_DISTINCT_COUNT, sampled.size() / MIN_SAMPLED_ROWS_PER_SOURCE)) {
+  private static Sources createCandidate(int column, SampledValues sampled) {
+    if (sampled.getSize() > Math.min(MAX_DISTINCT_COUNT, sampled.getCellCount() / MIN_SAMPLED_ROWS_PER_SOURCE)) {
       return NONE;
     }
-    List<Value> values =
-        sampled.elementSet().stream()
-            .sorted(
-                Comparator.<Value>comparingInt(value -> -sampled.count(value))
-                    .thenComparing(Comparator.naturalOrder()))
-            .limit(Long.SIZE)
-            .sorted()
-            .toList();
-    return new Sources(column, values, List.of());
+    return new Sources(column, sampled.listValues().stream()
+            .sorted(Comparator.<Value>comparingInt(value -> -sampled.countCells(value)).thenComparing(Comparator.naturalOrder()))
+            .limit(Long.SIZE).sorted().toList(), List.of());
   }
 
   private Sources withRowShares(ErrorCounts counts) {
