@@ -25,11 +25,14 @@ public final class EditDistance {
     }
     int maxLength = Math.max(leftEnd, rightEnd) - start;
     // The rests differ in their first and last bytes.
-    return maxLength == 1 || Math.min(leftEnd, rightEnd) == start ? Math.min(exceeded, maxLength) : computeInBand(left, right, start, leftEnd - start, rightEnd - start, limit);
+    return maxLength == 1 || Math.min(leftEnd, rightEnd) == start
+        ? Math.min(exceeded, maxLength)
+        : computeInBand(left, right, start, leftEnd - start, rightEnd - start, limit);
   }
 
   /** Compares the bytes from {@code start} on, with the given lengths. */
-  private static int computeInBand(byte[] left, byte[] right, int start, int leftLength, int rightLength, int limit) {
+  private static int computeInBand(
+      byte[] left, byte[] right, int start, int leftLength, int rightLength, int limit) {
     int exceeded = limit + 1;
     // band[k] is the distance between the first i bytes of left and i + k - limit - 1 of right.
     int[] band = new int[2 * limit + 3];
@@ -37,14 +40,15 @@ public final class EditDistance {
       band[k] = k > limit ? k - limit - 1 : exceeded;
     }
 
-  for (int i = 1; i <= leftLength; i++) {
+    for (int i = 1; i <= leftLength; i++) {
       int minimum = exceeded;
       for (int k = 1; k < band.length - 1; k++) {
         int j = i + k - limit - 1;
         if (j < 0 || j > rightLength) {
           band[k] = exceeded;
         } else {
-          int substitution = band[k] + (j > 0 && left[start + i - 1] == right[start + j - 1] ? 0 : 1);
+          int substitution =
+              band[k] + (j > 0 && left[start + i - 1] == right[start + j - 1] ? 0 : 1);
           band[k] = Math.min(substitution, Math.min(band[k - 1], band[k + 1]) + 1);
           minimum = Math.min(minimum, band[k]);
         }

@@ -102,7 +102,10 @@ record DecisionWriter(
                   Recency.toEditTime(repair.time()),
                   findOrigin(choice.row(), repair))));
     }
-    return rules.getTable().encodeRewrites(row, cells, isSingleRow(choice.plan()));
+    return rules
+        .getTable()
+        .encodeRewrites(
+            row, cells, isSingleRow(choice.plan()), choice.row().getTimeline().hasClientWrite());
   }
 
   /** The sources of a majority that was only counted are unknown. */

@@ -285,7 +285,7 @@ final class Restoration implements RowCells {
   }
 
   private void addRepair(Conflict conflict) {
-    addRepair(CellRepair.ofVote(conflict, conflict.own(), conflict.conflicting(), false));
+    addRepair(conflict.getVote(false));
   }
 
   private void addRepair(CellRepair repair) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.similarity;
 
-import java.util.stream.IntStream;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.EditDistance;
@@ -11,6 +10,7 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes two spellings of one value: a typo, another format or an abbreviation. */
@@ -41,7 +41,14 @@ public final class ValueSimilarity {
       Pattern.compile("(?=.*\\p{Ll})(?=.*\\p{Lu})[\\p{L}\\d](?:[-'.,&/]?+ ?+[\\p{L}\\d&]++)*+");
 
   /** By unsigned byte, its normal form, or 0 if it is removed. */
-  private static final byte[] NORMAL_BYTES = Bytes.toArray(IntStream.range(0, 1 << Byte.SIZE).mapToObj(code -> code > Byte.MAX_VALUE ? code : Character.isLetterOrDigit(code) ? Character.toLowerCase(code) : 0).toList());
+  private static final byte[] NORMAL_BYTES =
+      Bytes.toArray(
+          IntStream.range(0, 1 << Byte.SIZE)
+              .mapToObj(code ->
+                  code > Byte.MAX_VALUE
+                      ? code
+                      : Character.isLetterOrDigit(code) ? Character.toLowerCase(code) : 0)
+              .toList());
 
   private ValueSimilarity() {}
 

@@ -46,8 +46,9 @@ public final class ChangeLog {
   private final CauseStore causes;
   private final SpillableIntMap latestChangesByRow;
   private final BitSet changedRows = new BitSet();
+  private final BitSet rowsWithoutClientWrite = new BitSet();
 
-  /** Reserves from {@code memory}. All but one bit per row spills beyond {@code budgetBytes}. */
+  /** Reserves from {@code memory}. All but two bits per row spills beyond {@code budgetBytes}. */
   public ChangeLog(long budgetBytes, MemoryAccount memory, ScratchSpace scratchSpace) {
     pool = new SlabPool(budgetBytes, memory, scratchSpace);
     changes = new SpillableLongList(pool);
@@ -181,6 +182,11 @@ public final class ChangeLog {
     }
     changesByColumn.get(column).addInts(row, getVersion());
     values.addString(value);
+  }
+
+  /** Returns some of the rows in which no cell has a value from an edit or an insert. */
+  BitSet getRowsWithoutClientWrite() {
+    return rowsWithoutClientWrite;
   }
 
   SlabPool getPool() {

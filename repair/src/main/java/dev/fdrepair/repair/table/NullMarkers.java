@@ -1,11 +1,11 @@
 package dev.fdrepair.repair.table;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,10 +44,11 @@ public final class NullMarkers {
           "notprovided",
           "objectobject");
 
-  private static final IntSet AMBIGUOUS_WORD_HASHES = IntOpenHashSet.toSet(AMBIGUOUS_WORDS.stream().mapToInt(String::hashCode));
- private static final int LOWER_CASE_BIT = 0x20;
+  private static final IntSet AMBIGUOUS_WORD_HASHES =
+      IntOpenHashSet.toSet(AMBIGUOUS_WORDS.stream().mapToInt(String::hashCode));
+  private static final int LOWER_CASE_BIT = 0x20;
 
- private static final ImmutableSet<String> PERSONAL_NAMES =
+  private static final ImmutableSet<String> PERSONAL_NAMES =
       ImmutableSet.of("Na", "Nan", "Nat", "Nil", "Null");
   private static final CharMatcher WORD_PUNCTUATION =
       CharMatcher.anyOf(" -_./\\?()[]<>\u2013\u2014");

@@ -156,7 +156,10 @@ public final class PatchRewrites {
 
     var columns = new BitSet();
     for (; row < endRow; row = log.findNextChangedRow(row + 1)) {
-      RowHistory history = batch.getHistory(row - firstRow);
+      RowHistory history =
+          log.getRowsWithoutClientWrite().get(row)
+              ? RowHistory.LOADED
+              : batch.getHistory(row - firstRow);
       int rowChange = log.findLatestChange(row);
       columns.clear();
       log.collectColumns(rowChange, columns);

@@ -1,14 +1,12 @@
 package dev.fdrepair.repair.table;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.function.ToIntFunction;
-import java.util.Collection;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.similarity.ValueFeature;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * The type of the values that a sample shows in one column. It decides which values cannot be data
@@ -30,7 +28,7 @@ public final class ValueDomain {
 
   private static final long NO_FORMAT = -1;
 
- private enum Type {
+  private enum Type {
     UNKNOWN,
     /** Mostly letters: names, cities, streets. */
     TEXT,
@@ -68,7 +66,11 @@ public final class ValueDomain {
       }
     }
     codeFormat = findCodeFormat(formats.toLongArray());
-    type = digitCount > 2 * letterCount && valuesWithDigitCount >= MIN_CONFORMING_SHARE * formats.size() ? Type.NUMERIC : letterCount > digitCount ? Type.TEXT : Type.OTHER;
+    type =
+        digitCount > 2 * letterCount
+                && valuesWithDigitCount >= MIN_CONFORMING_SHARE * formats.size()
+            ? Type.NUMERIC
+            : letterCount > digitCount ? Type.TEXT : Type.OTHER;
   }
 
   /** Whether the values are mostly letters, and no codes of one format. */
@@ -94,13 +96,16 @@ public final class ValueDomain {
     return type == Type.TEXT && countLetters(value) == 0;
   }
 
-  private static Set<Value> findCategories(Collection<Value> values, ToIntFunction<Value> cellCounts) {
+  private static Set<Value> findCategories(
+      Collection<Value> values, ToIntFunction<Value> cellCounts) {
     if (values.size() > MAX_CATEGORY_COUNT) {
       return Set.of();
     }
     double meanCount = values.stream().mapToInt(cellCounts).average().orElse(0);
     double minCount = Math.max(MIN_CATEGORY_CELL_COUNT, meanCount / MAX_CATEGORY_RARITY);
-    return values.stream().filter(value -> cellCounts.applyAsInt(value) >= minCount).collect(ImmutableSet.toImmutableSet());
+    return values.stream()
+        .filter(value -> cellCounts.applyAsInt(value) >= minCount)
+        .collect(ImmutableSet.toImmutableSet());
   }
 
   /** Finds the most frequent format by the majority vote of Boyer and Moore. */
@@ -120,7 +125,8 @@ public final class ValueDomain {
 
   /** Returns the length of {@code value} above the hash of its shape. */
   private static long hashFormat(Value value) {
-    return ((long) value.getLength() << Integer.SIZE) | Integer.toUnsignedLong(ValueFeature.hashShape(value.getBytes()));
+    return ((long) value.getLength() << Integer.SIZE)
+        | Integer.toUnsignedLong(ValueFeature.hashShape(value.getBytes()));
   }
 
   /** Each byte of a non-ASCII character counts as a letter. */

@@ -210,9 +210,16 @@ public final class WorkingTable {
    * @param isSingleRow see {@link EncodedDecision#isSingleRow}
    */
   public byte[] encodeRewrites(int row, List<CellRewrite> cells, boolean isSingleRow) {
+    return encodeRewrites(row, cells, isSingleRow, true);
+  }
+
+  /** A false {@code mayHaveClientWrite} saves reading the row's history again for the patch. */
+  public byte[] encodeRewrites(
+      int row, List<CellRewrite> cells, boolean isSingleRow, boolean mayHaveClientWrite) {
     var writer = new MessageWriter(TYPICAL_ROW_BYTES);
     var field = new MessageWriter(TYPICAL_ROW_BYTES / 2);
     writer.writeVarint(row);
+    writer.writeBoolean(mayHaveClientWrite);
     EncodedDecision.writeDecision(cells.getFirst().cause().decision(), isSingleRow, field);
     writer.writeByteString(field);
     for (int i = 0; i < cells.size(); i++) {
@@ -234,6 +241,9 @@ public final class WorkingTable {
     CauseStore causes = changeLog.getCauses();
     MessageReader reader = rewrites.openReader();
     int row = reader.readInt();
+    if (!reader.readBoolean()) {
+      changeLog.getRowsWithoutClientWrite().set(row);
+    }
     int decisionIndex = causes.addDecision(reader.readSlice());
     while (reader.hasRemaining()) {
       addChange(

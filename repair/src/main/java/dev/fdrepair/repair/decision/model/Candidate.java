@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.decision.model;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
@@ -29,6 +28,11 @@ public final class Candidate implements RowCells {
   private static final int MOVE_BYTES = 32;
   private static final int CONFLICT_BYTES = 256;
 
+  // These stay empty. With one class of list, the compiler inlines the loops and their iterators.
+  private static final List<CellRepair> NO_REPAIRS = new ArrayList<>();
+  private static final List<Move> NO_MOVES = new ArrayList<>();
+  private static final List<Group> NO_GROUPS = new ArrayList<>();
+
   private final RuleIndex rules;
   private final LongConsumer allocationListener;
   private final ViolatingRow row;
@@ -36,12 +40,15 @@ public final class Candidate implements RowCells {
   private final List<CellRepair> repairs;
   private final List<Move> moves;
   private final List<Conflict> conflicts;
-  private List<Group> unknownGroups = List.of();
+  private List<Group> unknownGroups = NO_GROUPS;
   private final long correlatedRowCount;
   private final long maxCorrelatedRowCount;
 
   /** Has bit {@code column % 64} for each repaired column. */
   private final long columnFilter;
+
+  /** The same for those columns and for the inputs of each group whose value the row takes. */
+  private final long frozenColumnFilter;
 
   /** Has bit {@code determinant % 64} for each move. */
   private long moveFilter;
@@ -72,8 +79,9 @@ public final class Candidate implements RowCells {
     this.rules = rules;
     this.row = row;
     this.initialConflicts = initialConflicts;
-    repairs = List.of();
-    moves = List.of();
+    repairs = NO_REPAIRS;
+    moves = NO_MOVES;
+    frozenColumnFilter = 0;
     conflicts = initialConflicts;
     correlatedRowCount = 1;
     maxCorrelatedRowCount = 1;
@@ -86,18 +94,26 @@ public final class Candidate implements RowCells {
     row = parent.row;
     initialConflicts = parent.initialConflicts;
     repairs = new ArrayList<>(parent.repairs.size() + furtherRepairs.size());
-    repairs.addAll(parent.repairs);
+    for (int i = 0; i < parent.repairs.size(); i++) {
+      repairs.add(parent.repairs.get(i));
+    }
     moves = new ArrayList<>(parent.moves.size());
     conflicts = new ArrayList<>(0);
     long changedFilter = 0;
+    long inputFilter = 0;
     long rowCount = parent.correlatedRowCount;
     for (int i = 0; i < furtherRepairs.size(); i++) {
       CellRepair repair = furtherRepairs.get(i);
       repairs.add(repair);
       changedFilter |= 1L << repair.column();
+      inputFilter |=
+          repair.reason() == RewriteReason.VOTE
+              ? rules.getInputFilter(repair.conflict().group().getDeterminant())
+              : 0;
       rowCount = Math.max(rowCount, repair.support().rowCount());
     }
     columnFilter = parent.columnFilter | changedFilter;
+    frozenColumnFilter = parent.frozenColumnFilter | changedFilter | inputFilter;
     correlatedRowCount = rowCount;
     maxCorrelatedRowCount =
         Math.max(
@@ -241,7 +257,10 @@ public final class Candidate implements RowCells {
    * Returns the groups of the conflicts, and those of the possible placeholders that fill a gap.
    */
   public List<Group> listViolatedGroups() {
-    List<Group> groups = new ArrayList<>(Lists.transform(conflicts, Conflict::group));
+    List<Group> groups = new ArrayList<>(conflicts.size());
+    for (Conflict conflict : conflicts) {
+      groups.add(conflict.group());
+    }
     for (Move move : moves) {
       if (move.source() == null
           && move.target() != null
@@ -250,7 +269,7 @@ public final class Candidate implements RowCells {
         groups.add(move.target());
       }
     }
-    return List.copyOf(groups);
+    return groups.isEmpty() ? NO_GROUPS : groups;
   }
 
   /** Whether the row enters a group whose values are unknown. */
@@ -286,6 +305,20 @@ public final class Candidate implements RowCells {
       }
     }
     return null;
+  }
+
+  /** A candidate changes a cell once, and does not leave a group whose values it has taken. */
+  public boolean canChange(int column) {
+    for (int i = 0; (frozenColumnFilter & (1L << column)) != 0 && i < repairs.size(); i++) {
+      CellRepair repair = repairs.get(i);
+      if (repair.column() == column
+          || (repair.reason() == RewriteReason.VOTE
+              && Ints.contains(
+                  rules.getInputs(repair.conflict().group().getDeterminant()), column))) {
+        return false;
+      }
+    }
+    return row.isRewritable(column);
   }
 
   /** Returns the first repair of an input of the moved {@code determinant}. */
@@ -405,10 +438,7 @@ public final class Candidate implements RowCells {
       if (hasMove(determinant)) {
         continue;
       }
-      boolean hasChangedInput = false;
-      for (int input : rules.getInputs(determinant)) {
-        hasChangedInput |= (changedFilter & (1L << input)) != 0;
-      }
+      boolean hasChangedInput = (changedFilter & rules.getInputFilter(determinant)) != 0;
       Move move =
           hasChangedInput
               ? new Move(
@@ -444,9 +474,19 @@ public final class Candidate implements RowCells {
     if (group == null || !group.isKnown()) {
       return;
     }
+    long inheritedFilter = 0;
+    for (int i = 0; changedFilter != -1L && i < parent.conflicts.size(); i++) {
+      Conflict conflict = parent.conflicts.get(i);
+      inheritedFilter |= conflict.group() == group ? 1L << conflict.column() : 0;
+    }
+    if (changedFilter == -1L && group.getRowCount() > 0) {
+      row.readCells(rules.getDependents(move.determinant()));
+    }
     for (int column : rules.getDependents(move.determinant())) {
       if ((changedFilter & (1L << column)) == 0) {
-        for (int i = 0; i < parent.conflicts.size(); i++) {
+        for (int i = 0;
+            (inheritedFilter & (1L << column)) != 0 && i < parent.conflicts.size();
+            i++) {
           Conflict conflict = parent.conflicts.get(i);
           if (conflict.group() == group && conflict.column() == column) {
             conflicts.add(conflict);

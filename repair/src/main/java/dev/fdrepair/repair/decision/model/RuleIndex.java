@@ -37,7 +37,9 @@ public final class RuleIndex {
   private final List<Determinant> determinants;
   private final int[][] keyColumns;
   private final int[][] inputs;
+  private final long[] inputFilters;
   private final int[][] dependents;
+  private final boolean[][] impliedDependents;
   private final @Nullable Rule[][] rules;
   private final int[][] determinantsByInput;
   private final int[][] determinantsByDependent;
@@ -63,7 +65,9 @@ public final class RuleIndex {
                 .toList());
     keyColumns = new int[count][];
     inputs = new int[count][];
+    inputFilters = new long[count];
     dependents = new int[count][];
+    impliedDependents = new boolean[count][columnCount];
     rules = new Rule[count][columnCount];
     descendantCounts = new int[count];
     for (Determinant determinant : determinants) {
@@ -89,6 +93,13 @@ public final class RuleIndex {
                 && (other.isApproximate() || rule.referenceTable() != null))) {
           rules[index][rule.dependent()] = rule;
         }
+      }
+      for (int input : inputs[index]) {
+        inputFilters[index] |= 1L << input;
+      }
+      for (Rule rule : determinant.rules()) {
+        impliedDependents[index][rule.dependent()] =
+            impliedRules.isImplied(getRule(index, rule.dependent()));
       }
       descendantCounts[index] =
           (int)
@@ -139,6 +150,11 @@ public final class RuleIndex {
     return inputs[determinant];
   }
 
+  /** Returns a mask that has bit {@code input % 64} for each input. */
+  long getInputFilter(int determinant) {
+    return inputFilters[determinant];
+  }
+
   /** Returns the rewritable inputs in which a NULL takes a row out of its group. */
   public List<Integer> listDetachableInputs(int determinant) {
     return graph.getInputs(determinants.get(determinant).rules().getFirst()).stream()
@@ -166,7 +182,7 @@ public final class RuleIndex {
 
   /** Whether other rules imply {@code determinant -> dependent}, so that it adds no evidence. */
   public boolean isImplied(int determinant, int dependent) {
-    return impliedRules.isImplied(getRule(determinant, dependent));
+    return impliedDependents[determinant][dependent];
   }
 
   /**

@@ -10,11 +10,14 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,8 @@ public final class ViolatingRow implements RowCells {
   /** A batch's reservation covers longer cells only in the columns under a rule. */
   private static final int MAX_UNRESERVED_CELL_BYTES = 128;
 
+  private static final int MIN_BATCHED_CELL_COUNT = 4;
+
   private final RuleIndex rules;
   private final int index;
   private final RowTimeline timeline;
@@ -39,6 +44,7 @@ public final class ViolatingRow implements RowCells {
   /** The elements of {@link #groups} that the unchanged row is in. */
   private final List<Group> ownGroups = new ArrayList<>(2);
 
+  private @Nullable Long2ObjectMap<@Nullable Group> reverseLookups;
   private long sourceMask;
   private long primaryKeyHash;
   private boolean hasReverseLookup;
@@ -86,6 +92,45 @@ public final class ViolatingRow implements RowCells {
       cells[column] = cell;
     }
     return cells[column];
+  }
+
+  /**
+   * Reads the unread cells of {@code columns}, which are under rules, with overlapping cache
+   * misses.
+   */
+  public void readCells(int[] columns) {
+    int unreadCount = 0;
+    for (int column : columns) {
+      unreadCount += readColumns.get(column) ? 0 : 1;
+    }
+    if (unreadCount < MIN_BATCHED_CELL_COUNT) {
+      return;
+    }
+    int[] rows = new int[unreadCount];
+    int[] unreadColumns = new int[unreadCount];
+    for (int column : columns) {
+      if (!readColumns.get(column)) {
+        rows[--unreadCount] = index;
+        unreadColumns[unreadCount] = column;
+      }
+    }
+    @Nullable Value[] values = rules.getTable().getValues(rows, unreadColumns);
+    for (int i = 0; i < values.length; i++) {
+      cacheValue(unreadColumns[i], values[i]);
+    }
+  }
+
+  /** Returns the result of the first call's {@code factory} for a cell of a key. */
+  public @Nullable Group findReverseLookup(
+      int determinant, int keyColumn, Supplier<@Nullable Group> factory) {
+    if (reverseLookups == null) {
+      reverseLookups = new Long2ObjectArrayMap<>();
+    }
+    long key = ((long) determinant << Integer.SIZE) | keyColumn;
+    if (!reverseLookups.containsKey(key)) {
+      reverseLookups.put(key, factory.get());
+    }
+    return reverseLookups.get(key);
   }
 
   public long getSourceMask() {
@@ -189,7 +234,7 @@ public final class ViolatingRow implements RowCells {
 
   /** Whether a user has exempted the cell from the rules. */
   public boolean hasException(int column) {
-    return timeline.getHistory(column).exception() != null;
+    return timeline.hasException() && timeline.getHistory(column).exception() != null;
   }
 
   public boolean isRewritable(int column) {

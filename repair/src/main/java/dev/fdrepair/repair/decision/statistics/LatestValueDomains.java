@@ -58,7 +58,7 @@ public final class LatestValueDomains {
         }
       }
     }
-    cellsByColumn.forEach(
-        (column, cells) -> table.setDomainIfUnknown(column, new ValueDomain(cells.elementSet(), cells::count)));
+    cellsByColumn.forEach((column, cells) ->
+        table.setDomainIfUnknown(column, new ValueDomain(cells.elementSet(), cells::count)));
   }
 }

@@ -100,7 +100,8 @@ final class SampledValues {
     int hash = value.hashCode();
     int slot = hash & mask;
     while (slots[slot] != 0
-        && (((slots[slot] ^ hash) & ~mask) != 0 || !values[(slots[slot] & mask) - 1].equals(value))) {
+        && (((slots[slot] ^ hash) & ~mask) != 0
+            || !values[(slots[slot] & mask) - 1].equals(value))) {
       slot = (slot + 1) & mask;
     }
     return slot;

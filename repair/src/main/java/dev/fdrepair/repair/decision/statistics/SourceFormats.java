@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.decision.statistics;
 
-import java.util.Arrays;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -79,7 +79,7 @@ final class SourceFormats {
     addingSources = new long[Long.SIZE];
     removingSources = new long[Long.SIZE];
     long features = 0;
- int[] zeroCounts = new int[sourceCount];
+    int[] zeroCounts = new int[sourceCount];
     for (int feature = 0; feature < Long.SIZE; feature++) {
       int[] counts = countsByFeature[feature];
       // No source deviates in a feature that all values have, or none.

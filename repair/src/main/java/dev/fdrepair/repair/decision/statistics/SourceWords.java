@@ -1,9 +1,8 @@
 package dev.fdrepair.repair.decision.statistics;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,10 @@ final class SourceWords {
     Map<String, int[]> countsByWord = new HashMap<>();
     for (int source = 0; source < valuesBySource.size(); source++) {
       for (Value value : valuesBySource.get(source)) {
-        List<String> words = Bytes.contains(value.getBytes(), (byte) ' ') ? WORD_SPLITTER.splitToList(value.toString()) : List.of();
+        List<String> words =
+            Bytes.contains(value.getBytes(), (byte) ' ')
+                ? WORD_SPLITTER.splitToList(value.toString())
+                : List.of();
         for (int index = 0; words.size() > 1 && index < words.size(); index++) {
           countsByWord
               .computeIfAbsent(words.get(index), _ -> new int[valuesBySource.size()])[source]++;
@@ -29,7 +31,9 @@ final class SourceWords {
     double valueCount = valuesBySource.stream().mapToInt(List::size).sum();
     countsByWord.forEach((word, counts) -> {
       int wordCount = 0;
- for (int count : counts) { wordCount += count; }
+      for (int count : counts) {
+        wordCount += count;
+      }
       for (int source = 0; wordCount > 1 && source < counts.length; source++) {
         double share = valuesBySource.get(source).size() / valueCount;
         if (counts[source] > 1

@@ -1,15 +1,13 @@
 package dev.fdrepair.repair.decision.statistics;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
-import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.WorkingTable;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param values the most frequent sampled values, in ascending order
  * @param rowShares the share of the table's rows that has each of them
  */
-public record Sources(int column, List<Value> values, List<Double> rowShares, Object2LongMap<Value> masksByValue) {
+public record Sources(
+    int column, List<Value> values, List<Double> rowShares, Object2LongMap<Value> masksByValue) {
   private static final Sources NONE = new Sources(RuleIndex.NONE, List.of(), List.of());
   private static final int MAX_DISTINCT_COUNT = 128;
   private static final int MIN_SAMPLED_ROWS_PER_SOURCE = 4;
@@ -104,16 +103,23 @@ public record Sources(int column, List<Value> values, List<Double> rowShares, Ob
 
   private long getMask(@Nullable Value source) {
     return source == null ? 0 : masksByValue.getLong(source);
-
   }
 
   private static Sources createCandidate(int column, SampledValues sampled) {
-    if (sampled.getSize() > Math.min(MAX_DISTINCT_COUNT, sampled.getCellCount() / MIN_SAMPLED_ROWS_PER_SOURCE)) {
+    if (sampled.getSize()
+        > Math.min(MAX_DISTINCT_COUNT, sampled.getCellCount() / MIN_SAMPLED_ROWS_PER_SOURCE)) {
       return NONE;
     }
-    return new Sources(column, sampled.listValues().stream()
-            .sorted(Comparator.<Value>comparingInt(value -> -sampled.countCells(value)).thenComparing(Comparator.naturalOrder()))
-            .limit(Long.SIZE).sorted().toList(), List.of());
+    return new Sources(
+        column,
+        sampled.listValues().stream()
+            .sorted(
+                Comparator.<Value>comparingInt(value -> -sampled.countCells(value))
+                    .thenComparing(Comparator.naturalOrder()))
+            .limit(Long.SIZE)
+            .sorted()
+            .toList(),
+        List.of());
   }
 
   private Sources withRowShares(ErrorCounts counts) {

@@ -28,12 +28,19 @@ final class TraitCounts {
     this.feature = feature;
     BitSet exceptions = countTraits(values);
     int rareCellCount = 0;
-    for (int index = exceptions.nextSetBit(0); index >= 0; index = exceptions.nextSetBit(index + 1)) {
+    for (int index = exceptions.nextSetBit(0);
+        index >= 0;
+        index = exceptions.nextSetBit(index + 1)) {
       int count = values.getMajorityCount(index);
       rareCellCount += count <= maxRareCount ? count : 0;
     }
-    unknownTraitCost = StrictMath.log((values.getMajorityCellCount() + PSEUDOCOUNT) / (rareCellCount + PSEUDOCOUNT));
-    novelValueTraitCost = StrictMath.log((values.getMajorityValueCount() + PSEUDOCOUNT) / (exceptions.cardinality() + PSEUDOCOUNT));
+    unknownTraitCost =
+        StrictMath.log(
+            (values.getMajorityCellCount() + PSEUDOCOUNT) / (rareCellCount + PSEUDOCOUNT));
+    novelValueTraitCost =
+        StrictMath.log(
+            (values.getMajorityValueCount() + PSEUDOCOUNT)
+                / (exceptions.cardinality() + PSEUDOCOUNT));
   }
 
   /** Returns the cost of an unknown trait in a cell, or in a value that no cell has. */
