@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -234,11 +235,32 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  /** Whether a committed load is still an overlay, and a compaction is running or due. */
+  /**
+   * Defers the compaction of committed loads until the result is run, so that one sweep merges them
+   * with a load that is on its way. It affects only this replica, and running it again does nothing.
+   */
+  public Runnable expectLoad() {
+    synchronized (state) {
+      state.live.addExpectedLoads(1);
+    }
+    var isEnded = new AtomicBoolean();
+    return () -> {
+      synchronized (state) {
+        state.live.addExpectedLoads(isEnded.getAndSet(true) ? 0 : -1);
+        startDueWork();
+      }
+    };
+  }
+
+  /**
+   * Whether a committed load is still an overlay, a compaction is running or due, and no other load
+   * is on its way.
+   */
   public boolean isCompactingLoad() {
     synchronized (state) {
       return Iterables.any(state.live.getSealedLayers().overlays(), Load.class::isInstance)
-          && compaction.isBusy();
+          && compaction.isBusy()
+          && !state.live.hasExpectedLoads();
     }
   }
 

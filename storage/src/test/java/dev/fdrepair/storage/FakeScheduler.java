@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.storage.file.ReadScope;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,6 +17,9 @@ import java.util.concurrent.Executor;
 public final class FakeScheduler implements Scheduler {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> timerActions = new ArrayDeque<>();
+
+  /** If set, the first helper of a loop does all of its work before the caller begins. */
+  public boolean runsHelpersAtOnce;
 
   public void runTasks() {
     while (!tasks.isEmpty()) {
@@ -56,6 +60,9 @@ public final class FakeScheduler implements Scheduler {
 
   @Override
   public <T> CompletableFuture<T> startBackgroundTask(String name, Callable<T> task) {
+    if (runsHelpersAtOnce && name.equals("helper")) {
+      return CompletableFuture.completedFuture(ReadScope.readVerified(task));
+    }
     return startTask(name, task);
   }
 
@@ -79,7 +86,7 @@ public final class FakeScheduler implements Scheduler {
 
   @Override
   public int getParallelism() {
-    return 1;
+    return runsHelpersAtOnce ? 2 : 1;
   }
 
   @Override

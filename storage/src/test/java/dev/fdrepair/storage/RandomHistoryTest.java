@@ -82,6 +82,7 @@ class RandomHistoryTest {
     random = new SplittableRandom(seed);
     // With the lower limit, deltas overflow into new segments and temporary files.
     fixture = new StoreFixture(SCHEMA, seed % 2 == 0 ? 1 << 20 : 1 << 10);
+    fixture.scheduler.runsHelpersAtOnce = seed % 3 == 0;
     for (int step = 0; step < STEP_COUNT; step++) {
       switch (random.nextInt(30)) {
         case 0 -> checkAllReads();

@@ -15,6 +15,7 @@ import dev.fdrepair.client.load.proto.LoadCounts;
 import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.client.load.proto.UploadId;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -215,7 +216,7 @@ public final class BulkLoader {
     }
     lease.closeWithoutWaiting();
     if (table.getVersion() > 0) {
-      awaitCompaction(committedTable);
+      awaitCompaction(committedTable, lease);
     }
     return new LoadResult(committedTable, number, false, counts, isExact, changes, notices);
   }
@@ -255,12 +256,13 @@ public final class BulkLoader {
   }
 
   /**
-   * Spares the caller's next pass or scan the merge of the load. The load has committed, so a shard
+   * Spares the caller's next pass or scan the merge of the load, unless other loads follow. The load has committed, so a shard
    * that fails or needs longer is ignored.
    */
-  private void awaitCompaction(TableDescriptor table) {
+  private void awaitCompaction(TableDescriptor table, UploadLease lease) {
     var request =
         AwaitCompactionRequest.newBuilder()
+            .setUpload(UploadId.newBuilder().setId(lease.getId()))
             .setTableId(table.getTableId())
             .setTableVersion(table.getVersion());
     List<CompletableFuture<Empty>> responses = new ArrayList<>();

@@ -83,6 +83,7 @@ public final class LoadService {
   }
 
   private CompletableFuture<Empty> awaitCompaction(AwaitCompactionRequest request) {
+    var _ = useAttempt(request.getUpload(), this::discardAttempt);
     return context
         .shards()
         .getLocalShard(request.getShard())

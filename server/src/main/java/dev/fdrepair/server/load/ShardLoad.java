@@ -93,6 +93,7 @@ final class ShardLoad {
   private final AtomicBoolean hasAllRows = new AtomicBoolean();
   private final AtomicBoolean isStaging = new AtomicBoolean();
   private final long openedVersion;
+  private final Runnable endDeferral;
   private final LongSet blockIds = new LongOpenHashSet();
   private final List<String> unstagedFiles = new CopyOnWriteArrayList<>();
 
@@ -129,6 +130,7 @@ final class ShardLoad {
     this.writer =
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateSegment);
     writerMemory.reserveBytes(WRITER_RESERVATION_BYTES);
+    endDeferral = store.expectLoad();
   }
 
   /** Completes once the block's rows have been encoded, which gives the sender backpressure. */
@@ -260,6 +262,7 @@ final class ShardLoad {
   }
 
   void cancel() {
+    endDeferral.run();
     outcome.completeExceptionally(createCancellation());
     executor.execute(this::discardWriter);
     executor.execute(this::closeCounter);

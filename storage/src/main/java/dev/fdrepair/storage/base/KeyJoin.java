@@ -18,6 +18,12 @@ public final class KeyJoin {
   private final long[] keyHashes;
   private int unmatchedCount;
 
+  /** Receives a source row. */
+  @FunctionalInterface
+  public interface RowVisitor {
+    void visitRow(int row, long keyHash);
+  }
+
   public KeyJoin(Segment source, BitSet sourceRows) {
     this.source = source;
     unmatchedRows = sourceRows.stream().toArray();
@@ -51,6 +57,13 @@ public final class KeyJoin {
     var rows = new BitSet();
     Arrays.stream(unmatchedRows, 0, unmatchedCount).forEach(rows::set);
     return rows;
+  }
+
+  /** Passes on each of {@link #getUnmatchedRows} with the hash of its key. */
+  public void forEachUnmatchedRow(RowVisitor action) {
+    for (int i = 0; i < unmatchedCount; i++) {
+      action.visitRow(unmatchedRows[i], keyHashes[i]);
+    }
   }
 
   private RowPairs findCandidates(TableSegment target) {

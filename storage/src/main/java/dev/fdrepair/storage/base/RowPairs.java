@@ -24,6 +24,12 @@ public final class RowPairs {
     }
   }
 
+  /** Takes ownership of the arrays, which have the same length. */
+  public RowPairs(int[] sourceRows, int[] targetRows) {
+    this.sourceRows = sourceRows;
+    this.targetRows = targetRows;
+  }
+
   static long packPair(int sourceRow, int targetRow) {
     return ((long) targetRow << Integer.SIZE) | sourceRow;
   }

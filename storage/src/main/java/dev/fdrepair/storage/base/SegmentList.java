@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param stamp the commit of a load, which its file does not contain; otherwise {@link
  *     WriteStamp#NONE}
  * @param tombstones those of a base
+ * @param loadChanges what the loads have changed that were merged into a list without a file
  * @param temporaryFileNames the deleted files whose mappings hold transient segments and deltas
  */
 public record SegmentList(
@@ -31,16 +32,22 @@ public record SegmentList(
     WriteStamp stamp,
     List<TableSegment> segments,
     TombstoneList tombstones,
+    List<ChangeChunk> loadChanges,
     Set<String> temporaryFileNames) {
   public static final SegmentList EMPTY = new SegmentList("", WriteStamp.NONE, List.of());
 
+  /** Creates a list whose segments and tombstones are durable. */
+  public SegmentList(String fileName, List<TableSegment> segments, TombstoneList tombstones) {
+    this(fileName, WriteStamp.NONE, segments, tombstones, List.of(), Set.of());
+  }
+
   public SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
-    this(fileName, stamp, segments, TombstoneList.EMPTY, Set.of());
+    this(fileName, stamp, segments, TombstoneList.EMPTY, List.of(), Set.of());
   }
 
   /** Returns a list without a file, of {@code newSegments} that derive from this list's. */
   public SegmentList withSegments(List<TableSegment> newSegments) {
-    return new SegmentList("", WriteStamp.NONE, newSegments, tombstones, temporaryFileNames);
+    return new SegmentList("", WriteStamp.NONE, newSegments, tombstones, loadChanges, temporaryFileNames);
   }
 
   /** Writes and fsyncs the list of a base whose files are durable. */
@@ -52,7 +59,7 @@ public record SegmentList(
     SegmentListMetadata.Builder metadata = encodeSegments(segments).setChanges(changes);
     tombstones.segments().forEach(segment -> metadata.addTombstones(segment.getReference()));
     String fileName = files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
-    return new SegmentList(fileName, WriteStamp.NONE, segments, tombstones, Set.of());
+    return new SegmentList(fileName, segments, tombstones);
   }
 
   /** Writes and fsyncs the list of a load, which has {@code actions} for each of its segments. */

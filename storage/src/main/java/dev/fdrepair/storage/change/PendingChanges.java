@@ -1,8 +1,12 @@
 package dev.fdrepair.storage.change;
 
+import com.google.protobuf.ByteString;
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import dev.fdrepair.storage.base.ChangeChunk;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
 import dev.fdrepair.storage.change.proto.StoredCommit;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.CommittedPatch;
@@ -45,7 +49,11 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
       return;
     }
     var output = new BlockBuilder(header.toBuilder(), action);
-    new LoadDifference(load, SegmentList.EMPTY, base, output).addChanges();
+    load.forEachKey(key ->
+        output.addRow(
+            ChangeCodec.encodeKey(key.values())
+                .setType(StoredRowChange.Type.INSERT)
+                .setFileNumber(load.findFileNumber(key))));
     output.flush();
   }
 
@@ -59,16 +67,17 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
                       .setPositionOffset(header.getPosition() - position)));
       case CommittedPatch patch ->
           patch.forEachKey(key -> output.addRow(ChangeCodec.encodeKey(key.values())));
-      case Load load ->
-          new LoadDifference(load, mergeOverlays(index), mergeOverlays(index + 1), output)
-              .addChanges();
+      case Load load -> {
+        for (ChangeChunk chunk : layers.mergeLayers(files).loadChanges()) {
+          if (chunk.position() == load.stamp().position()) {
+            // Concatenated messages parse as one.
+            ByteString content = header.toByteString().concat(chunk.readBytes());
+            action.accept(ChangeCodec.decodeBlock(ArchiveRecord.newBuilder().setContent(content).build()));
+          }
+        }
+      }
     }
     output.flush();
-  }
-
-  private SegmentList mergeOverlays(int count) {
-    return new LayerStack(layers.base(), layers.merges().subList(0, count), layers.repairs())
-        .mergeLayers(files);
   }
 
   private Optional<ChangeBlock> createHeader(Overlay overlay) {

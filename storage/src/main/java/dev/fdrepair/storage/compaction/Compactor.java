@@ -11,7 +11,6 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.CommittedPatch;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.MergedRowWriter;
@@ -79,11 +78,9 @@ final class Compactor {
             .reduce(merged.tombstones().getLatestTime(), Math::max);
     return new SegmentList(
         "",
-        WriteStamp.NONE,
         List.copyOf(compactor.segments.values()),
         TombstoneWriter.compactTombstones(
-            files, merged.tombstones(), latestTime, newFileNames::add),
-        Set.of());
+            files, merged.tombstones(), latestTime, newFileNames::add));
   }
 
   private boolean hasLargePatch(LayerStack layers) {

@@ -45,6 +45,23 @@ public final class BuilderPermit implements AutoCloseable {
     return new BuilderPermit(limits, List.of(PERMITS));
   }
 
+  public boolean isAcquired() {
+    return isAcquired;
+  }
+
+  /** Lets builders grow to their full size, if that needs no wait. */
+  public boolean tryAcquire() {
+    for (int index = 0; index < semaphores.size(); index++) {
+      Semaphore semaphore = semaphores.get(index);
+      if (semaphore.hasQueuedThreads() || !semaphore.tryAcquire()) {
+        semaphores.subList(0, index).forEach(Semaphore::release);
+        return false;
+      }
+    }
+    isAcquired = true;
+    return true;
+  }
+
   /** Blocks while builders of {@code byteCount} may not grow further. */
   public void awaitGrowth(long byteCount) {
     if (!isAcquired && byteCount > maxSmallBytes) {

@@ -182,7 +182,7 @@ public final class LoadWriter implements AutoCloseable {
               FormatVersion.STORAGE_FILE.getCurrent());
       var sampler = new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
       return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
-          .countEffect(store.openLive(), /* commitTime= */ 0, sampler::addRows)
+          .countEffect(store.openLive().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
           .withSample(sampler.readRows());
     });
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.load;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -7,6 +8,7 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -18,9 +20,11 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches one shard for the stored rows that a sample of a load's inserted rows may repeat under
@@ -42,11 +46,13 @@ public final class NearDuplicateScan {
   private final List<SampledKeyColumn> keyColumns;
   private final Map<Integer, Long2IntMap> samplesByHashByColumn = new TreeMap<>();
   private final Table<Integer, Integer, Match> matchesBySampleAndColumn = TreeBasedTable.create();
+  private final Table<Integer, Integer, Long> keyHashesBySampleAndColumn = HashBasedTable.create();
   private final BitSet samplesWithKeyMatch = new BitSet();
 
   /**
    * The stored rows that have a sampled row's folded key, or its value in {@code column}.
    *
+   * @param storedRowCount 2 stands for any greater number too
    * @param storedKey the key of the first of them if that row is a near duplicate, or else empty
    * @param isPadding whether the keys differ only in surrounding spaces and leading zeros
    */
@@ -86,16 +92,18 @@ public final class NearDuplicateScan {
     return store.readRows(() -> {
       SegmentList loadedRows = store.getStagedLoad(operationId).rows();
       TableSnapshot snapshot = store.openLive();
-      int stride = Math.clamp(snapshot.getRowCount() / MIN_SCANNED_ROW_COUNT, 1, maxStride);
-      for (TableSegment segment : snapshot.getSegments()) {
+      List<TableSegment> segments = snapshot.listCandidateSegments();
+      long rowCount = segments.stream().mapToLong(TableSegment::getLiveRowCount).sum();
+      int stride = Math.clamp(rowCount / MIN_SCANNED_ROW_COUNT, 1, maxStride);
+      for (TableSegment segment : segments) {
         var rows = new IntArrayList();
         for (int row = 0; row < segment.getRowCount(); row += stride) {
           if (!segment.deletedRows().get(row)) {
             rows.add(row);
           }
           if (rows.size() == CHUNK_ROW_COUNT || row + stride >= segment.getRowCount()) {
-            compareKeys(segment, rows.toIntArray(), loadedRows);
-            compareCells(segment, rows.toIntArray(), loadedRows);
+            compareKeys(snapshot, segment, rows.toIntArray(), loadedRows);
+            compareCells(snapshot, segment, rows.toIntArray(), loadedRows);
             rows.clear();
           }
         }
@@ -104,7 +112,7 @@ public final class NearDuplicateScan {
     });
   }
 
-  private void compareKeys(TableSegment segment, int[] rows, SegmentList loadedRows) {
+  private void compareKeys(TableSnapshot snapshot, TableSegment segment, int[] rows, SegmentList loadedRows) {
     int[] remainingRows = rows;
     for (int index = 0; index < keyColumns.size(); index++) {
       SampledKeyColumn keyColumn = keyColumns.get(index);
@@ -120,11 +128,11 @@ public final class NearDuplicateScan {
       remainingRows = candidateRows.toIntArray();
     }
     for (int row : remainingRows) {
-      compareKey(segment.segment().getKey(row), loadedRows);
+      compareKey(snapshot, segment.segment().getKey(row), loadedRows);
     }
   }
 
-  private void compareKey(PrimaryKey key, SegmentList loadedRows) {
+  private void compareKey(TableSnapshot snapshot, PrimaryKey key, SegmentList loadedRows) {
     List<FoldedCell> cells = foldKey(key);
     BitSet samples = keyColumns.getFirst().findCandidates(cells.getFirst());
     for (int index = 1; index < cells.size(); index++) {
@@ -132,7 +140,7 @@ public final class NearDuplicateScan {
     }
     samples.andNot(samplesWithKeyMatch);
     for (int sample = samples.nextSetBit(0); sample >= 0; sample = samples.nextSetBit(sample + 1)) {
-      if (canEqual(sample, cells) && loadedRows.findRow(key) == null) {
+      if (canEqual(sample, cells) && loadedRows.findRow(key) == null && snapshot.getRow(key.values(), List.of()) != null) {
         boolean isPadding = allCellsMatch(sample, cells, FoldedCell::differsOnlyInPadding);
         samplesWithKeyMatch.set(sample);
         matchesBySampleAndColumn.put(
@@ -141,7 +149,7 @@ public final class NearDuplicateScan {
     }
   }
 
-  private void compareCells(TableSegment segment, int[] rows, SegmentList loadedRows) {
+  private void compareCells(TableSnapshot snapshot, TableSegment segment, int[] rows, SegmentList loadedRows) {
     samplesByHashByColumn.forEach((column, samplesByHash) ->
         visitCells(
             segment.getColumn(column),
@@ -149,16 +157,29 @@ public final class NearDuplicateScan {
             (row, bytes, offset, length) -> {
               int sample = samplesByHash.get(hashCell(bytes, offset, length));
               if (sample >= 0) {
-                Match earlier = matchesBySampleAndColumn.get(sample, column);
-                matchesBySampleAndColumn.put(
-                    sample,
-                    column,
-                    earlier == null
-                        ? createCellMatch(sample, column, segment.segment().getKey(row), loadedRows)
-                        : new Match(
-                            sample, column, earlier.storedRowCount() + 1, List.of(), false));
+                addCellMatch(snapshot, new RowLocation(segment, row), sample, column, loadedRows);
               }
             }));
+  }
+
+  /** Counts up to two rows. A candidate can be outdated, or repeat another segment's. */
+  private void addCellMatch(
+      TableSnapshot snapshot, RowLocation candidate, int sample, int column, SegmentList loadedRows) {
+    Match earlier = matchesBySampleAndColumn.get(sample, column);
+    if (earlier != null && earlier.storedRowCount() > 1) {
+      return;
+    }
+    PrimaryKey key = candidate.segment().segment().getKey(candidate.row());
+    List<@Nullable Value> cells = snapshot.getRow(key.values(), List.of(column));
+    if (cells == null || !Objects.equals(cells.getFirst(), candidate.getValue(column))) {
+      return;
+    }
+    if (earlier == null) {
+      matchesBySampleAndColumn.put(sample, column, createCellMatch(sample, column, key, loadedRows));
+      keyHashesBySampleAndColumn.put(sample, column, key.hash());
+    } else if (!Objects.equals(keyHashesBySampleAndColumn.get(sample, column), key.hash())) {
+      matchesBySampleAndColumn.put(sample, column, new Match(sample, column, 2, List.of(), false));
+    }
   }
 
   private Match createCellMatch(int sample, int column, PrimaryKey key, SegmentList loadedRows) {

@@ -2,7 +2,6 @@ package dev.fdrepair.storage.merge;
 
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.KeyJoin;
-import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.RowPairs;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
@@ -65,32 +64,12 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   public @Nullable MergedRow applyChanges(
       PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
     if (row != null) {
-      row.setFormatVersion(formatVersion);
+      
       for (Patch.Entry entry : patch.findEntries(key)) {
         applyEntry(row, entry.segment(), entry.row());
       }
     }
     return row;
-  }
-
-  @Override
-  public void mergeInto(LayerMerger merger) {
-    for (Segment entries : patch.segments()) {
-      KeyJoin join = startJoin(entries);
-      for (TableSegment target : merger.getSegments().segments()) {
-        RowPairs matches = join.removeMatches(target);
-        int pair = 0;
-        while (pair < matches.getCount()) {
-          int targetRow = matches.getTargetRow(pair);
-          MergedRow row = MergedRow.forMerge(new RowLocation(target, targetRow));
-          row.setFormatVersion(formatVersion);
-          for (; pair < matches.getCount() && matches.getTargetRow(pair) == targetRow; pair++) {
-            applyEntry(row, entries, matches.getSourceRow(pair));
-          }
-          merger.addRow(row);
-        }
-      }
-    }
   }
 
   /** Returns the numbers of the rewrites that have no effect on top of {@code layers}. */
@@ -121,7 +100,8 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
     return entries;
   }
 
-  private void applyEntry(MergedRow row, Segment entries, int entryRow) {
+  void applyEntry(MergedRow row, Segment entries, int entryRow) {
+    row.setFormatVersion(formatVersion);
     CellEffect effect = PatchFormat.readEffect(entries, entryRow);
     boolean marksWrittenRow =
         effect.exception() != null && row.getHistory().getWritePosition() > stamp.position();

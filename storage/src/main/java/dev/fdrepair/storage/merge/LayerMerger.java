@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.storage.base.BaseSegment;
+import dev.fdrepair.storage.base.ChangeChunk;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
@@ -15,27 +16,33 @@ import dev.fdrepair.storage.directory.BuilderPermit;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.history.WriteStamp;
-import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneSegment;
 import dev.fdrepair.storage.tombstone.TombstoneWriter;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one overlay to a segment list, in time proportional to the overlay. Changed cells go into
+ * Stores the rows that one thread of a {@link LayerSweep} has changed. Changed cells go into
  * deltas and inserted rows into new segments. Neither is durable: they last as long as they are in
  * use, until a {@link Compactor} writes them out.
  *
@@ -43,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * builder, its further changed rows move to a new segment. An instance performs one merge, on one
  * thread.
  */
-public final class LayerMerger {
+final class LayerMerger {
   private final TableFiles files;
   private final BuilderPermit permit;
   private final long maxHeapBytes;
@@ -53,6 +60,7 @@ public final class LayerMerger {
   private final DeltaBuilder deltaBuilder = new DeltaBuilder();
   private @Nullable MergedRowWriter rowWriter;
   private TombstoneList tombstones;
+  private final List<TombstoneSegment> forkTombstones = new ArrayList<>();
   private @Nullable TombstoneWriter tombstoneWriter;
 
   /** The segment whose cells {@link #deltaBuilder} has. */
@@ -61,40 +69,52 @@ public final class LayerMerger {
   private long deltaCapacity;
 
   /** The output stays in memory, which works on a full disk, until this is negative. */
-  private long inMemoryCapacity;
+  private final AtomicLong inMemoryCapacity;
 
-  private LayerMerger(TableFiles files, SegmentList input, BuilderPermit permit) {
+  private final List<ChangeChunk> loadChanges;
+
+  LayerMerger(TableFiles files, SegmentList input, BuilderPermit permit, boolean staysInMemory) {
+    this(files, input, permit, new AtomicLong(staysInMemory ? Long.MAX_VALUE : computeCapacity(files, input)));
+  }
+
+  private LayerMerger(
+      TableFiles files, SegmentList input, BuilderPermit permit, AtomicLong inMemoryCapacity) {
     this.permit = permit;
     this.files = files;
+    this.inMemoryCapacity = inMemoryCapacity;
     temporaryFileNames = new TreeSet<>(input.temporaryFileNames());
     tombstones = input.tombstones();
+    loadChanges = new ArrayList<>(input.loadChanges());
     maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
-    inMemoryCapacity = maxHeapBytes / 2;
-    for (TableSegment segment : input.segments()) {
-      addSegment(segment);
-      segment
-          .deltas()
-          .forEach(delta -> inMemoryCapacity -= delta.isDurable() ? 0 : delta.getByteCount());
-    }
+    input.segments().forEach(this::addSegment);
   }
 
-  public static SegmentList mergeOverlay(TableFiles files, SegmentList input, Overlay overlay) {
-    try (var permit =
-        overlay instanceof Memtable
-            ? BuilderPermit.createForMemtableMerge(files.getLimits())
-            : new BuilderPermit(files.getLimits())) {
-      var merger = new LayerMerger(files, input, permit);
-      if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
-        merger.inMemoryCapacity = Long.MAX_VALUE;
-      }
-      overlay.mergeInto(merger);
-      merger.joinTransientSegments();
-      return merger.getSegments();
-    }
+  private static long computeCapacity(TableFiles files, SegmentList input) {
+    return files.getLimits().otherSegments().maxHeapBytes() / 2
+        - input.segments().stream()
+            .flatMap(segment -> segment.deltas().stream())
+            .mapToLong(delta -> delta.isDurable() ? 0 : delta.getByteCount())
+            .sum();
   }
 
-  /** Returns the segments with all changes so far. */
-  SegmentList getSegments() {
+  /** Returns a merger without segments for another thread. Any thread may call this. */
+  LayerMerger createFork(BuilderPermit forkPermit) {
+    return new LayerMerger(files, SegmentList.EMPTY, forkPermit, inMemoryCapacity);
+  }
+
+  /** Adds the {@code result} of a fork that was given {@code replaced}. */
+  void replaceSegments(List<TableSegment> replaced, SegmentList result) {
+    Set<BaseSegment> kept = result.segments().stream().map(TableSegment::base).collect(Collectors.toSet());
+    replaced.stream().map(TableSegment::base).filter(base -> !kept.contains(base)).forEach(segments::remove);
+    result.segments().forEach(this::addSegment);
+    forkTombstones.addAll(result.tombstones().segments());
+    loadChanges.addAll(result.loadChanges());
+    temporaryFileNames.addAll(result.temporaryFileNames());
+  }
+
+  /** Returns the segments with all changes. */
+  SegmentList finish() {
+    joinTransientSegments();
     finishDelta();
     applyDeletions();
     if (rowWriter != null) {
@@ -107,11 +127,36 @@ public final class LayerMerger {
         "",
         WriteStamp.NONE,
         List.copyOf(segments.values()),
-        tombstones,
+        new TombstoneList(
+            Stream.concat(tombstones.segments().stream(), forkTombstones.stream()).toList()),
+        List.copyOf(loadChanges),
         Set.copyOf(temporaryFileNames));
   }
 
-  /** Adds the only tombstone that the overlay leaves for {@code key}. */
+  void addChangeChunk(ChangeChunk chunk) {
+    loadChanges.add(chunk);
+  }
+
+  /** Returns copies of {@code sections}, in memory or in one temporary file. */
+  List<Supplier<SectionReader>> storeSections(FileKind kind, List<MemorySegment> sections) {
+    long byteCount = sections.stream().mapToLong(MemorySegment::byteSize).sum();
+    Supplier<List<Supplier<SectionReader>>> inMemory =
+        () ->
+            sections.stream()
+                .<Supplier<SectionReader>>map(section -> InMemorySection.copyOf(section)::openReader)
+                .toList();
+    if (inMemoryCapacity.addAndGet(-byteCount) >= 0) {
+      return inMemory.get();
+    }
+    List<Supplier<SectionReader>> stored =
+        files.storeTemporarily(byteCount, inMemory, () -> byteCount, () -> writeSections(kind, sections));
+    // Overflow memory counts for as long as this list is reachable.
+    return IntStream.range(0, stored.size())
+        .<Supplier<SectionReader>>mapToObj(index -> () -> stored.get(index).get())
+        .toList();
+  }
+
+  /** Adds the only tombstone that the sweep leaves for {@code key}. */
   void addTombstone(PrimaryKey key, Tombstone tombstone) {
     if (tombstoneWriter == null) {
       tombstoneWriter = TombstoneWriter.createTransient(files, tombstones, temporaryFileNames::add);
@@ -130,27 +175,36 @@ public final class LayerMerger {
   }
 
   /**
-   * Adds an inserted row, or replaces the source of a changed one. The changed rows of one segment
-   * must arrive consecutively, in ascending order.
+   * Replaces {@code source} with {@code row}. The rows of one segment must arrive consecutively, in
+   * ascending order.
    */
-  void addRow(MergedRow row) {
-    permit.awaitGrowth(
-        row.estimateHeapBytes()
-            + deltaBuilder.estimateByteCount()
-            + (rowWriter == null ? 0 : rowWriter.estimateHeapBytes()));
-    RowLocation source = row.getSource();
-    if (source != null) {
-      selectDeltaTarget(source.segment().base());
-      if (deltaBuilder.estimateByteCount() < deltaCapacity) {
-        addChangedCells(row, source.row());
-        return;
-      }
+  void updateRow(MergedRow row, RowLocation source) {
+    selectDeltaTarget(source.segment().base());
+    if (deltaBuilder.estimateByteCount() < deltaCapacity) {
+      awaitGrowth(row);
+      addChangedCells(row, source.row());
+    } else {
       deleteRow(source);
+      copyRow(row);
     }
+  }
+
+  /** Adds {@code row} to a new segment. */
+  void copyRow(MergedRow row) {
+    awaitGrowth(row);
     if (rowWriter == null) {
       rowWriter = new MergedRowWriter(files, this::buildSegment, this::addSegment);
     }
     rowWriter.addRow(row);
+  }
+
+  private void awaitGrowth(MergedRow row) {
+    if (!permit.isAcquired()) {
+      permit.awaitGrowth(
+          row.estimateHeapBytes()
+              + deltaBuilder.estimateByteCount()
+              + (rowWriter == null ? 0 : rowWriter.estimateHeapBytes()));
+    }
   }
 
   void deleteRow(RowLocation location) {
@@ -198,38 +252,29 @@ public final class LayerMerger {
 
   private SegmentDelta buildDelta(TableSegment segment) {
     DeltaBuilder.EncodedDelta delta = deltaBuilder.encodeDelta();
-    MemorySegment section = delta.section();
-    DeltaReference reference = delta.reference();
-    inMemoryCapacity -= section.byteSize();
-    Supplier<SegmentDelta> inMemory =
-        () ->
-            new SegmentDelta(
-                reference, segment.getRowCount(), InMemorySection.copyOf(section)::openReader);
-    return inMemoryCapacity >= 0
-        ? inMemory.get()
-        : files.storeTemporarily(
-            section.byteSize(),
-            inMemory,
-            section::byteSize,
-            () -> writeDelta(segment, reference, section));
+    return new SegmentDelta(
+        delta.reference(),
+        segment.getRowCount(),
+        storeSections(FileKind.DELTA, List.of(delta.section())).getFirst());
   }
 
-  private SegmentDelta writeDelta(
-      TableSegment segment, DeltaReference reference, MemorySegment section) {
-    String name = createTemporaryName(FileKind.DELTA);
-    try (FramedFile.Writer writer = files.createFile(name, FileKind.DELTA)) {
-      writer.appendSection(section);
+  private List<Supplier<SectionReader>> writeSections(FileKind kind, List<MemorySegment> sections) {
+    String name = createTemporaryName(kind);
+    try (FramedFile.Writer writer = files.createFile(name, kind)) {
+      sections.forEach(writer::appendSection);
       writer.finishTemporarily(Empty.getDefaultInstance());
-      FramedFile file = files.openFile(name, FileKind.DELTA);
-      return new SegmentDelta(reference, segment.getRowCount(), () -> file.openSection(0));
+      FramedFile file = files.openFile(name, kind);
+      return IntStream.range(0, sections.size())
+          .<Supplier<SectionReader>>mapToObj(index -> () -> file.openSection(index))
+          .toList();
     }
   }
 
   private BaseSegment buildSegment(SegmentBuilder builder) {
-    inMemoryCapacity -= builder.estimateHeapBytes();
+    long capacity = inMemoryCapacity.addAndGet(-builder.estimateHeapBytes());
     Supplier<BaseSegment> inMemory =
         () -> new BaseSegment(files, "", builder.buildInMemory(Compression.NONE));
-    return inMemoryCapacity >= 0 && !builder.isFull()
+    return capacity >= 0 && !builder.isFull()
         ? inMemory.get()
         : files.storeTemporarily(
             builder.estimateHeapBytes(),

@@ -1,7 +1,6 @@
 package dev.fdrepair.storage.merge;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.storage.base.SegmentList;
@@ -12,6 +11,7 @@ import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.segment.Segment;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,27 +67,42 @@ public final class LazyMerge {
 
   /**
    * Returns the result of the last of the consecutive {@code merges}, given the merge of the layers
-   * below them. It waits for threads that are computing any. The new results are verified together
-   * before they are published, because overlays of scattered rows read mostly the same blocks.
+   * below them. It waits for threads that are computing any. One sweep merges everything up to the
+   * last load, and only the last of those merges gets a result. The new results are verified
+   * together before they are published, because overlays of scattered rows read mostly the same
+   * blocks.
    */
   static SegmentList computeResults(TableFiles files, List<LazyMerge> merges, SegmentList below) {
     List<LazyMerge> lockedMerges = new ArrayList<>();
     try {
-      List<SegmentList> results = new ArrayList<>(List.of(below));
-      ReadScope.runVerified(() -> {
-        for (LazyMerge merge : merges) {
-          merge.computationLock.lock();
-          lockedMerges.add(merge);
-          results.add(
-              requireNonNullElseGet(
-                  merge.findResult(),
-                  () -> LayerMerger.mergeOverlay(files, results.getLast(), merge.overlay)));
-        }
-      });
-      for (int i = 0; i < merges.size(); i++) {
-        merges.get(i).publishResult(files.getCache(), results.get(i + 1));
+      Map<LazyMerge, SegmentList> results = new LinkedHashMap<>();
+      int firstEnd = merges.size();
+      while (firstEnd > 1 && !(merges.get(firstEnd - 1).overlay instanceof Load)) {
+        firstEnd--;
       }
-      return results.getLast();
+      int firstResultIndex = firstEnd - 1;
+      SegmentList merged =
+          ReadScope.readVerified(() -> {
+            SegmentList current = below;
+            List<Overlay> pending = new ArrayList<>();
+            for (LazyMerge merge : merges) {
+              merge.computationLock.lock();
+              lockedMerges.add(merge);
+              pending.add(merge.overlay);
+              SegmentList result = merge.findResult();
+              if (result == null && lockedMerges.size() > firstResultIndex) {
+                result = LayerSweep.mergeOverlays(files, current, pending);
+              }
+              if (result != null) {
+                results.put(merge, result);
+                current = result;
+                pending.clear();
+              }
+            }
+            return current;
+          });
+      results.forEach((merge, result) -> merge.publishResult(files.getCache(), result));
+      return merged;
     } finally {
       lockedMerges.forEach(merge -> merge.computationLock.unlock());
     }

@@ -6,9 +6,6 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.storage.base.BaseSegment;
-import dev.fdrepair.storage.base.RowLocation;
-import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.directory.TableFiles;
@@ -21,12 +18,8 @@ import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
-import dev.fdrepair.storage.tombstone.Tombstone;
-import dev.fdrepair.storage.tombstone.TombstoneList;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.lang.ref.SoftReference;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -199,27 +192,6 @@ public final class Memtable implements Overlay {
     return writes == null ? row : writes.getWrites().applyWrites(schema, key, row, tombstone);
   }
 
-  @Override
-  public void mergeInto(LayerMerger merger) {
-    SegmentList below = merger.getSegments();
-    record StoredKey(PrimaryKey key, RowLocation location) {}
-    Map<BaseSegment, List<StoredKey>> keysBySegment = new LinkedHashMap<>();
-    for (PrimaryKey key : getWrites().keySet()) {
-      RowLocation location = below.findRow(key);
-      if (location == null) {
-        mergeRow(merger, key, null);
-      } else {
-        keysBySegment
-            .computeIfAbsent(location.segment().base(), _ -> new ArrayList<>())
-            .add(new StoredKey(key, location));
-      }
-    }
-    for (List<StoredKey> keys : keysBySegment.values()) {
-      keys.sort(Comparator.comparingInt(stored -> stored.location().row()));
-      keys.forEach(stored -> mergeRow(merger, stored.key(), stored.location()));
-    }
-  }
-
   /**
    * Calls {@code action} for the keys whose last write of {@code column} has one of {@code values}.
    */
@@ -274,21 +246,6 @@ public final class Memtable implements Overlay {
       reloadedWrites = new SoftReference<>(writes)::get;
     }
     return writes;
-  }
-
-  private void mergeRow(LayerMerger merger, PrimaryKey key, @Nullable RowLocation location) {
-    var slot = new TombstoneSlot(TombstoneList.EMPTY, key);
-    MergedRow row = applyChanges(key, location == null ? null : MergedRow.forMerge(location), slot);
-    Tombstone tombstone = slot.findReplacement();
-    if (tombstone != null) {
-      merger.addTombstone(key, tombstone);
-    }
-    if (location != null && (row == null || row.getSource() == null)) {
-      merger.deleteRow(location);
-    }
-    if (row != null) {
-      merger.addRow(row);
-    }
   }
 
   private void setWrites(PrimaryKey key, RowWrites writes, boolean isPacked) {

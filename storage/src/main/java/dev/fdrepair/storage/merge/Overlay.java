@@ -37,9 +37,6 @@ public sealed interface Overlay permits Memtable, Load, CommittedPatch {
   @Nullable MergedRow applyChanges(
       PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone);
 
-  /** Applies the changes of all keys to the merger's segments. */
-  void mergeInto(LayerMerger merger);
-
   default void collectFileNames(Set<String> names) {
     names.add(fileName());
   }

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Opens list files without reading their rows. A segment or a delta that several lists share is
@@ -67,7 +66,7 @@ public final class SegmentListReader {
     var load =
         new Load(
             new SegmentList(
-                fileName, WriteStamp.NONE, segments, readTombstones(metadata), Set.of()),
+                fileName, segments, readTombstones(metadata)),
             metadata.getSegmentsList().stream()
                 .map(entry -> new RowActions(entry.getActions()))
                 .toList(),

@@ -134,8 +134,11 @@ public final class Segment {
   }
 
   public PrimaryKey getKey(int row) {
-    return PrimaryKey.of(
-        layout.keyColumns().stream().map(column -> getRequiredValue(row, column)).toList());
+    var values = new Value[layout.keyColumns().size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = getRequiredValue(row, layout.keyColumns().get(index));
+    }
+    return PrimaryKey.of(List.of(values));
   }
 
   /** Returns an upper bound on the length of a row's cells. */
@@ -143,6 +146,10 @@ public final class Segment {
     return IntStream.range(0, layout.columnCount())
         .mapToLong(column -> getColumn(column).getMaxCellBytes())
         .sum();
+  }
+
+  public List<Integer> getKeyColumnIndexes() {
+    return layout.keyColumns();
   }
 
   public List<ColumnVector> getKeyColumns() {

@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.snapshot;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Determinants;
@@ -16,8 +17,11 @@ import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.log.RestoredRowCheck;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.log.UndoPatch;
-import dev.fdrepair.storage.merge.LayerMerger;
+import dev.fdrepair.storage.merge.CommittedPatch;
 import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.LayerSweep;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.merge.Memtable;
 import dev.fdrepair.storage.merge.Overlay;
 import dev.fdrepair.storage.merge.UnmergedLookup;
 import dev.fdrepair.storage.patch.CellRewrite;
@@ -25,6 +29,7 @@ import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.row.RowCells;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.tombstone.TombstoneList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -40,6 +45,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,11 +185,54 @@ public final class TableSnapshot {
                     .filter(segment -> selectedNames.contains(segment.base().getFileName()))
                     .toList());
     LayerStack remainder = layers.skipMergedLayers();
-    SegmentList merged = remainder.base();
+    return filter.apply(
+        LayerSweep.mergeRows(
+            files, filter.apply(remainder.base()), remainder.overlays(), /* keyHashes= */ null));
+  }
+
+  /**
+   * Returns a snapshot that is right at least for the keys of {@code load}. If larger loads are
+   * waiting for their sweep, it merges only those keys.
+   */
+  public TableSnapshot selectKeys(Load load) {
+    LayerStack remainder = layers.skipMergedLayers();
+    long pendingKeyCount = 0;
     for (Overlay overlay : remainder.overlays()) {
-      merged = LayerMerger.mergeOverlay(files, filter.apply(merged), overlay);
+      if (overlay instanceof CommittedPatch) {
+        return this;
+      }
+      pendingKeyCount += overlay instanceof Load ? overlay.estimateKeyCount() : 0;
     }
-    return filter.apply(merged);
+    if (pendingKeyCount == 0 || load.estimateKeyCount() > Math.min(4 * pendingKeyCount, Segment.MAX_ROW_COUNT)) {
+      return this;
+    }
+    long[] keyHashes =
+        load.rows().segments().stream()
+            .flatMapToLong(loaded ->
+                LongStream.of(loaded.segment().hashKeys(loaded.getLiveRows().stream().toArray())))
+            .sorted()
+            .toArray();
+    SegmentList merged = LayerSweep.mergeRows(files, remainder.base(), remainder.overlays(), keyHashes);
+    return new TableSnapshot(files, layers, () -> merged);
+  }
+
+  /**
+   * Returns segments that have every cell of the snapshot with its key, without merging the loads.
+   * They can also have replaced cells and deleted rows.
+   */
+  public List<TableSegment> listCandidateSegments() {
+    LayerStack remainder = layers.skipMergedLayers();
+    List<Overlay> overlays = remainder.overlays();
+    if (Iterables.any(overlays, CommittedPatch.class::isInstance)
+        || !Iterables.any(overlays, Load.class::isInstance)) {
+      return getSegments();
+    }
+    List<Overlay> memtables = overlays.stream().filter(Memtable.class::isInstance).toList();
+    List<TableSegment> segments =
+        new ArrayList<>(
+            LayerSweep.mergeRows(files, remainder.base(), memtables, /* keyHashes= */ null).segments());
+    Iterables.filter(overlays, Load.class).forEach(load -> segments.addAll(load.rows().segments()));
+    return segments;
   }
 
   /** Returns a snapshot whose batches have only the live rows among {@code rowsBySegment}. */

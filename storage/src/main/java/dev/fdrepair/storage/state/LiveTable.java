@@ -1,9 +1,11 @@
 package dev.fdrepair.storage.state;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.storage.base.IndexUpdater;
 import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
@@ -34,6 +36,12 @@ public final class LiveTable {
   /** Each overlay adds one hash lookup to every point read. */
   private static final int COMPACTION_OVERLAY_COUNT = 16;
 
+  /** While more loads are about to commit. Each adds itself and a memtable. */
+  private static final int MAX_DEFERRED_OVERLAY_COUNT = 128;
+
+  /** Loads that wait for their sweep take the disk space of up to this share of the rows. */
+  private static final double MAX_DEFERRED_ROW_SHARE = 0.25;
+
   /** More writes than this between two scans are merged together with the earlier ones. */
   private static final int MAX_UNSCANNED_KEY_COUNT = 2_048;
 
@@ -57,6 +65,7 @@ public final class LiveTable {
   private List<Integer> indexedColumns = List.of();
   private boolean needsIndexUpdate;
   private boolean isPassComputing;
+  private int expectedLoadCount;
   private boolean isCompactionRequested;
 
   public LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) {
@@ -189,8 +198,13 @@ public final class LiveTable {
     isPassComputing = isComputing;
   }
 
+  /** While loads are about to commit, one later sweep merges them all. */
+  public void addExpectedLoads(int count) {
+    expectedLoadCount += count;
+  }
+
   public boolean needsIndexUpdate() {
-    return needsIndexUpdate && !isPassComputing;
+    return needsIndexUpdate && !isPassComputing && !isAwaitingLoads();
   }
 
   public void requestCompaction() {
@@ -199,11 +213,26 @@ public final class LiveTable {
 
   public boolean needsCompaction() {
     StorageLimits limits = files.getLimits();
-    return (!isPassComputing
-            && overlayKeyCount + memtable.estimateKeyCount() >= limits.compactionRowCount())
-        || isCompactionRequested
-        || estimateHeapBytes() >= limits.compactionHeapBytes()
-        || layers.overlays().size() >= COMPACTION_OVERLAY_COUNT;
+    if (isCompactionRequested || estimateHeapBytes() >= limits.compactionHeapBytes()) {
+      return true;
+    }
+    return !isAwaitingLoads()
+        && ((!isPassComputing
+                && overlayKeyCount + memtable.estimateKeyCount() >= limits.compactionRowCount())
+            || layers.overlays().size() >= COMPACTION_OVERLAY_COUNT);
+  }
+
+  private boolean isAwaitingLoads() {
+    return expectedLoadCount > 0
+        && Iterables.any(layers.overlays(), Load.class::isInstance)
+        && layers.overlays().size() < MAX_DEFERRED_OVERLAY_COUNT
+        && overlayKeyCount
+            < MAX_DEFERRED_ROW_SHARE
+                * layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
+  }
+
+  public boolean hasExpectedLoads() {
+    return expectedLoadCount > 0;
   }
 
   public boolean isWriteBacklogFull() {

@@ -1,0 +1,238 @@
+package dev.fdrepair.storage.merge;
+
+import com.google.common.collect.Iterables;
+import dev.fdrepair.storage.base.RowLocation;
+import dev.fdrepair.storage.base.SegmentList;
+import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.directory.BuilderPermit;
+import dev.fdrepair.storage.directory.HelperTasks;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneList;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges consecutive overlays in one sweep over the segments. It first groups all changes by row,
+ * so each row is read once, and each segment gets one delta, however many overlays there are. Idle
+ * cores take some of the segments.
+ *
+ * <p>An instance is one thread's share of a sweep.
+ */
+public final class LayerSweep {
+  /** A plan and its joins. */
+  private static final int HEAP_BYTES_PER_CHANGE = 24;
+
+  private final List<OverlayPart> parts;
+  private final TombstoneList storedTombstones;
+  private final LayerMerger merger;
+  private final @Nullable ChangeWriter changeWriter;
+  private final BitSet differingColumns = new BitSet();
+
+  private LayerSweep(
+      TableFiles files, SweepPlan plan, SegmentList input, LayerMerger merger, boolean recordsChanges) {
+    this.parts = plan.parts;
+    this.storedTombstones = input.tombstones();
+    this.merger = merger;
+    this.changeWriter = recordsChanges ? new ChangeWriter(files, merger) : null;
+  }
+
+  /** Returns {@code input} with the changes of {@code overlays}, and with the record of the loads'. */
+  static SegmentList mergeOverlays(TableFiles files, SegmentList input, List<Overlay> overlays) {
+    return mergeParts(files, input, listParts(overlays, null), /* recordsChanges= */ true);
+  }
+
+  /**
+   * Like {@link #mergeOverlays}, without the record.
+   *
+   * @param keyHashes if not null, the result is right only for the keys with these sorted hashes
+   */
+  public static SegmentList mergeRows(
+      TableFiles files, SegmentList input, List<Overlay> overlays, long @Nullable [] keyHashes) {
+    return mergeParts(files, input, listParts(overlays, keyHashes), /* recordsChanges= */ false);
+  }
+
+  private static List<OverlayPart> listParts(List<Overlay> overlays, long @Nullable [] keyHashes) {
+    return overlays.stream()
+        .flatMap(overlay -> OverlayPart.listParts(overlay, keyHashes).stream())
+        .toList();
+  }
+
+  /** Takes several sweeps if the plan of one would not fit into the heap of a builder. */
+  private static SegmentList mergeParts(
+      TableFiles files, SegmentList input, List<OverlayPart> parts, boolean recordsChanges) {
+    long maxChangeCount = files.getLimits().otherSegments().maxHeapBytes() / HEAP_BYTES_PER_CHANGE;
+    SegmentList merged = input.withSegments(input.segments());
+    int start = 0;
+    while (start < parts.size()) {
+      int end = start + 1;
+      long changeCount = parts.get(start).getChangeCount();
+      while (end < parts.size()
+          && end - start < SegmentChanges.MAX_PART_COUNT
+          && changeCount + parts.get(end).getChangeCount() <= maxChangeCount) {
+        changeCount += parts.get(end++).getChangeCount();
+      }
+      int maxHelperCount = (int) (changeCount / files.getLimits().compactionRowCount());
+      merged = runSweep(files, merged, parts.subList(start, end), maxHelperCount, recordsChanges);
+      start = end;
+    }
+    return merged;
+  }
+
+  private static SegmentList runSweep(
+      TableFiles files,
+      SegmentList input,
+      List<OverlayPart> parts,
+      int maxHelperCount,
+      boolean recordsChanges) {
+    boolean hasOnlyMemtables = Iterables.all(parts, OverlayPart.MemtablePart.class::isInstance);
+    try (var permit =
+        hasOnlyMemtables
+            ? BuilderPermit.createForMemtableMerge(files.getLimits())
+            : new BuilderPermit(files.getLimits())) {
+      permit.awaitGrowth(
+          parts.stream().mapToLong(OverlayPart::getChangeCount).sum() * HEAP_BYTES_PER_CHANGE);
+      var plan = new SweepPlan(files.getScheduler(), maxHelperCount, input, parts);
+      // The write backlog limits the size of all memtables.
+      var merger = new LayerMerger(files, input, permit, /* staysInMemory= */ hasOnlyMemtables);
+      plan.loadedSegments.forEach(target -> merger.addSegment(target.segment));
+      Queue<SegmentChanges> targets =
+          Stream.concat(plan.storedSegments.stream(), plan.loadedSegments.stream())
+              .filter(target -> target.getCount() > 0)
+              .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+      Queue<Runnable> helperResults = new ConcurrentLinkedQueue<>();
+      var sweep = new LayerSweep(files, plan, input, merger, recordsChanges);
+      HelperTasks.runLoops(
+          files.getScheduler(),
+          Math.min(maxHelperCount, targets.size() - 1),
+          () -> {
+            plan.changesByNewKey.forEach(sweep::mergeNewKey);
+            sweep.mergeSegments(targets, _ -> {});
+          },
+          () -> {
+            try (var helperPermit = new BuilderPermit(files.getLimits())) {
+              if (helperPermit.tryAcquire()) {
+                LayerMerger fork = merger.createFork(helperPermit);
+                List<TableSegment> taken = new ArrayList<>();
+                new LayerSweep(files, plan, input, fork, recordsChanges)
+                    .mergeSegments(
+                        targets,
+                        segment -> {
+                          taken.add(segment);
+                          fork.addSegment(segment);
+                        });
+                SegmentList result = fork.finish();
+                helperResults.add(() -> merger.replaceSegments(taken, result));
+              }
+            }
+          });
+      helperResults.forEach(Runnable::run);
+      return merger.finish();
+    }
+  }
+
+  private void mergeSegments(Queue<SegmentChanges> targets, Consumer<TableSegment> onSegmentTaken) {
+    for (SegmentChanges target = targets.poll(); target != null; target = targets.poll()) {
+      onSegmentTaken.accept(target.segment);
+      mergeSegment(target);
+    }
+    if (changeWriter != null) {
+      changeWriter.finish();
+    }
+  }
+
+  private void mergeSegment(SegmentChanges changes) {
+    changes.sortChanges();
+    CellDifferences differences = null;
+    int index = 0;
+    while (index < changes.getCount()) {
+      var location = new RowLocation(changes.segment, changes.getTargetRow(index));
+      OverlayPart firstPart = parts.get(changes.getPart(index));
+      BitSet knownDifferences = null;
+      if (!changes.isLoaded && firstPart instanceof OverlayPart.LoadPart) {
+        if (differences == null || index >= differences.getEnd()) {
+          differences = new CellDifferences(parts, changes, index);
+        }
+        differences.readColumns(index, differingColumns);
+        knownDifferences = differingColumns;
+      }
+      PrimaryKey key = firstPart.getKey(changes.getPartRow(index));
+      var tombstone = new TombstoneSlot(storedTombstones, key);
+      MergedRow row = changes.isLoaded ? null : MergedRow.forMerge(location);
+      do {
+        row =
+            applyChange(
+                changes.getPart(index), changes.getPartRow(index), key, row, tombstone, knownDifferences);
+        knownDifferences = null;
+      } while (++index < changes.getCount() && !changes.isFirstOfRow(index));
+      storeRow(key, location, row, tombstone);
+    }
+  }
+
+  private void mergeNewKey(PrimaryKey key, List<SweepPlan.PartRow> changes) {
+    var tombstone = new TombstoneSlot(storedTombstones, key);
+    MergedRow row = null;
+    for (SweepPlan.PartRow change : changes) {
+      row = applyChange(change.part(), change.row(), key, row, tombstone, null);
+    }
+    storeRow(key, null, row, tombstone);
+  }
+
+  private @Nullable MergedRow applyChange(
+      int partIndex,
+      int partRow,
+      PrimaryKey key,
+      @Nullable MergedRow row,
+      TombstoneSlot tombstone,
+      @Nullable BitSet knownDifferences) {
+    return switch (parts.get(partIndex)) {
+      case OverlayPart.MemtablePart part -> part.memtable().applyChanges(key, row, tombstone);
+      case OverlayPart.PatchPart part -> {
+        if (row != null) {
+          part.patch().applyEntry(row, part.segment(), partRow);
+        }
+        yield row;
+      }
+      case OverlayPart.LoadPart part -> {
+        var loaded = new LoadedRow(part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
+        MergedRow result = loaded.applyTo(row, tombstone, knownDifferences, changeWriter);
+        yield row == null && result != null ? MergedRow.forMerge(loaded.location()) : result;
+      }
+    };
+  }
+
+  /** {@code location} is the segment's row to which {@code key} belongs, if any. */
+  private void storeRow(
+      PrimaryKey key, @Nullable RowLocation location, @Nullable MergedRow row, TombstoneSlot slot) {
+    Tombstone tombstone = slot.findReplacement();
+    if (tombstone != null) {
+      merger.addTombstone(key, tombstone);
+    }
+    RowLocation source = row == null ? null : row.getSource();
+    if (row != null
+        && location != null
+        && source != null
+        && source.segment().base().equals(location.segment().base())) {
+      if (row.hasOwnHistory()) {
+        merger.updateRow(row, source);
+      }
+      return;
+    }
+    if (location != null) {
+      merger.deleteRow(location);
+    }
+    if (row != null) {
+      merger.copyRow(row);
+    }
+  }
+}

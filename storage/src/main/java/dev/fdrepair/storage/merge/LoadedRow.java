@@ -1,0 +1,148 @@
+package dev.fdrepair.storage.merge;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.storage.base.RowActions;
+import dev.fdrepair.storage.base.RowLocation;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One row of a committed load, and what it does to the table's row with the same {@code key}. */
+record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions actions) {
+  /**
+   * See {@link Overlay#applyChanges}.
+   *
+   * @param differingColumns if not null, the row's other cells equal those of the load's columns
+   * @param changes if not null, it receives the change
+   */
+  @Nullable MergedRow applyTo(
+      @Nullable MergedRow row,
+      TombstoneSlot tombstone,
+      @Nullable BitSet differingColumns,
+      @Nullable ChangeWriter changes) {
+    if (actions.getDeletingRows().get(location.row())) {
+      return deleteRow(row, tombstone, changes);
+    }
+    if (row == null) {
+      if (load.isUpdateOnly() || !isNewerThanTombstone(tombstone)) {
+        return null;
+      }
+      recordRow(StoredRowChange.Type.INSERT, changes);
+      return MergedRow.forRead(location);
+    }
+    boolean hasEqualSequence =
+        differingColumns != null
+            && load.condition().isPresent()
+            && !differingColumns.get(load.condition().get().column());
+    if (!hasEqualSequence && supersedes(/* isDeleting= */ false, row)) {
+      updateRow(row, differingColumns, changes);
+    }
+    return row;
+  }
+
+  private void updateRow(
+      MergedRow row, @Nullable BitSet differingColumns, @Nullable ChangeWriter changes) {
+    BitSet writtenColumns = load.getWrittenColumns(actions, location);
+    BitSet columns =
+        differingColumns == null || actions.isReplacing(location.row())
+            ? writtenColumns
+            : differingColumns;
+    WriteStamp stamp = load.stamp();
+    row.setFormatVersion(load.formatVersion());
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      if (!writtenColumns.get(column)) {
+        continue;
+      }
+      Value value = location.getValue(column);
+      if (changes == null) {
+        row.writeCell(new Cell(column, value), CellOrigin.LOAD, stamp);
+        continue;
+      }
+      Value oldValue = row.getValue(column);
+      if (!Objects.equals(oldValue, value)) {
+        row.applyChange(
+            column,
+            oldValue,
+            new CellChange(CellOrigin.LOAD, stamp.time(), oldValue, value),
+            stamp.position());
+        changes.addCell(
+            column, oldValue, value, actions.getFile(location.row(), column), actions.getFile(location.row()));
+      }
+    }
+    row.updateHistory(history -> history.recordWrite(writtenColumns, stamp.position()));
+    recordRow(StoredRowChange.Type.UPDATE, changes);
+  }
+
+  private @Nullable MergedRow deleteRow(
+      @Nullable MergedRow row, TombstoneSlot tombstone, @Nullable ChangeWriter changes) {
+    if (row == null) {
+      // The insert that this deletion follows can arrive in a later load.
+      if (load.condition().isPresent() && isNewerThanTombstone(tombstone)) {
+        tombstone.setTombstone(() -> createTombstone(MergedRow.forRead(location)));
+      }
+      return null;
+    }
+    if (!supersedes(/* isDeleting= */ true, row)) {
+      return row;
+    }
+    tombstone.setTombstone(() -> createTombstone(row));
+    if (changes != null) {
+      List<@Nullable Value> values = row.getAllValues();
+      int file = actions.getFile(location.row());
+      for (int column = 0; column < values.size(); column++) {
+        if (values.get(column) != null) {
+          changes.addCell(column, values.get(column), null, file, file);
+        }
+      }
+    }
+    recordRow(StoredRowChange.Type.DELETE, changes);
+    return null;
+  }
+
+  private void recordRow(StoredRowChange.Type type, @Nullable ChangeWriter changes) {
+    if (changes != null) {
+      changes.addRow(load.stamp().position(), key, type, actions.getFile(location.row()));
+    }
+  }
+
+  /** Whether this row, whose key the table lacks, may take effect. */
+  private boolean isNewerThanTombstone(TombstoneSlot slot) {
+    if (load.condition().isEmpty()) {
+      return true;
+    }
+    IfNewerCondition condition = load.condition().get();
+    Tombstone tombstone = slot.findTombstone();
+    return tombstone == null
+        || !tombstone.isInForce(load.stamp().time())
+        || condition.isNewer(
+            location.getValue(condition.column()), tombstone.getValue(condition.column()));
+  }
+
+  /** Returns the tombstone of {@code row}, with the if-newer cell of this deletion. */
+  private Tombstone createTombstone(MergedRow row) {
+    List<@Nullable Value> values = row.getAllValues();
+    load.condition()
+        .ifPresent(ifNewer -> values.set(ifNewer.column(), location.getValue(ifNewer.column())));
+    return Tombstone.create(values, load.stamp().time());
+  }
+
+  private boolean supersedes(boolean isDeleting, MergedRow row) {
+    if (load.condition().isEmpty()) {
+      return true;
+    }
+    int column = load.condition().get().column();
+    return load.condition()
+        .get()
+        .supersedes(location.getValue(column), isDeleting, row.getValue(column));
+  }
+}
