@@ -79,10 +79,10 @@ final class NearDuplicateCheck {
     }
     NearDuplicateRequest.Builder request = createRequest();
     int maxStride = Math.max(1, sample.size() / EXPECTED_MATCH_COUNT);
-    List<Match> matches = findMatches(request.setMaxStride(maxStride));
-    if (maxStride > 1 && matches.stream().anyMatch(match -> match.getStoredKeyCount() > 0)) {
-      matches = findMatches(request.setMaxStride(1));
+    if (findMatches(request.setMaxStride(maxStride)).isEmpty()) {
+      return List.of();
     }
+    List<Match> matches = findMatches(request.clearMaxStride());
     List<Match> nearDuplicates = selectNearDuplicates(matches);
     if (nearDuplicates.isEmpty()) {
       return List.of();

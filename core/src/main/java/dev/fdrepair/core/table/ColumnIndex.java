@@ -10,7 +10,12 @@ import dev.fdrepair.core.Value;
 public interface ColumnIndex {
   /** Returns the hash by which every index finds a value. Stored indexes depend on it. */
   static int hashValue(byte[] bytes, int offset, int length) {
-    return (int) (Hashes.hashStable(bytes, offset, length) >>> Integer.SIZE);
+    return shortenHash(Hashes.hashStable(bytes, offset, length));
+  }
+
+  /** Returns the {@link #hashValue} of a value with this {@link Hashes#hashStable}. */
+  static int shortenHash(long stableHash) {
+    return (int) (stableHash >>> Integer.SIZE);
   }
 
   static int hashValue(Value value) {

@@ -103,8 +103,11 @@ final class LoadMessages {
                 request.getKeyCellsList(), store.getFiles().getSchema().keyColumns().size()),
             hashesByColumn);
     NearDuplicateResponse.Builder response = NearDuplicateResponse.newBuilder().setDone(true);
+    long operationId = request.getId().getOperationId();
     for (NearDuplicateScan.Match match :
-        scan.findMatches(store, request.getId().getOperationId(), request.getMaxStride())) {
+        request.getMaxStride() == 0
+            ? scan.findMatches(store, operationId)
+            : scan.screenRows(store, operationId, request.getMaxStride())) {
       NearDuplicateResponse.Match.Builder message =
           response
               .addMatchesBuilder()

@@ -1,18 +1,18 @@
 package dev.fdrepair.storage.load;
 
-import com.google.common.collect.HashBasedTable;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.TableStore;
-import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.segment.PrimaryKey;
-import dev.fdrepair.storage.snapshot.TableSnapshot;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -20,11 +20,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Searches one shard for the stored rows that a sample of a load's inserted rows may repeat under
@@ -43,16 +42,18 @@ public final class NearDuplicateScan {
   private static final int CHUNK_ROW_COUNT = 4096;
   private static final int MAX_KEY_BYTES = 4096;
 
+  /** A value with more candidates identifies no row, even if some are outdated copies. */
+  private static final int MAX_SCREENED_CANDIDATE_COUNT = 8;
+
   private final List<SampledKeyColumn> keyColumns;
   private final Map<Integer, Long2IntMap> samplesByHashByColumn = new TreeMap<>();
   private final Table<Integer, Integer, Match> matchesBySampleAndColumn = TreeBasedTable.create();
-  private final Table<Integer, Integer, Long> keyHashesBySampleAndColumn = HashBasedTable.create();
   private final BitSet samplesWithKeyMatch = new BitSet();
+  private boolean isScreening;
 
   /**
    * The stored rows that have a sampled row's folded key, or its value in {@code column}.
    *
-   * @param storedRowCount 2 stands for any greater number too
    * @param storedKey the key of the first of them if that row is a near duplicate, or else empty
    * @param isPadding whether the keys differ only in surrounding spaces and leading zeros
    */
@@ -85,34 +86,78 @@ public final class NearDuplicateScan {
   }
 
   /**
-   * Scans at least one of every {@code maxStride} live rows of {@code store}. A row whose key the
-   * staged load of {@code operationId} has is no near duplicate.
+   * Scans the live rows of {@code store}. A row whose key the staged load of {@code operationId} has
+   * is no near duplicate.
    */
-  public List<Match> findMatches(TableStore store, long operationId, int maxStride) {
+  public List<Match> findMatches(TableStore store, long operationId) {
+    return store.readRows(() ->
+        scanSegments(store.openLive().getSegments(), store.getStagedLoad(operationId).rows(), 1));
+  }
+
+  /**
+   * Like {@link #findMatches}, for at least one of every {@code maxStride} rows. It merges no
+   * earlier load, so its matches only tell whether there may be a near duplicate.
+   */
+  public List<Match> screenRows(TableStore store, long operationId, int maxStride) {
+    isScreening = true;
     return store.readRows(() -> {
-      SegmentList loadedRows = store.getStagedLoad(operationId).rows();
-      TableSnapshot snapshot = store.openLive();
-      List<TableSegment> segments = snapshot.listCandidateSegments();
+      List<TableSegment> segments = store.openLive().listCandidateSegments();
       long rowCount = segments.stream().mapToLong(TableSegment::getLiveRowCount).sum();
       int stride = Math.clamp(rowCount / MIN_SCANNED_ROW_COUNT, 1, maxStride);
-      for (TableSegment segment : segments) {
-        var rows = new IntArrayList();
-        for (int row = 0; row < segment.getRowCount(); row += stride) {
-          if (!segment.deletedRows().get(row)) {
-            rows.add(row);
-          }
-          if (rows.size() == CHUNK_ROW_COUNT || row + stride >= segment.getRowCount()) {
-            compareKeys(snapshot, segment, rows.toIntArray(), loadedRows);
-            compareCells(snapshot, segment, rows.toIntArray(), loadedRows);
-            rows.clear();
-          }
-        }
-      }
-      return List.copyOf(matchesBySampleAndColumn.values());
+      return scanSegments(segments, store.getStagedLoad(operationId).rows(), stride).stream()
+          .filter(match -> !match.storedKey().isEmpty())
+          .toList();
     });
   }
 
-  private void compareKeys(TableSnapshot snapshot, TableSegment segment, int[] rows, SegmentList loadedRows) {
+  private List<Match> scanSegments(List<TableSegment> segments, SegmentList loadedRows, int stride) {
+    for (TableSegment segment : segments) {
+      var scannedRows = new BitSet(segment.getRowCount());
+      for (int row = 0; row < segment.getRowCount(); row += stride) {
+        scannedRows.set(row);
+      }
+      scannedRows.andNot(segment.deletedRows());
+      forEachChunk(scannedRows, rows -> compareKeys(segment, rows, loadedRows));
+      for (int column : samplesByHashByColumn.keySet()) {
+        forEachChunk(
+            findCandidateRows(segment, column, scannedRows),
+            rows -> compareCells(segment, column, rows, loadedRows));
+      }
+    }
+    return List.copyOf(matchesBySampleAndColumn.values());
+  }
+
+  private static void forEachChunk(BitSet rows, Consumer<int[]> action) {
+    var chunk = new IntArrayList();
+    for (int row = rows.nextSetBit(0); row >= 0; ) {
+      chunk.add(row);
+      row = rows.nextSetBit(row + 1);
+      if (row < 0 || chunk.size() == CHUNK_ROW_COUNT) {
+        action.accept(chunk.toIntArray());
+        chunk.clear();
+      }
+    }
+  }
+
+  /** Returns those of {@code rows} that the column's index, if it has one, does not exclude. */
+  private BitSet findCandidateRows(TableSegment segment, int column, BitSet rows) {
+    ColumnIndex index = segment.findIndex(column);
+    if (index == null) {
+      return rows;
+    }
+    int[] valueHashes =
+        requireNonNull(samplesByHashByColumn.get(column))
+            .keySet()
+            .longStream()
+            .mapToInt(ColumnIndex::shortenHash)
+            .toArray();
+    var candidates = new BitSet();
+    index.visitCandidateRows(valueHashes, valueHashes.length, (_, row) -> candidates.set(row));
+    candidates.and(rows);
+    return candidates;
+  }
+
+  private void compareKeys(TableSegment segment, int[] rows, SegmentList loadedRows) {
     int[] remainingRows = rows;
     for (int index = 0; index < keyColumns.size(); index++) {
       SampledKeyColumn keyColumn = keyColumns.get(index);
@@ -128,11 +173,11 @@ public final class NearDuplicateScan {
       remainingRows = candidateRows.toIntArray();
     }
     for (int row : remainingRows) {
-      compareKey(snapshot, segment.segment().getKey(row), loadedRows);
+      compareKey(segment.segment().getKey(row), loadedRows);
     }
   }
 
-  private void compareKey(TableSnapshot snapshot, PrimaryKey key, SegmentList loadedRows) {
+  private void compareKey(PrimaryKey key, SegmentList loadedRows) {
     List<FoldedCell> cells = foldKey(key);
     BitSet samples = keyColumns.getFirst().findCandidates(cells.getFirst());
     for (int index = 1; index < cells.size(); index++) {
@@ -140,7 +185,7 @@ public final class NearDuplicateScan {
     }
     samples.andNot(samplesWithKeyMatch);
     for (int sample = samples.nextSetBit(0); sample >= 0; sample = samples.nextSetBit(sample + 1)) {
-      if (canEqual(sample, cells) && loadedRows.findRow(key) == null && snapshot.getRow(key.values(), List.of()) != null) {
+      if (canEqual(sample, cells) && loadedRows.findRow(key) == null) {
         boolean isPadding = allCellsMatch(sample, cells, FoldedCell::differsOnlyInPadding);
         samplesWithKeyMatch.set(sample);
         matchesBySampleAndColumn.put(
@@ -149,40 +194,31 @@ public final class NearDuplicateScan {
     }
   }
 
-  private void compareCells(TableSnapshot snapshot, TableSegment segment, int[] rows, SegmentList loadedRows) {
-    samplesByHashByColumn.forEach((column, samplesByHash) ->
-        visitCells(
-            segment.getColumn(column),
-            rows,
-            (row, bytes, offset, length) -> {
-              int sample = samplesByHash.get(hashCell(bytes, offset, length));
-              if (sample >= 0) {
-                addCellMatch(snapshot, new RowLocation(segment, row), sample, column, loadedRows);
-              }
-            }));
+  private void compareCells(TableSegment segment, int column, int[] rows, SegmentList loadedRows) {
+    Long2IntMap samplesByHash = requireNonNull(samplesByHashByColumn.get(column));
+    visitCells(
+        segment.getColumn(column),
+        rows,
+        (row, bytes, offset, length) -> {
+          int sample = samplesByHash.get(hashCell(bytes, offset, length));
+          if (sample < 0) {
+            return;
+          }
+          Match earlier = matchesBySampleAndColumn.get(sample, column);
+          if (isScreening && earlier != null && !earlier.storedKey().isEmpty()) {
+            return;
+          }
+          long rowCount = earlier == null ? 1 : earlier.storedRowCount() + 1;
+          matchesBySampleAndColumn.put(
+              sample,
+              column,
+              rowCount <= (isScreening ? MAX_SCREENED_CANDIDATE_COUNT : 1)
+                  ? createCellMatch(sample, column, rowCount, segment.segment().getKey(row), loadedRows)
+                  : new Match(sample, column, rowCount, List.of(), false));
+        });
   }
 
-  /** Counts up to two rows. A candidate can be outdated, or repeat another segment's. */
-  private void addCellMatch(
-      TableSnapshot snapshot, RowLocation candidate, int sample, int column, SegmentList loadedRows) {
-    Match earlier = matchesBySampleAndColumn.get(sample, column);
-    if (earlier != null && earlier.storedRowCount() > 1) {
-      return;
-    }
-    PrimaryKey key = candidate.segment().segment().getKey(candidate.row());
-    List<@Nullable Value> cells = snapshot.getRow(key.values(), List.of(column));
-    if (cells == null || !Objects.equals(cells.getFirst(), candidate.getValue(column))) {
-      return;
-    }
-    if (earlier == null) {
-      matchesBySampleAndColumn.put(sample, column, createCellMatch(sample, column, key, loadedRows));
-      keyHashesBySampleAndColumn.put(sample, column, key.hash());
-    } else if (!Objects.equals(keyHashesBySampleAndColumn.get(sample, column), key.hash())) {
-      matchesBySampleAndColumn.put(sample, column, new Match(sample, column, 2, List.of(), false));
-    }
-  }
-
-  private Match createCellMatch(int sample, int column, PrimaryKey key, SegmentList loadedRows) {
+  private Match createCellMatch(int sample, int column, long rowCount, PrimaryKey key, SegmentList loadedRows) {
     boolean isNearDuplicate =
         key.values().stream().allMatch(cell -> cell.getLength() <= MAX_KEY_BYTES)
             && allCellsMatch(
@@ -191,7 +227,7 @@ public final class NearDuplicateScan {
                 (inserted, stored) ->
                     inserted.canEqual(stored) || inserted.canBeOtherNotation(stored))
             && loadedRows.findRow(key) == null;
-    return new Match(sample, column, 1, isNearDuplicate ? key.values() : List.of(), false);
+    return new Match(sample, column, rowCount, isNearDuplicate ? key.values() : List.of(), false);
   }
 
   private boolean canEqual(int sample, List<FoldedCell> storedCells) {

@@ -74,6 +74,11 @@ sealed interface OverlayPart {
                 .segment()
                 .visitCandidateRows(keyHashes, keyHashes.length, (_, row) -> candidates.set(row));
             rows.and(candidates);
+            int[] candidateRows = rows.stream().toArray();
+            long[] candidateHashes = loaded.segment().hashKeys(candidateRows);
+            for (int i = 0; i < candidateRows.length; i++) {
+              rows.set(candidateRows[i], Arrays.binarySearch(keyHashes, candidateHashes[i]) >= 0);
+            }
           }
           parts.add(new LoadPart(load, loaded, load.getActions(loaded), rows));
         }
