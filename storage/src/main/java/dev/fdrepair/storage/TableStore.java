@@ -237,7 +237,8 @@ public final class TableStore implements AutoCloseable {
 
   /**
    * Defers the compaction of committed loads until the result is run, so that one sweep merges them
-   * with a load that is on its way. It affects only this replica, and running it again does nothing.
+   * with a load that is on its way. It affects only this replica, and running it again does
+   * nothing.
    */
   public Runnable expectLoad() {
     synchronized (state) {

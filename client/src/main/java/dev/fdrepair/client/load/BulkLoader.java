@@ -256,8 +256,8 @@ public final class BulkLoader {
   }
 
   /**
-   * Spares the caller's next pass or scan the merge of the load, unless other loads follow. The load has committed, so a shard
-   * that fails or needs longer is ignored.
+   * Spares the caller's next pass or scan the merge of the load, unless other loads follow. The
+   * load has committed, so a shard that fails or needs longer is ignored.
    */
   private void awaitCompaction(TableDescriptor table, UploadLease lease) {
     var request =

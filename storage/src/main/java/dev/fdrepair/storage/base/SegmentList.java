@@ -47,7 +47,8 @@ public record SegmentList(
 
   /** Returns a list without a file, of {@code newSegments} that derive from this list's. */
   public SegmentList withSegments(List<TableSegment> newSegments) {
-    return new SegmentList("", WriteStamp.NONE, newSegments, tombstones, loadChanges, temporaryFileNames);
+    return new SegmentList(
+        "", WriteStamp.NONE, newSegments, tombstones, loadChanges, temporaryFileNames);
   }
 
   /** Writes and fsyncs the list of a base whose files are durable. */

@@ -72,7 +72,8 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
           if (chunk.position() == load.stamp().position()) {
             // Concatenated messages parse as one.
             ByteString content = header.toByteString().concat(chunk.readBytes());
-            action.accept(ChangeCodec.decodeBlock(ArchiveRecord.newBuilder().setContent(content).build()));
+            action.accept(
+                ChangeCodec.decodeBlock(ArchiveRecord.newBuilder().setContent(content).build()));
           }
         }
       }

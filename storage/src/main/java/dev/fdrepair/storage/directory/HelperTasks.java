@@ -24,8 +24,8 @@ public final class HelperTasks {
 
   /**
    * Runs {@code ownLoop}, and meanwhile {@code helperLoop} on up to {@code maxHelperCount} tasks,
-   * each in a {@link ReadScope}. The loops take their work from a shared counter. Returns, or throws
-   * one of the failures, once all that have started have ended.
+   * each in a {@link ReadScope}. The loops take their work from a shared counter. Returns, or
+   * throws one of the failures, once all that have started have ended.
    */
   public static void runLoops(
       Scheduler scheduler, int maxHelperCount, Runnable ownLoop, Runnable helperLoop) {

@@ -31,7 +31,10 @@ public final class LoadRecounter implements AutoCloseable {
   public LoadEffect countAtCommit(long version) {
     return store.readRows(() ->
         new EffectCounter(load, /* checksOrder= */ false, /* comparesCells= */ false)
-            .countEffect(store.openVersion(version).selectKeys(load), store.getEndTime(version), (_, _) -> {}));
+            .countEffect(
+                store.openVersion(version).selectKeys(load),
+                store.getEndTime(version),
+                (_, _) -> {}));
   }
 
   /** Lets the files be unmapped. */

@@ -86,8 +86,8 @@ public final class NearDuplicateScan {
   }
 
   /**
-   * Scans the live rows of {@code store}. A row whose key the staged load of {@code operationId} has
-   * is no near duplicate.
+   * Scans the live rows of {@code store}. A row whose key the staged load of {@code operationId}
+   * has is no near duplicate.
    */
   public List<Match> findMatches(TableStore store, long operationId) {
     return store.readRows(() ->
@@ -110,7 +110,8 @@ public final class NearDuplicateScan {
     });
   }
 
-  private List<Match> scanSegments(List<TableSegment> segments, SegmentList loadedRows, int stride) {
+  private List<Match> scanSegments(
+      List<TableSegment> segments, SegmentList loadedRows, int stride) {
     for (TableSegment segment : segments) {
       var scannedRows = new BitSet(segment.getRowCount());
       for (int row = 0; row < segment.getRowCount(); row += stride) {
@@ -213,12 +214,14 @@ public final class NearDuplicateScan {
               sample,
               column,
               rowCount <= (isScreening ? MAX_SCREENED_CANDIDATE_COUNT : 1)
-                  ? createCellMatch(sample, column, rowCount, segment.segment().getKey(row), loadedRows)
+                  ? createCellMatch(
+                      sample, column, rowCount, segment.segment().getKey(row), loadedRows)
                   : new Match(sample, column, rowCount, List.of(), false));
         });
   }
 
-  private Match createCellMatch(int sample, int column, long rowCount, PrimaryKey key, SegmentList loadedRows) {
+  private Match createCellMatch(
+      int sample, int column, long rowCount, PrimaryKey key, SegmentList loadedRows) {
     boolean isNearDuplicate =
         key.values().stream().allMatch(cell -> cell.getLength() <= MAX_KEY_BYTES)
             && allCellsMatch(

@@ -13,8 +13,8 @@ import java.util.List;
 
 /**
  * The columns in which loaded rows differ from their stored rows, for a range of one segment's
- * changes. It compares one column of all loads after another, so the stored column is read once, and
- * stays in the cache meanwhile. Only the first change of a row is compared.
+ * changes. It compares one column of all loads after another, so the stored column is read once,
+ * and stays in the cache meanwhile. Only the first change of a row is compared.
  */
 final class CellDifferences {
   private static final int MAX_WORD_COUNT = 1 << 18;
@@ -49,7 +49,9 @@ final class CellDifferences {
   void readColumns(int index, BitSet columns) {
     columns.clear();
     for (int word = 0; word < wordsPerChange; word++) {
-      for (long bits = words[(index - start) * wordsPerChange + word]; bits != 0; bits &= bits - 1) {
+      for (long bits = words[(index - start) * wordsPerChange + word];
+          bits != 0;
+          bits &= bits - 1) {
         columns.set(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
     }

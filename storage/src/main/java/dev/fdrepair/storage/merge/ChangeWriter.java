@@ -42,7 +42,12 @@ final class ChangeWriter {
   }
 
   /** Adds a cell to the next row. {@code fileNumber} is that of the new value. */
-  void addCell(int column, @Nullable Value oldValue, @Nullable Value newValue, int fileNumber, int rowFileNumber) {
+  void addCell(
+      int column,
+      @Nullable Value oldValue,
+      @Nullable Value newValue,
+      int fileNumber,
+      int rowFileNumber) {
     StoredChangedCell.Builder cell = StoredChangedCell.newBuilder().setColumn(column);
     if (oldValue != null) {
       cell.setOldValue(UnsafeByteOperations.unsafeWrap(oldValue.getBytes()));

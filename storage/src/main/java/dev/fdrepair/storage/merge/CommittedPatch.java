@@ -64,7 +64,7 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   public @Nullable MergedRow applyChanges(
       PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
     if (row != null) {
-      
+
       for (Patch.Entry entry : patch.findEntries(key)) {
         applyEntry(row, entry.segment(), entry.row());
       }

@@ -42,9 +42,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the rows that one thread of a {@link LayerSweep} has changed. Changed cells go into
- * deltas and inserted rows into new segments. Neither is durable: they last as long as they are in
- * use, until a {@link Compactor} writes them out.
+ * Stores the rows that one thread of a {@link LayerSweep} has changed. Changed cells go into deltas
+ * and inserted rows into new segments. Neither is durable: they last as long as they are in use,
+ * until a {@link Compactor} writes them out.
  *
  * <p>The heap holds one delta and one segment builder. Once a segment's deltas reach the size of a
  * builder, its further changed rows move to a new segment. An instance performs one merge, on one
@@ -74,7 +74,11 @@ final class LayerMerger {
   private final List<ChangeChunk> loadChanges;
 
   LayerMerger(TableFiles files, SegmentList input, BuilderPermit permit, boolean staysInMemory) {
-    this(files, input, permit, new AtomicLong(staysInMemory ? Long.MAX_VALUE : computeCapacity(files, input)));
+    this(
+        files,
+        input,
+        permit,
+        new AtomicLong(staysInMemory ? Long.MAX_VALUE : computeCapacity(files, input)));
   }
 
   private LayerMerger(
@@ -104,8 +108,12 @@ final class LayerMerger {
 
   /** Adds the {@code result} of a fork that was given {@code replaced}. */
   void replaceSegments(List<TableSegment> replaced, SegmentList result) {
-    Set<BaseSegment> kept = result.segments().stream().map(TableSegment::base).collect(Collectors.toSet());
-    replaced.stream().map(TableSegment::base).filter(base -> !kept.contains(base)).forEach(segments::remove);
+    Set<BaseSegment> kept =
+        result.segments().stream().map(TableSegment::base).collect(Collectors.toSet());
+    replaced.stream()
+        .map(TableSegment::base)
+        .filter(base -> !kept.contains(base))
+        .forEach(segments::remove);
     result.segments().forEach(this::addSegment);
     forkTombstones.addAll(result.tombstones().segments());
     loadChanges.addAll(result.loadChanges());
@@ -143,13 +151,15 @@ final class LayerMerger {
     Supplier<List<Supplier<SectionReader>>> inMemory =
         () ->
             sections.stream()
-                .<Supplier<SectionReader>>map(section -> InMemorySection.copyOf(section)::openReader)
+                .<Supplier<SectionReader>>map(
+                    section -> InMemorySection.copyOf(section)::openReader)
                 .toList();
     if (inMemoryCapacity.addAndGet(-byteCount) >= 0) {
       return inMemory.get();
     }
     List<Supplier<SectionReader>> stored =
-        files.storeTemporarily(byteCount, inMemory, () -> byteCount, () -> writeSections(kind, sections));
+        files.storeTemporarily(
+            byteCount, inMemory, () -> byteCount, () -> writeSections(kind, sections));
     // Overflow memory counts for as long as this list is reachable.
     return IntStream.range(0, stored.size())
         .<Supplier<SectionReader>>mapToObj(index -> () -> stored.get(index).get())

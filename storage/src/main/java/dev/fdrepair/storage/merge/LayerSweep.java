@@ -40,14 +40,20 @@ public final class LayerSweep {
   private final BitSet differingColumns = new BitSet();
 
   private LayerSweep(
-      TableFiles files, SweepPlan plan, SegmentList input, LayerMerger merger, boolean recordsChanges) {
+      TableFiles files,
+      SweepPlan plan,
+      SegmentList input,
+      LayerMerger merger,
+      boolean recordsChanges) {
     this.parts = plan.parts;
     this.storedTombstones = input.tombstones();
     this.merger = merger;
     this.changeWriter = recordsChanges ? new ChangeWriter(files, merger) : null;
   }
 
-  /** Returns {@code input} with the changes of {@code overlays}, and with the record of the loads'. */
+  /**
+   * Returns {@code input} with the changes of {@code overlays}, and with the record of the loads'.
+   */
   static SegmentList mergeOverlays(TableFiles files, SegmentList input, List<Overlay> overlays) {
     return mergeParts(files, input, listParts(overlays, null), /* recordsChanges= */ true);
   }
@@ -172,7 +178,12 @@ public final class LayerSweep {
       do {
         row =
             applyChange(
-                changes.getPart(index), changes.getPartRow(index), key, row, tombstone, knownDifferences);
+                changes.getPart(index),
+                changes.getPartRow(index),
+                key,
+                row,
+                tombstone,
+                knownDifferences);
         knownDifferences = null;
       } while (++index < changes.getCount() && !changes.isFirstOfRow(index));
       storeRow(key, location, row, tombstone);
@@ -204,7 +215,9 @@ public final class LayerSweep {
         yield row;
       }
       case OverlayPart.LoadPart part -> {
-        var loaded = new LoadedRow(part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
+        var loaded =
+            new LoadedRow(
+                part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
         MergedRow result = loaded.applyTo(row, tombstone, knownDifferences, changeWriter);
         yield row == null && result != null ? MergedRow.forMerge(loaded.location()) : result;
       }

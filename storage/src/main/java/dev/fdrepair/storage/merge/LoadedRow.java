@@ -76,7 +76,11 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
             new CellChange(CellOrigin.LOAD, stamp.time(), oldValue, value),
             stamp.position());
         changes.addCell(
-            column, oldValue, value, actions.getFile(location.row(), column), actions.getFile(location.row()));
+            column,
+            oldValue,
+            value,
+            actions.getFile(location.row(), column),
+            actions.getFile(location.row()));
       }
     }
     row.updateHistory(history -> history.recordWrite(writtenColumns, stamp.position()));

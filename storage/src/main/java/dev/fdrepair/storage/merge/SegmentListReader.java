@@ -65,8 +65,7 @@ public final class SegmentListReader {
             : Optional.empty();
     var load =
         new Load(
-            new SegmentList(
-                fileName, segments, readTombstones(metadata)),
+            new SegmentList(fileName, segments, readTombstones(metadata)),
             metadata.getSegmentsList().stream()
                 .map(entry -> new RowActions(entry.getActions()))
                 .toList(),

@@ -18,8 +18,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Groups the changes of consecutive overlays by key, without applying any. A key belongs to the
- * first segment that has it, which is a stored one or that of a load. If a memtable has it first, it
- * belongs to no segment.
+ * first segment that has it, which is a stored one or that of a load. If a memtable has it first,
+ * it belongs to no segment.
  */
 final class SweepPlan {
   /** One change of a key that belongs to no segment. */
@@ -98,7 +98,9 @@ final class SweepPlan {
       PrimaryKey key = keys.get(row);
       if (!tryAddChange(storedSegments, key, partIndex, row)
           && !tryAddChange(loadedSegments, key, partIndex, row)) {
-        changesByNewKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new PartRow(partIndex, row));
+        changesByNewKey
+            .computeIfAbsent(key, _ -> new ArrayList<>(1))
+            .add(new PartRow(partIndex, row));
         newKeyHashes.add(key.hash());
       }
     }

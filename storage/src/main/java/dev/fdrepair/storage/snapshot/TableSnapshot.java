@@ -203,7 +203,8 @@ public final class TableSnapshot {
       }
       pendingKeyCount += overlay instanceof Load ? overlay.estimateKeyCount() : 0;
     }
-    if (pendingKeyCount == 0 || load.estimateKeyCount() > Math.min(4 * pendingKeyCount, Segment.MAX_ROW_COUNT)) {
+    if (pendingKeyCount == 0
+        || load.estimateKeyCount() > Math.min(4 * pendingKeyCount, Segment.MAX_ROW_COUNT)) {
       return this;
     }
     long[] keyHashes =
@@ -212,7 +213,8 @@ public final class TableSnapshot {
                 LongStream.of(loaded.segment().hashKeys(loaded.getLiveRows().stream().toArray())))
             .sorted()
             .toArray();
-    SegmentList merged = LayerSweep.mergeRows(files, remainder.base(), remainder.overlays(), keyHashes);
+    SegmentList merged =
+        LayerSweep.mergeRows(files, remainder.base(), remainder.overlays(), keyHashes);
     return new TableSnapshot(files, layers, () -> merged);
   }
 
@@ -230,7 +232,8 @@ public final class TableSnapshot {
     List<Overlay> memtables = overlays.stream().filter(Memtable.class::isInstance).toList();
     List<TableSegment> segments =
         new ArrayList<>(
-            LayerSweep.mergeRows(files, remainder.base(), memtables, /* keyHashes= */ null).segments());
+            LayerSweep.mergeRows(files, remainder.base(), memtables, /* keyHashes= */ null)
+                .segments());
     Iterables.filter(overlays, Load.class).forEach(load -> segments.addAll(load.rows().segments()));
     return segments;
   }

@@ -6,6 +6,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.change.RowChange;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.load.LoadEffect;
@@ -74,7 +75,8 @@ class LayerSweepTest {
           loadIds.add(fixture.position - 1);
         }
         case 1 ->
-            fixture.store.deleteRow(StoreFixture.createKey(key), ++fixture.position, fixture.position);
+            fixture.store.deleteRow(
+                StoreFixture.createKey(key), ++fixture.position, fixture.position);
         default -> fixture.putCell(key, 1 + random.nextInt(2), Integer.toString(random.nextInt(9)));
       }
       if (mergesEachStep) {
@@ -86,7 +88,8 @@ class LayerSweepTest {
       fixture.store.openChangeLog().forEachLoadChange(loadId, changes::add);
       results.add(changes);
     }
-    TableSnapshot merged = fixture.store.openLive().withoutOverlays();
+    SegmentList rows = fixture.store.copyLiveLayers().mergeLayers(fixture.files);
+    var merged = new TableSnapshot(fixture.files, LayerStack.of(rows, List.of(), List.of()));
     for (int id = 0; id < KEY_COUNT; id++) {
       List<Value> key = StoreFixture.createKey(Integer.toString(id));
       MergedRow row = merged.findRowWithHistory(key);
