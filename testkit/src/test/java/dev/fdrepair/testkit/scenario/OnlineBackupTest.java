@@ -1,5 +1,10 @@
 package dev.fdrepair.testkit.scenario;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.Random;
+import dev.fdrepair.testkit.sim.SimulatedNetwork;
+
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,6 +100,13 @@ class OnlineBackupTest {
       var _ = original.passes.startRepair(TABLE, REPAIR);
       int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() : 4;
       original.runOnNextRequest(faultMethod, () -> original.cluster.getProcess(victim).losePower());
+      // The shards take each step at different times.
+      var random = new Random(seed);
+      original
+          .simulation
+          .getNetwork()
+          .setRequestDelays(method ->
+              Duration.ofMillis(method.equals("shard.appendCommand") ? random.nextInt(200) : 0));
       countsAtStart = acknowledgedCounts.clone();
 
       createBackup(original);
@@ -113,6 +125,46 @@ class OnlineBackupTest {
         assertThat(keys)
             .containsAll(IntStream.range(0, rowCount).mapToObj(index -> prefix + index).toList());
       }
+    }
+  }
+
+  @Test
+  void slowUploadKeepsTheFilesOfItsCutAndNoLock() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      Map<String, String> expectedRows = readRows(fixture, TABLE);
+      SimulatedNetwork network = fixture.simulation.getNetwork();
+      var isUploading = new AtomicBoolean();
+      network.setRequestDelays(method -> {
+        boolean isTransfer = method.equals("backup.transferShard");
+        isUploading.compareAndSet(false, isTransfer);
+        return Duration.ofSeconds(isTransfer ? 600 : 0);
+      });
+      SimulatedProcess process = fixture.cluster.startClientProcess();
+      BackupClient operator = fixture.cluster.connectClient(process).getBackupClient();
+      CompletableFuture<BackupJobStatus> backup =
+          process
+              .getScheduler()
+              .startTask(
+                  "backup",
+                  () -> operator.createBackup(getLocation(), BackupOptions.getDefaultInstance(), _ -> {}));
+      while (!isUploading.get()) {
+        fixture.simulation.runFor(Duration.ofMillis(10));
+      }
+
+      // These loads make every file of the cut obsolete.
+      for (int load = 0; load < 20; load++) {
+        String city = "city of load " + load;
+        fixture.loadRows(
+            List.of("id", "city"),
+            IntStream.range(0, 5 * GROUP_COUNT).mapToObj(row -> List.of(Integer.toString(row), city)).toList());
+      }
+      fixture.simulation.runFor(Duration.ofSeconds(75));
+      network.setRequestDelays(_ -> Duration.ZERO);
+      fixture.client.getEnvironment().scheduler().await(backup);
+
+      restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("copy").build());
+      assertThat(readRows(fixture, "copy")).isEqualTo(expectedRows);
     }
   }
 
