@@ -3,6 +3,7 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.export.Exporter;
 import dev.fdrepair.cli.export.NodeExporter;
 import dev.fdrepair.cli.export.ShardedRows;
+import dev.fdrepair.cli.export.UnavailableShards;
 import dev.fdrepair.cli.export.proto.ExportShardsRequest;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
@@ -16,6 +17,7 @@ import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.FileTypes;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,6 +65,11 @@ final class ExportCommand extends TableCommand {
           "Each node writes its shards to the directory PATH on its own machine. {node} in PATH stands for the node's id.")
   boolean isOnNodes;
 
+  @Option(
+      names = "--skip-unavailable",
+      description = "Omit the rows of shards that have no leader or have lost the table's version.")
+  boolean skipsUnavailable;
+
   @Mixin CsvDialectOptions csv;
 
   @Override
@@ -71,13 +78,29 @@ final class ExportCommand extends TableCommand {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "pass only one of --before-pass and --after-pass");
     }
+    if (skipsUnavailable && isOnNodes) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "pass only one of --skip-unavailable and --on-nodes");
+    }
     long startNanos = System.nanoTime();
     Table rows = client.openTable(table);
     try (TableView view = openView(rows)) {
+      List<Integer> skippedShards =
+          skipsUnavailable
+              ? UnavailableShards.findShards(client.getEnvironment().scheduler(), rows, view)
+              : List.of();
       long rowCount =
-          isOnNodes ? exportOnNodes(client, rows, view) : exportLocally(client, rows, view);
+          isOnNodes
+              ? exportOnNodes(client, rows, view)
+              : exportLocally(client, ShardedRows.ofView(rows, view).withoutShards(skippedShards));
       var json =
-          new ExportJson(output.toString(), rowCount, (System.nanoTime() - startNanos) / 1e9);
+          new ExportJson(
+              output.toString(), rowCount, (System.nanoTime() - startNanos) / 1e9, skippedShards);
+      if (!skippedShards.isEmpty()) {
+        terminal.printNotice(
+            "the output is incomplete: it omits the unavailable shards %s of %d"
+                .formatted(skippedShards, rows.getShardCount()));
+      }
       terminal.printResult(
           json,
           "Wrote %s to %s in %s."
@@ -96,14 +119,14 @@ final class ExportCommand extends TableCommand {
     return afterPass != null ? rows.openAfterPass(afterPass) : rows.pinVersion();
   }
 
-  private long exportLocally(FdRepairClient client, Table rows, TableView view) {
+  private long exportLocally(FdRepairClient client, ShardedRows rows) {
     CsvOptions options = csv.toCsvOptions();
     FileFormat requestedFormat =
         format == Format.PARQUET ? FileFormats.PARQUET : options.getOutputFormat();
     var exporter =
         new Exporter(
             client.getEnvironment().scheduler(),
-            ShardedRows.ofView(rows, view),
+            rows,
             FileFormats.chooseFormat(output, requestedFormat, options),
             this::printProgress);
     if (FileFormats.isDirectoryOutput(output)) {
@@ -136,5 +159,5 @@ final class ExportCommand extends TableCommand {
     PARQUET
   }
 
-  record ExportJson(String output, long rows, double seconds) {}
+  record ExportJson(String output, long rows, double seconds, List<Integer> skippedShards) {}
 }

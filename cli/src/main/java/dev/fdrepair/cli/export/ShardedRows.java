@@ -11,6 +11,7 @@ import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -62,6 +63,18 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
                   }
                   consumer.accept(cells);
                 }));
+  }
+
+  /** Returns these rows without those of {@code shards}. */
+  public ShardedRows withoutShards(Collection<Integer> shards) {
+    return new ShardedRows(
+        columnNames,
+        shardCount,
+        (shard, consumer) -> {
+          if (!shards.contains(shard)) {
+            reader.readShard(shard, consumer);
+          }
+        });
   }
 
   /** Earlier releases stored any bytes, which no file could restore. */

@@ -1,10 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.Random;
-import dev.fdrepair.testkit.sim.SimulatedNetwork;
-
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +28,7 @@ import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.backup.BackupRepository;
 import dev.fdrepair.server.backup.proto.BackupManifest;
+import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,8 +38,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -147,7 +146,9 @@ class OnlineBackupTest {
               .getScheduler()
               .startTask(
                   "backup",
-                  () -> operator.createBackup(getLocation(), BackupOptions.getDefaultInstance(), _ -> {}));
+                  () ->
+                      operator.createBackup(
+                          getLocation(), BackupOptions.getDefaultInstance(), _ -> {}));
       while (!isUploading.get()) {
         fixture.simulation.runFor(Duration.ofMillis(10));
       }
@@ -157,7 +158,9 @@ class OnlineBackupTest {
         String city = "city of load " + load;
         fixture.loadRows(
             List.of("id", "city"),
-            IntStream.range(0, 5 * GROUP_COUNT).mapToObj(row -> List.of(Integer.toString(row), city)).toList());
+            IntStream.range(0, 5 * GROUP_COUNT)
+                .mapToObj(row -> List.of(Integer.toString(row), city))
+                .toList());
       }
       fixture.simulation.runFor(Duration.ofSeconds(75));
       network.setRequestDelays(_ -> Duration.ZERO);
