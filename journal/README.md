@@ -22,6 +22,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [CSV as people save it](design/csv-dialects.md)
 - [One decision engine](design/decision-engine.md)
 - [Failed fsyncs, unreadable pages, DNS and clocks](design/device-errors.md)
+- [Draining a node](design/draining.md)
 - [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
 - [The exchange between workers](design/exchange.md)
 - [Releasing file mappings](design/file-mappings.md)
@@ -35,16 +36,20 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Wrong rewrites in large entities and under copied keys](design/large-entities.md)
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
+- [Near duplicates in place of key spellings](design/near-duplicates.md)
+- [Files that exceed the memory](design/page-faults.md)
 - [Parquet in and out](design/parquet.md)
 - [Coordinating a pass](design/pass-coordination.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
 - [The model of random passes](design/random-pass-model.md)
 - [Verifying what was read](design/read-verification.md)
+- [Adding and removing nodes](design/resizing.md)
 - [Resolver assignment and split groups](design/resolver-assignment.md)
 - [A restart beside a dead node](design/restart-beside-dead-node.md)
 - [The retained index](design/retained-index.md)
 - [Decisions, rejects and exceptions](design/review.md)
+- [One record of row changes](design/row-changes.md)
 - [The format of scan pages](design/scan-pages.md)
 - [Rewriting the screen](design/screen-rewrite.md)
 - [Segment encoding and build speed](design/segment-encoding.md)
@@ -57,6 +62,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Replicas that return with an old or empty disk](design/stale-disks.md)
 - [Storage: a stack of immutable layers](design/storage-layers.md)
 - [Finding the superseded rewrites](design/superseded-flags.md)
+- [Timelines and start numbers](design/timelines-and-start-numbers.md)
 - [Tombstones for conditional loads](design/tombstones.md)
 - [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
 - [Versions of messages and files](design/versions.md)
@@ -360,7 +366,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`run` did not mention a reference that matches no row](bugs/run-ignores-unmatched-reference.md)
 - [`run` overwrote its reference file](bugs/run-overwrites-reference.md)
 - [`prefer latest` cleared a real id that resembles a default](bugs/sample-misses-similar-histories.md)
-- [A full pass aborts on a small heap with many cores](bugs/screen-on-many-cores-aborts.md)
+- [A full pass aborts on a small heap with many cores (open)](bugs/screen-on-many-cores-aborts.md)
 - [Empty replacements elected a second controller](bugs/second-controller.md)
 - [A group stays unavailable after a second fault (open)](bugs/second-fault-blocks-group.md)
 - [A second `reject` missed a determinant that was written during the first](bugs/second-reject-misses-concurrent-write.md)

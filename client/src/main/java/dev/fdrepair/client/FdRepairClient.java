@@ -61,8 +61,12 @@ public final class FdRepairClient implements AutoCloseable {
     Transport transport =
         RelayingTransport.createForClient(
             environment.scheduler(), directTransport, role, config.getNodeCount());
-    return new FdRepairClient(
-        environment, transport, new ControllerClient(environment, transport, config), true);
+    var controller = new ControllerClient(environment, transport, config);
+    if (config.isResized()) {
+      // The initial map would send most requests to nodes that have no replica any more.
+      var _ = environment.scheduler().await(controller.refreshShardMap());
+    }
+    return new FdRepairClient(environment, transport, controller, true);
   }
 
   /** Returns a client on an environment and a transport that the caller owns and closes. */

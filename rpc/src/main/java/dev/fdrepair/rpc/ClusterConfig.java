@@ -4,14 +4,25 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The nodes with which a cluster was created.
+ * The content of {@code cluster.properties}. The shard map has the current nodes and shards.
  *
  * @param clusterId a random identifier that distinguishes this cluster's data directories
+ * @param shardCount the number of shards with which the cluster was created
  * @param nodes the nodes, indexed by node id
+ * @param foundingNodeCount the number of nodes with which the cluster was created. They have the
+ *     lowest ids, and determine the initial placement.
  */
-public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> nodes) {
+public record ClusterConfig(
+    String clusterId, int shardCount, List<NodeConfig> nodes, int foundingNodeCount) {
+  /** The limit of the nodes that are not removed. */
+  public static final int MAX_NODE_COUNT = 1_000;
+
+  /** Ids are never reused, so this limits the nodes that a cluster can ever have. */
+  public static final int MAX_NODE_ID_COUNT = 8_000;
+
   /** Two shards per node let two surviving nodes share the scan work of a lost one. */
   private static final int SHARDS_PER_NODE = 2;
 
@@ -20,6 +31,16 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
     if (nodes.isEmpty()) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, "a cluster needs at least one node");
     }
+    if (foundingNodeCount < 1 || foundingNodeCount > nodes.size()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected founding_node_count from 1 to %d, but got %d"
+              .formatted(nodes.size(), foundingNodeCount));
+    }
+  }
+
+  public ClusterConfig(String clusterId, int shardCount, List<NodeConfig> nodes) {
+    this(clusterId, shardCount, nodes, nodes.size());
   }
 
   /** Returns a configuration with the default shard count. */
@@ -27,8 +48,23 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
     return new ClusterConfig(clusterId, SHARDS_PER_NODE * nodes.size(), nodes);
   }
 
+  /** Returns the number of node ids, including those of removed nodes. */
   public int getNodeCount() {
     return nodes.size();
+  }
+
+  /** Returns the ids of the nodes that are not removed, in ascending order. */
+  public List<Integer> listNodes() {
+    return IntStream.range(0, nodes.size())
+        .filter(nodeId -> nodes.get(nodeId).state() != NodeState.REMOVED)
+        .boxed()
+        .toList();
+  }
+
+  /** Whether a node has been added or removed since the creation. */
+  public boolean isResized() {
+    return nodes.size() > foundingNodeCount
+        || nodes.stream().anyMatch(node -> node.state() != NodeState.MEMBER);
   }
 
   /** Returns the node with id {@code nodeId}, or throws INVALID_INPUT. */
@@ -51,8 +87,21 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
     List<NodeConfig> newNodes = new ArrayList<>(nodes);
     NodeConfig node = getNode(nodeId);
     newNodes.set(
-        nodeId, new NodeConfig(address, node.zone(), node.initialHost(), replacementCount));
-    return new ClusterConfig(clusterId, shardCount, newNodes);
+        nodeId,
+        new NodeConfig(address, node.zone(), node.initialHost(), replacementCount, node.state()));
+    return withNodes(newNodes);
+  }
+
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+    return new ClusterConfig(clusterId, shardCount, newNodes, foundingNodeCount);
+  }
+
+  /** A node's part in the cluster. */
+  public enum NodeState {
+    MEMBER,
+    /** It may still have replicas, and its process exits once it has none. */
+    LEAVING,
+    REMOVED
   }
 
   /**
@@ -65,9 +114,13 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
    *     {@code address}, and therefore do not override it
    */
   public record NodeConfig(
-      NodeAddress address, String zone, String initialHost, int replacementCount) {
+      NodeAddress address, String zone, String initialHost, int replacementCount, NodeState state) {
     public NodeConfig(NodeAddress address, String zone) {
       this(address, zone, address.host(), 0);
+    }
+
+    public NodeConfig(NodeAddress address, String zone, String initialHost, int replacementCount) {
+      this(address, zone, initialHost, replacementCount, NodeState.MEMBER);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
@@ -46,6 +48,8 @@ public record ClusterDirectory(Path path) {
   private static final String FORMAT_VERSION = "1";
   private static final String INITIAL_HOST_SUFFIX = ".initial_host";
   private static final String REPLACEMENT_COUNT_SUFFIX = ".replacement_count";
+  private static final String STATE_SUFFIX = ".state";
+  private static final String FOUNDING_NODE_COUNT = "founding_node_count";
   private static final int PASSWORD_BYTES = 24;
   private static final int CLUSTER_ID_BYTES = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -96,26 +100,39 @@ public record ClusterDirectory(Path path) {
       return new ClusterConfig(
           getProperty(properties, "cluster_id"),
           Integer.parseInt(getProperty(properties, "shard_count")),
-          nodes);
+          nodes,
+          Integer.parseInt(
+              properties.getProperty(FOUNDING_NODE_COUNT, Integer.toString(nodeCount)).strip()));
     } catch (IOException | IllegalArgumentException failure) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, getConfigFile() + ": " + failure.getMessage(), failure);
     }
   }
 
-  /** Atomically replaces the configuration. Only addresses may change after creation. */
+  /**
+   * Atomically replaces the configuration. The founding nodes' zones and initial hosts must not
+   * change.
+   */
   public void writeConfig(ClusterConfig config) {
     var properties = new Properties();
     properties.setProperty("format_version", FORMAT_VERSION);
     properties.setProperty("cluster_id", config.clusterId());
     properties.setProperty("shard_count", Integer.toString(config.shardCount()));
     properties.setProperty("node_count", Integer.toString(config.getNodeCount()));
+    if (config.foundingNodeCount() != config.getNodeCount()) {
+      properties.setProperty(FOUNDING_NODE_COUNT, Integer.toString(config.foundingNodeCount()));
+    }
     for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
       NodeConfig node = config.getNode(nodeId);
       properties.setProperty("node." + nodeId, (node.address() + " " + node.zone()).strip());
       if (!node.initialHost().equals(node.address().host())) {
         properties.setProperty("node." + nodeId + INITIAL_HOST_SUFFIX, node.initialHost());
       }
+      if (node.state() != NodeState.MEMBER) {
+        properties.setProperty(
+            "node." + nodeId + STATE_SUFFIX, node.state().name().toLowerCase(Locale.ROOT));
+      }
+
       if (node.replacementCount() > 0) {
         properties.setProperty(
             "node." + nodeId + REPLACEMENT_COUNT_SUFFIX, Integer.toString(node.replacementCount()));
@@ -259,7 +276,15 @@ public record ClusterDirectory(Path path) {
     int replacementCount =
         Integer.parseInt(properties.getProperty(name + REPLACEMENT_COUNT_SUFFIX, "0").strip());
     return new NodeConfig(
-        address, fields.size() > 1 ? fields.get(1) : "", initialHost, replacementCount);
+        address,
+        fields.size() > 1 ? fields.get(1) : "",
+        initialHost,
+        replacementCount,
+        NodeState.valueOf(
+            properties
+                .getProperty(name + STATE_SUFFIX, "member")
+                .strip()
+                .toUpperCase(Locale.ROOT)));
   }
 
   private static String getProperty(Properties properties, String name) {

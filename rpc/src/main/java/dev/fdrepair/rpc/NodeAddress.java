@@ -71,4 +71,9 @@ public record NodeAddress(String host, int port) {
   public String toString() {
     return HostAndPort.fromParts(host, port).toString();
   }
+
+  /** Whether a node at this address and one at {@code other} would need the same port. */
+  public boolean overlaps(NodeAddress other) {
+    return host.equals(other.host) && Math.abs(port - other.port) < PORT_COUNT;
+  }
 }

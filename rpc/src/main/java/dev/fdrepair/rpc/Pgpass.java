@@ -53,7 +53,7 @@ final class Pgpass {
             .filter(block -> hasCurrentPassword(block, "*:*"))
             .flatMap(List::stream)
             .toList();
-    for (NodeConfig node : config.nodes()) {
+    for (NodeConfig node : config.listNodes().stream().map(config::getNode).toList()) {
       String nodeHost = escapeField(node.address().host());
       for (String host : LOOPBACK_NAMES.contains(nodeHost) ? LOOPBACK_NAMES : List.of(nodeHost)) {
         addresses.add(host + ":" + node.address().getSqlPort());

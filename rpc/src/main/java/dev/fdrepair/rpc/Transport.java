@@ -2,6 +2,7 @@ package dev.fdrepair.rpc;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 
@@ -37,6 +38,9 @@ public interface Transport extends AutoCloseable {
 
   /** Directs later requests for {@code nodeId} to {@code address}. */
   void setAddress(int nodeId, NodeAddress address);
+
+  /** Receives the ids of the cluster's current nodes, in ascending order. */
+  default void setNodes(List<Integer> nodeIds) {}
 
   /** Returns the bytes of {@code trafficClass} that have crossed this transport's sockets. */
   TrafficCount getTrafficCount(TrafficClass trafficClass);

@@ -10,16 +10,23 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
  * Fsyncs a file of one byte periodically, because idle replicas do not notice that their disk
- * hangs, fails or has been emptied. Thread-safe.
+ * hangs, is slow, fails or has been emptied. Thread-safe.
  */
 final class DiskProbe {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MAX_RESULT_AGE = Duration.ofSeconds(10);
+  private static final int LATENCY_SAMPLE_COUNT = 5;
+
+  /** Smaller differences do not matter, and would change the status of a healthy node. */
+  private static final long LATENCY_RESOLUTION_MILLIS = 100;
 
   private final Scheduler scheduler;
   private final Disk disk;
@@ -30,6 +37,11 @@ final class DiskProbe {
   private volatile long resultNanos;
   private volatile long successNanos;
   private volatile boolean isNearlyFull;
+  private volatile long medianLatencyMillis;
+
+  /** Confined to the executor. */
+  private final Queue<Long> recentLatencies =
+      new ArrayDeque<>(Collections.nCopies(LATENCY_SAMPLE_COUNT, 0L));
 
   /** Empty if the last probe succeeded. */
   private volatile String failureMessage = "";
@@ -67,7 +79,10 @@ final class DiskProbe {
             ? "the disk has completed no fsync for " + MAX_RESULT_AGE.toSeconds() + " s"
             : failureMessage;
     if (detail.isEmpty()) {
-      return isNearlyFull ? status.toBuilder().setHasNearlyFullDisk(true).build() : status;
+      return status.toBuilder()
+          .setHasNearlyFullDisk(isNearlyFull)
+          .setFsyncMillis(medianLatencyMillis)
+          .build();
     }
     NodeStatus.Builder result =
         status.toBuilder()
@@ -97,6 +112,14 @@ final class DiskProbe {
         : "";
   }
 
+  /** {@code latency} includes the delay of the probe's start, so a starved process is slow too. */
+  private void recordLatency(Duration latency) {
+    recentLatencies.remove();
+    recentLatencies.add(
+        Math.max(0, latency.toMillis()) / LATENCY_RESOLUTION_MILLIS * LATENCY_RESOLUTION_MILLIS);
+    medianLatencyMillis = recentLatencies.stream().sorted().toList().get(LATENCY_SAMPLE_COUNT / 2);
+  }
+
   private void probeDisk() {
     try (Disk.OutputFile file = disk.openForAppend(identityFile.resolveSibling("disk-probe"), 0)) {
       file.append(ByteBuffer.allocate(1));
@@ -106,7 +129,9 @@ final class DiskProbe {
     } catch (UncheckedIOException failure) {
       failureMessage = "cannot write to the data directory: " + failure.getMessage();
     }
-    resultNanos = scheduler.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
+    recordLatency(Duration.ofNanos(nowNanos - resultNanos).minus(PROBE_INTERVAL));
+    resultNanos = nowNanos;
     if (failureMessage.isEmpty()) {
       successNanos = resultNanos;
     }

@@ -88,6 +88,7 @@ public final class Node implements AutoCloseable {
   private final ShardHost shards;
   private final WorkerService workers;
   private final MembershipService membership;
+  private final NodeDrain drain;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
@@ -135,6 +136,9 @@ public final class Node implements AutoCloseable {
             options.raft(),
             new WitnessPlanner(controllerClient::getShardMap, options.getNodeId()),
             shardMapView);
+    this.drain =
+        new NodeDrain(environment.scheduler(), controllerClient::getShardMap, options.getNodeId());
+    raft.setDrainDetector(drain::isDraining);
     this.membership = new MembershipService(environment, transport, raft, controller, shardMapView);
     this.shards =
         new ShardHost(
@@ -184,7 +188,8 @@ public final class Node implements AutoCloseable {
             node.transport,
             node.controllerClient,
             node.controller.getPassClock(),
-            node::getStatus)
+            node::getStatus,
+            node.drain::recordSlowDisk)
         .start(dispatcher);
     return node;
   }
@@ -194,8 +199,8 @@ public final class Node implements AutoCloseable {
     return controllerClient;
   }
 
-  /** Yields the error with which the process must end, once another one has replaced it. */
-  CompletableFuture<FdRepairException> getReplacementError() {
+  /** Yields the error with which the process must end, once it is removed or replaced. */
+  public CompletableFuture<FdRepairException> getReplacementError() {
     return replacementError;
   }
 
@@ -222,7 +227,7 @@ public final class Node implements AutoCloseable {
             .setConnectionCount(transport.getConnectionCount())
             .addAllReplicas(replicas)
             .build();
-    return diskCheck.apply(membership.applyStartState(status));
+    return drain.applyState(diskCheck.apply(membership.applyStartState(status)));
   }
 
   /**
@@ -239,8 +244,13 @@ public final class Node implements AutoCloseable {
                     .anyMatch(status -> status.state() == ReplicaState.FAILED),
             options.rebuildDelay());
     diskCheck = probe::applyResult;
-    raft.setDiskHangDetector(() -> probe.isOverdueBy(Duration.ZERO));
+    raft.setDiskHangDetector(() -> probe.isOverdueBy(Duration.ZERO) || drain.hasSlowDisk());
     workers.setDiskHangDetector(() -> probe.isOverdueBy(HANDOVER_TIME));
+  }
+
+  /** Blocks while the node hands over its leaders and finishes its part of a running job. */
+  public void drain() {
+    drain.prepareShutdown(raft, workers::hasForegroundWorker);
   }
 
   /** Blocks briefly, while the replicas leave their fences with other nodes. */
@@ -257,10 +267,11 @@ public final class Node implements AutoCloseable {
   /** These services act only while this node leads the controller. */
   private void registerControllerServices(Dispatcher dispatcher) {
     Scheduler scheduler = environment.scheduler();
-    var jobs = new JobCoordinator(scheduler, transport, options.config(), options.getNodeId());
+    var jobs =
+        new JobCoordinator(scheduler, transport, controller::getShardMap, options.getNodeId());
     jobs.registerHandlers(dispatcher);
     var participants =
-        new Participants(scheduler, transport, options.config(), options.getNodeId());
+        new Participants(scheduler, transport, controller::getShardMap, options.getNodeId());
     var operations =
         new OperationCoordinator(
             scheduler, controller, participants, createStagers(jobs, participants));
@@ -310,7 +321,7 @@ public final class Node implements AutoCloseable {
             scheduler,
             transport,
             options.getNodeId(),
-            options.config().getNodeCount(),
+            () -> controllerClient.getShardMap().listNodes(),
             snapshots::estimateMaxRoundBytes)
         .start(dispatcher);
     var patches =
@@ -346,9 +357,10 @@ public final class Node implements AutoCloseable {
   }
 
   private void startReplicas(Dispatcher dispatcher) {
-    List<Integer> controllerNodes = controller.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP);
+    List<Integer> controllerNodes =
+        controllerClient.getShardMap().getInitialReplicas(ShardMap.CONTROLLER_GROUP);
     raft.registerHandlers(dispatcher);
     raft.register(GroupId.CONTROLLER, controllerNodes, controller.getStateMachineFactory());
-    shards.registerShards(raft, options.config());
+    shards.registerShards(raft, controllerClient.getShardMap());
   }
 }

@@ -95,7 +95,10 @@ public final class NodeProcess implements AutoCloseable {
     return requireNonNull(client);
   }
 
-  /** Blocks until another process has replaced this node, and returns the error to end with. */
+  /**
+   * Blocks until the node is removed or another process has replaced it, and returns the error to
+   * end with.
+   */
   public FdRepairException awaitReplacement() {
     return requireNonNull(replacementError).join();
   }
@@ -111,7 +114,7 @@ public final class NodeProcess implements AutoCloseable {
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
     if (!DataDirectory.isClaimed(new FileSystemDisk(), options)) {
-      PeerVersionCheck.checkPeers(cluster, options.getNodeId(), options.config().getNodeCount());
+      PeerVersionCheck.checkPeers(cluster, options.getNodeId(), options.config().listNodes());
     }
     MemoryBudget memory = MemoryBudget.createForProcess();
     var identity =
@@ -123,7 +126,7 @@ public final class NodeProcess implements AutoCloseable {
     lockDirectory(options.dataDirectory());
     InitialPlacementFile.checkPlacement(
         new FileSystemDisk(), options.dataDirectory(), options.config());
-    if (options.config().getNodeCount() == 1) {
+    if (identity.isOnlyNode()) {
       var disk = new FileSystemDisk();
       OnlyReplicas.prepareDirectories(
           disk,
@@ -175,6 +178,8 @@ public final class NodeProcess implements AutoCloseable {
     HttpEndpoint.start(listeners, cluster, metrics);
     SqlServer.start(
         new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));
+    // Runs first, while the node still serves its clients.
+    resources.register(node::drain);
   }
 
   private static DoubleValue readCpuSeconds() {

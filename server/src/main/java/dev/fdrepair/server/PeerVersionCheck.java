@@ -28,13 +28,14 @@ final class PeerVersionCheck {
    * Throws UNSUPPORTED if one of the nodes that follow {@code nodeId} has another protocol version,
    * and none of them has this one.
    */
-  static void checkPeers(ClusterDirectory cluster, int nodeId, int nodeCount) {
+  static void checkPeers(ClusterDirectory cluster, int nodeId, List<Integer> nodeIds) {
+    int nodeCount = nodeIds.size();
     var compatibleAnswer = new CompletableFuture<Boolean>();
     var mismatch = new CompletableFuture<FdRepairException>();
     try (Transport transport = NettyTransport.connect(cluster, Role.ADMIN)) {
       List<CompletableFuture<?>> probes = new ArrayList<>();
       for (int distance = 1; distance < nodeCount && distance <= MAX_PEER_COUNT; distance++) {
-        int peerId = (nodeId + distance) % nodeCount;
+        int peerId = nodeIds.get((nodeIds.indexOf(nodeId) + distance) % nodeCount);
         probes.add(
             transport
                 .call(peerId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT)

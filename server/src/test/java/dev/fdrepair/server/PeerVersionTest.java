@@ -80,7 +80,7 @@ class PeerVersionTest {
         _ -> CompletableFuture.completedFuture(NodeStatus.getDefaultInstance()));
     try (Transport node =
         NettyTransport.startNode(cluster, 2, dispatcher, MemoryBudget.createForProcess())) {
-      PeerVersionCheck.checkPeers(cluster, 1, 3);
+      PeerVersionCheck.checkPeers(cluster, 1, List.of(0, 1, 2));
 
       assertThatThrownBy(
               node.call(

@@ -48,8 +48,7 @@ public final class HostsFile {
     }
     NodeAddress address = NodeAddress.parse(fields.getFirst());
     for (NodeConfig other : earlierNodes) {
-      if (other.address().host().equals(address.host())
-          && Math.abs(other.address().port() - address.port()) < NodeAddress.PORT_COUNT) {
+      if (other.address().overlaps(address)) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
             "%s overlaps %s, because a node uses %d consecutive ports"

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -13,6 +14,7 @@ import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.formats.io.TemporaryDirectory;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import java.io.IOException;
@@ -24,7 +26,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Starts and stops a cluster on this machine, with one process per node on loopback ports. All of
@@ -39,7 +40,7 @@ import java.util.stream.IntStream;
  * }
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final int MAX_NODE_COUNT = 1_000;
+
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
   /** Long enough for hundreds of nodes on one machine, or for a node to fetch its replicas. */
@@ -49,7 +50,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final Duration BLOCKER_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
-  private final ClusterConfig config;
+  private volatile ClusterConfig config;
 
   private LocalCluster(ClusterDirectory directory, ClusterConfig config) {
     this.directory = directory;
@@ -58,10 +59,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Creates a cluster without starting it. An empty {@code basePort} selects free ports. */
   public static LocalCluster create(Path path, int nodeCount, OptionalInt basePort) {
-    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+    if (nodeCount < 1 || nodeCount > ClusterConfig.MAX_NODE_COUNT) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
-          "expected --nodes from 1 to %d, but got %d".formatted(MAX_NODE_COUNT, nodeCount));
+          "expected --nodes from 1 to %d, but got %d"
+              .formatted(ClusterConfig.MAX_NODE_COUNT, nodeCount));
     }
     List<NodeAddress> addresses =
         basePort.isPresent()
@@ -119,13 +121,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<LocalNode> getNodes() {
-    return IntStream.range(0, config.getNodeCount()).mapToObj(this::getNode).toList();
+    return config.listNodes().stream().map(this::getNode).toList();
   }
 
   /** Whether this class has started the nodes before, and now none runs, whoever started it. */
   public boolean isStopped() {
     return getNodes().stream().allMatch(node -> node.wasEverStarted() && !node.isRunning())
-        && config.nodes().stream()
+        && config.listNodes().stream()
+            .map(config::getNode)
             .map(NodeConfig::address)
             .noneMatch(address -> address.requiresTls() || Ports.isListening(address));
   }
@@ -140,11 +143,11 @@ public final class LocalCluster implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public ClusterStatus start(NodeOptions options, Consumer<String> progressListener) {
-    for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
+    for (int nodeId : config.listNodes()) {
       progressListener.accept("starting node " + nodeId);
       startNode(nodeId, options);
     }
-    return awaitReady(progressListener);
+    return awaitReady(options, progressListener);
   }
 
   /** Starts one node unless it is running, without waiting until it is ready. */
@@ -157,6 +160,58 @@ public final class LocalCluster implements AutoCloseable {
               .formatted(nodeId, address));
     }
     getNode(nodeId).startUnlessRunning(config, options);
+  }
+
+  /** Whether this class has started the cluster's nodes, so that it also starts added ones. */
+  public boolean isManaged() {
+    return getNodes().stream().anyMatch(LocalNode::wasEverStarted);
+  }
+
+  /** Writes the current nodes and addresses of the running cluster into its directory. */
+  public void updateDirectory(FdRepairClient client) {
+    FileLocks.runWithLock(
+        directory.path().resolve("cluster.lock"),
+        () -> {
+          config =
+              client
+                  .getEnvironment()
+                  .scheduler()
+                  .await(client.getControllerClient().readShardMap())
+                  .toConfig();
+          directory.writeConfig(config);
+        });
+  }
+
+  /** Starts the added nodes that have never run, without waiting until they are ready. */
+  public void startJoiningNodes(NodeOptions options) {
+    getNodes().stream()
+        .filter(node ->
+            node.nodeId() >= config.foundingNodeCount() && isMember(node) && !node.wasEverStarted())
+        .forEach(node -> startNode(node.nodeId(), options));
+  }
+
+  /** Returns free addresses for {@code count} further nodes, after the cluster's highest port. */
+  public static List<NodeAddress> findFreeAddresses(ClusterConfig config, int count) {
+    return Ports.findFreeAddressesAfter(
+        config.nodes().stream().map(NodeConfig::address).toList(), count);
+  }
+
+  /** Throws INVALID_INPUT if a new node could not listen at {@code address}. */
+  public static void checkPortsAreFree(NodeAddress address) {
+    if (!Ports.isFree(address)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "a node needs the ports %d to %d, but another process uses one of them"
+              .formatted(address.port(), address.getHttpPort()));
+    }
+  }
+
+  /** Waits until the process of a removed node has exited, and kills it if it does not. */
+  public void awaitExit(int nodeId) {
+    LocalNode node = getNode(nodeId);
+    if (!Polling.waitUntil(() -> !node.isRunning(), SHUTDOWN_TIMEOUT)) {
+      node.kill();
+    }
   }
 
   /** Sends SIGTERM to all nodes, and SIGKILL to those that remain. The data stays. */
@@ -192,23 +247,29 @@ public final class LocalCluster implements AutoCloseable {
     stop();
   }
 
-  private ClusterStatus awaitReady(Consumer<String> progressListener) {
+  private ClusterStatus awaitReady(NodeOptions options, Consumer<String> progressListener) {
     var status = new AtomicReference<>(ClusterStatus.getDefaultInstance());
     Stopwatch blockedTime = Stopwatch.createStarted();
     try (var client = Clients.connect(directory)) {
       BooleanSupplier isReady =
           () -> {
-            getNodes().forEach(LocalNode::checkRunning);
+            checkMembersRun();
             ClusterStatus current = client.getAdminClient().getClusterStatus();
             status.set(current);
             checkBlockers(current, blockedTime);
+            List<Integer> nodeIds = current.getNodesList().stream().map(NodeStatus::getId).toList();
+            if (current.getControllerLeader() >= 0 && !nodeIds.equals(config.listNodes())) {
+              // The command that added or removed nodes was interrupted.
+              updateDirectory(client);
+              startJoiningNodes(options);
+            }
             long upNodeCount = current.getNodesList().stream().filter(this::isUp).count();
             progressListener.accept(
                 "%d of %d nodes are up, and %d shards have no leader"
-                    .formatted(
-                        upNodeCount, config.getNodeCount(), current.getLeaderlessShardsCount()));
-            return current.getReady() && upNodeCount == config.getNodeCount();
+                    .formatted(upNodeCount, nodeIds.size(), current.getLeaderlessShardsCount()));
+            return current.getReady() && upNodeCount == nodeIds.size();
           };
+
       if (!Polling.waitUntil(isReady, READY_TIMEOUT)) {
         throw new FdRepairException(
             ErrorCode.UNAVAILABLE,
@@ -217,6 +278,15 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     return requireNonNull(status.get());
+  }
+
+  /** A leaving node exits by itself. */
+  private void checkMembersRun() {
+    getNodes().stream().filter(this::isMember).forEach(LocalNode::checkRunning);
+  }
+
+  private boolean isMember(LocalNode node) {
+    return config.getNode(node.nodeId()).state() == NodeState.MEMBER;
   }
 
   /** Throws FAILED_PRECONDITION once the cluster has needed an operator for some time. */

@@ -123,7 +123,7 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
             "--cluster",
             directory.path().toString());
     List<String> command =
-        new ArrayList<>(NodeJvm.buildCommand(options, config.getNodeCount(), arguments));
+        new ArrayList<>(NodeJvm.buildCommand(options, config.listNodes().size(), arguments));
     if (!options.exitsWithParent()) {
       return ProcessSessions.detachCommand(command);
     }

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the loopback ports of a local cluster. */
 final class Ports {
@@ -30,12 +31,35 @@ final class Ports {
   static List<NodeAddress> findFreeAddresses(int nodeCount) {
     int slotCount = (PORT_LIMIT - FIRST_PORT) / NodeAddress.PORT_COUNT;
     int firstSlot = ThreadLocalRandom.current().nextInt(slotCount);
-    List<NodeAddress> addresses =
+    return selectFreeAddresses(
         IntStream.range(firstSlot, firstSlot + slotCount)
-            .mapToObj(slot -> getAddress(FIRST_PORT, slot % slotCount))
-            .filter(Ports::isFree)
-            .limit(nodeCount)
-            .toList();
+            .mapToObj(slot -> getAddress(FIRST_PORT, slot % slotCount)),
+        nodeCount);
+  }
+
+  /**
+   * Returns the first free addresses after the ports of {@code usedAddresses}, which may be
+   * stopped.
+   */
+  static List<NodeAddress> findFreeAddressesAfter(List<NodeAddress> usedAddresses, int nodeCount) {
+    int basePort =
+        usedAddresses.stream().mapToInt(NodeAddress::port).max().orElseThrow()
+            + NodeAddress.PORT_COUNT;
+    Stream<NodeAddress> followingAddresses =
+        IntStream.range(0, (PORT_LIMIT - basePort) / NodeAddress.PORT_COUNT)
+            .mapToObj(slot -> getAddress(basePort, slot));
+    Stream<NodeAddress> precedingAddresses =
+        IntStream.rangeClosed(1, (basePort - FIRST_PORT) / NodeAddress.PORT_COUNT)
+            .mapToObj(slot -> getAddress(basePort, -slot));
+    return selectFreeAddresses(
+        Stream.concat(followingAddresses, precedingAddresses)
+            .filter(address -> usedAddresses.stream().noneMatch(address::overlaps)),
+        nodeCount);
+  }
+
+  private static List<NodeAddress> selectFreeAddresses(
+      Stream<NodeAddress> candidates, int nodeCount) {
+    List<NodeAddress> addresses = candidates.filter(Ports::isFree).limit(nodeCount).toList();
     if (addresses.size() < nodeCount) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,

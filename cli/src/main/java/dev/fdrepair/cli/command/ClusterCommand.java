@@ -7,14 +7,17 @@ import picocli.CommandLine.Mixin;
 /** Creates, starts, stops and inspects clusters. */
 @Command(
     name = "cluster",
-    description = "Start, stop, inspect or configure a cluster.",
+    description = "Start, stop, inspect, resize or configure a cluster.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
       ClusterInitCommand.class,
-      ReplaceNodeCommand.class
+      AddNodeCommand.class,
+      RemoveNodeCommand.class,
+      ReplaceNodeCommand.class,
+      MaintenanceCommand.class
     })
 final class ClusterCommand {
   @Mixin HelpOption help;

@@ -88,7 +88,13 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   private LocalCluster openCluster(ClusterDirectory directory) {
     ClusterConfig config = directory.readConfig();
-    checkUnchanged("--nodes", nodeCount, config.getNodeCount());
+    int currentCount = config.listNodes().size();
+    if (nodeCount != null && nodeCount != currentCount && nodeCount != config.foundingNodeCount()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "--nodes is %d, but the cluster was created with %d; use `cluster add-node` or `cluster remove-node`"
+              .formatted(nodeCount, config.foundingNodeCount()));
+    }
     checkUnchanged("--base-port", basePort, config.getNode(0).address().port());
     return LocalCluster.open(directory.path());
   }

@@ -40,7 +40,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--id",
       paramLabel = "K",
       required = true,
-      description = "The node's index in the hosts file, from 0.")
+      description = "The node's index in the hosts file, from 0, or its id from add-node.")
   int nodeId;
 
   @Option(
@@ -117,14 +117,16 @@ final class NodeCommand implements Callable<Integer> {
   private void restartInNodeJvm(ClusterConfig config, NodeAddress address) {
     int localNodeCount =
         (int)
-            config.nodes().stream()
+            config.listNodes().stream()
+                .map(config::getNode)
                 .filter(node -> node.address().host().equals(address.host()))
                 .count();
     NodeOptions options =
         heapBytes == null ? NodeOptions.DETACHED : NodeOptions.DETACHED.withHeapBytes(heapBytes);
     List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
     ProcessImage.replaceProcess(
-        NodeJvm.buildCommand(options, localNodeCount, arguments), NodeJvm.getEnvironment());
+        NodeJvm.buildCommand(options, Math.max(1, localNodeCount), arguments),
+        NodeJvm.getEnvironment());
   }
 
   record NodeJson(int id, long pid) {}

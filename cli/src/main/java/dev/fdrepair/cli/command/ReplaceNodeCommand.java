@@ -6,13 +6,11 @@ import dev.fdrepair.cli.cluster.NodeOptionsFile;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.ControllerClient;
-import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import java.time.Duration;
@@ -44,8 +42,7 @@ final class ReplaceNodeCommand extends ClientCommand {
   @Override
   int runCommand(FdRepairClient client) {
     ClusterDirectory directory = cluster.getDirectory();
-    ClusterConfig config = directory.readConfig();
-    var _ = config.getNode(nodeId);
+
     Optional<NodeAddress> newAddress = Optional.ofNullable(addressText).map(NodeAddress::parse);
     if (LocalCluster.open(directory.path()).getNode(nodeId).isRunning()) {
       throw new FdRepairException(
@@ -55,12 +52,12 @@ final class ReplaceNodeCommand extends ClientCommand {
     Scheduler scheduler = client.getEnvironment().scheduler();
     ControllerClient controller = client.getControllerClient();
     NodeAddress address =
-        newAddress.orElseGet(() -> scheduler.await(controller.readShardMap()).getAddress(nodeId));
+        newAddress.orElse(
+            scheduler.await(controller.readShardMap()).toConfig().getNode(nodeId).address());
     var membership = new MembershipClient(controller);
     scheduler.await(membership.replaceNode(nodeId, address));
     directory.writeConfig(
-        updateAddresses(config, scheduler.await(controller.readShardMap()))
-            .withAddress(nodeId, address));
+        scheduler.await(controller.readShardMap()).toConfig().withAddress(nodeId, address));
 
     LocalCluster localCluster = LocalCluster.open(directory.path());
     boolean isLocal = localCluster.getNode(nodeId).wasEverStarted() && !address.requiresTls();
@@ -72,15 +69,6 @@ final class ReplaceNodeCommand extends ClientCommand {
         new ReplacementJson(nodeId, address.toString(), isLocal),
         isLocal ? "Node " + nodeId + " has been rebuilt." : formatInstructions(directory, address));
     return ExitCodes.SUCCESS;
-  }
-
-  /** Also adds the replacements that were made with other copies of the cluster directory. */
-  private static ClusterConfig updateAddresses(ClusterConfig config, ShardMap shardMap) {
-    ClusterConfig updated = config;
-    for (int id = 0; id < config.getNodeCount(); id++) {
-      updated = updated.withAddress(id, shardMap.getAddress(id), shardMap.getReplacementCount(id));
-    }
-    return updated;
   }
 
   private void awaitRebuild(Scheduler scheduler, MembershipClient membership, LocalNode node) {

@@ -14,10 +14,13 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +31,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
   public static ClusterView ofStoppedCluster(ClusterDirectory directory) {
     ShardMap shardMap = ShardMap.createInitial(directory.readConfig());
     List<NodeStatus> nodes =
-        IntStream.range(0, shardMap.getNodeCount())
-            .mapToObj(ClusterStatuses::createDownStatus)
-            .toList();
+        shardMap.listNodes().stream().map(ClusterStatuses::createDownStatus).toList();
     return new ClusterView(directory, ClusterStatuses.assembleStatus(shardMap, nodes));
   }
 
@@ -45,6 +46,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         status.getShardCount(),
         status.getLeaderlessShardsList(),
         ClusterStatuses.listBlockers(status),
+        status.getMisplacedReplicaCount(),
         status.getNodesList().stream().map(this::toNodeJson).toList());
   }
 
@@ -55,7 +57,9 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
       NodeJson node = toNodeJson(nodeStatus);
       table.addRow(
           (long) node.id(),
-          node.state(),
+          node.state()
+              + (node.leaving() ? ", leaving" : "")
+              + (node.maintenanceUntil() == null ? "" : ", maintenance"),
           node.address(),
           node.zone().isEmpty() ? "-" : node.zone(),
           Objects.toString(node.pid(), "-"),
@@ -69,6 +73,21 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         .flatMap(ClusterView::describeWaits)
         .limit(MAX_LISTED_REPLICAS)
         .forEach(lines::add);
+    status.getNodesList().stream()
+        .filter(node -> node.getMaintenanceEndMillis() > 0)
+        .collect(
+            Collectors.groupingBy(
+                ClusterView::formatMaintenanceEnd,
+                TreeMap::new,
+                Collectors.mapping(NodeStatus::getId, Collectors.toList())))
+        .forEach((end, nodeIds) ->
+            lines.add("Nodes %s are in maintenance until %s.".formatted(nodeIds, end)));
+    if (status.getMisplacedReplicaCount() > 0) {
+      lines.add(
+          "%d replicas have yet to move to the nodes on which they belong."
+              .formatted(status.getMisplacedReplicaCount()));
+    }
+
     List<Integer> fullNodes =
         status.getNodesList().stream()
             .filter(NodeStatus::getHasNearlyFullDisk)
@@ -118,7 +137,15 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         node.getReplicasCount(),
         node.getReplicasList().stream().filter(ReplicaStatus::getLeader).count(),
         listInactiveReplicas(node),
-        Strings.emptyToNull(node.getDetail()));
+        Strings.emptyToNull(node.getDetail()),
+        node.getIsLeaving(),
+        node.getMaintenanceEndMillis() > 0 ? formatMaintenanceEnd(node) : null);
+  }
+
+  private static String formatMaintenanceEnd(NodeStatus node) {
+    return Instant.ofEpochMilli(node.getMaintenanceEndMillis())
+        .truncatedTo(ChronoUnit.SECONDS)
+        .toString();
   }
 
   private @Nullable String findDataDirectory(NodeStatus node) {
@@ -169,6 +196,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
       int shards,
       List<Integer> leaderlessShards,
       List<String> blockers,
+      int misplacedReplicas,
       List<NodeJson> nodes) {}
 
   record NodeJson(
@@ -182,5 +210,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
       long replicas,
       long leaders,
       List<String> inactiveReplicas,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      boolean leaving,
+      @Nullable String maintenanceUntil) {}
 }

@@ -282,12 +282,15 @@ public final class AdminClient {
 
   private ClusterStatus collectNodeStatuses() {
     ShardMap shardMap = controller.getShardMap();
+    List<Integer> nodeIds = shardMap.listNodes();
     List<CompletableFuture<NodeStatus>> statuses =
-        IntStream.range(0, shardMap.getNodeCount()).mapToObj(this::fetchNodeStatus).toList();
+        nodeIds.stream().map(this::fetchNodeStatus).toList();
     List<NodeStatus> nodes =
         IntStream.range(0, statuses.size())
-            .mapToObj(nodeId ->
-                statuses.get(nodeId).exceptionally(_ -> ClusterStatuses.createDownStatus(nodeId)))
+            .mapToObj(index ->
+                statuses
+                    .get(index)
+                    .exceptionally(_ -> ClusterStatuses.createDownStatus(nodeIds.get(index))))
             .map(scheduler::await)
             .toList();
     if (statuses.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {

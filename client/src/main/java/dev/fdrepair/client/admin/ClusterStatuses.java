@@ -1,15 +1,19 @@
 package dev.fdrepair.client.admin;
 
+import com.google.common.collect.Sets;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -23,7 +27,7 @@ public final class ClusterStatuses {
     return NodeStatus.newBuilder().setId(nodeId).setState(NodeStatus.State.DOWN).build();
   }
 
-  /** Combines {@code nodes}, which has one status per node in order of id. */
+  /** Combines {@code nodes}, which has one status per current node in order of id. */
   public static ClusterStatus assembleStatus(ShardMap shardMap, List<NodeStatus> nodes) {
     ClusterStatus.Builder cluster = ClusterStatus.newBuilder();
     Map<Integer, Integer> leaderByGroup = new HashMap<>();
@@ -31,7 +35,10 @@ public final class ClusterStatuses {
       cluster.addNodes(
           node.toBuilder()
               .setAddress(shardMap.getAddress(node.getId()).toString())
-              .setZone(shardMap.getZone(node.getId())));
+              .setZone(shardMap.getZone(node.getId()))
+              .setIsLeaving(shardMap.getState(node.getId()) == NodeState.LEAVING)
+              .setMaintenanceEndMillis(
+                  shardMap.getChanges().getMaintenanceEndMillisOrDefault(node.getId(), 0)));
       node.getReplicasList().stream()
           .filter(ReplicaStatus::getLeader)
           .forEach(replica -> leaderByGroup.put(replica.getGroup(), node.getId()));
@@ -46,6 +53,7 @@ public final class ClusterStatuses {
     }
     return cluster
         .setShardCount(shardMap.getShardCount())
+        .setMisplacedReplicaCount(countMisplacedReplicas(shardMap))
         .setControllerLeader(leaderByGroup.getOrDefault(ShardMap.CONTROLLER_GROUP, NO_LEADER))
         .setReady(
             leaderByGroup.containsKey(ShardMap.CONTROLLER_GROUP)
@@ -72,6 +80,16 @@ public final class ClusterStatuses {
         .toList();
   }
 
+  private static int countMisplacedReplicas(ShardMap shardMap) {
+    return shardMap
+        .streamGroups()
+        .map(group ->
+            Sets.difference(
+                    Set.copyOf(shardMap.getTarget(group)), Set.copyOf(shardMap.getReplicas(group)))
+                .size())
+        .sum();
+  }
+
   private static String describeGroups(SortedSet<Integer> groups) {
     SortedSet<Integer> shards = groups.tailSet(0);
     if (!groups.contains(ShardMap.CONTROLLER_GROUP)) {
@@ -86,9 +104,10 @@ public final class ClusterStatuses {
   private static void appendDownNodes(
       ReplicaStatus.Builder replica, ShardMap shardMap, List<NodeStatus> nodes) {
     List<Integer> downNodes =
-        shardMap.getReplicas(replica.getGroup()).stream()
-            .filter(nodeId -> nodes.get(nodeId).getState() == NodeStatus.State.DOWN)
-            .sorted()
+        nodes.stream()
+            .filter(node -> node.getState() == NodeStatus.State.DOWN)
+            .map(NodeStatus::getId)
+            .filter(shardMap.getReplicas(replica.getGroup())::contains)
             .toList();
     if (!downNodes.isEmpty()) {
       replica.setDetail(
@@ -99,18 +118,20 @@ public final class ClusterStatuses {
 
   /** A node with a new disk does not know at first which replicas have been moved to it. */
   private static List<NodeStatus> addMissingReplicas(ShardMap shardMap, List<NodeStatus> nodes) {
-    List<NodeStatus.Builder> builders = nodes.stream().map(NodeStatus::toBuilder).toList();
+    Map<Integer, NodeStatus.Builder> builders = new TreeMap<>();
+    nodes.forEach(node -> builders.put(node.getId(), node.toBuilder()));
     for (GroupPlacement placement : shardMap.getChanges().getPlacementsList()) {
       int group = placement.getGroup();
       for (int nodeId : shardMap.getReplicas(group)) {
         NodeStatus.Builder node = builders.get(nodeId);
-        if (node.getState() != NodeStatus.State.DOWN
+        if (node != null
+            && node.getState() != NodeStatus.State.DOWN
             && node.getReplicasList().stream().noneMatch(replica -> replica.getGroup() == group)) {
           node.setState(NodeStatus.State.RECOVERING)
               .addReplicas(ReplicaStatus.newBuilder().setGroup(group).setDetail("not created yet"));
         }
       }
     }
-    return builders.stream().map(NodeStatus.Builder::build).toList();
+    return builders.values().stream().map(NodeStatus.Builder::build).toList();
   }
 }

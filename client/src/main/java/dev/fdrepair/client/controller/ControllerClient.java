@@ -15,6 +15,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -48,6 +49,7 @@ public final class ControllerClient {
     this.transport = transport;
     this.shardMap = ShardMap.createInitial(config);
     this.shardMapSourceOffset = environment.random().nextInt(config.getNodeCount());
+    transport.setNodes(shardMap.listNodes());
     this.router =
         new LeaderRouter(
             environment.scheduler(),
@@ -73,10 +75,11 @@ public final class ControllerClient {
     long firstSource =
         shardMapSourceOffset
             + environment.scheduler().getNanoTime() / SHARD_MAP_SOURCE_INTERVAL.toNanos();
+    List<Integer> nodes = shardMap.listKnownNodes();
     int nodeId =
-        Math.floorMod(
-            firstSource + environment.random().nextInt(SHARD_MAP_SOURCE_COUNT),
-            shardMap.getNodeCount());
+        nodes.get(
+            Math.floorMod(
+                firstSource + environment.random().nextInt(SHARD_MAP_SOURCE_COUNT), nodes.size()));
     return transport
         .call(
             nodeId, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), SHARD_MAP_TIMEOUT)
@@ -98,7 +101,9 @@ public final class ControllerClient {
   }
 
   private synchronized void resetAddress(int nodeId) {
-    transport.setAddress(nodeId, shardMap.getAddress(nodeId));
+    if (shardMap.isKnown(nodeId)) {
+      transport.setAddress(nodeId, shardMap.getAddress(nodeId));
+    }
   }
 
   /** Caches and yields a map that includes every change acknowledged before the call. */
@@ -147,12 +152,13 @@ public final class ControllerClient {
 
   private synchronized void replaceShardMap(ShardMapChanges changes) {
     ShardMap newMap = shardMap.withChanges(changes);
-    for (int nodeId = 0; nodeId < newMap.getNodeCount(); nodeId++) {
+    for (int nodeId : newMap.listKnownNodes()) {
       NodeAddress address = newMap.getAddress(nodeId);
-      if (!address.equals(shardMap.getAddress(nodeId))) {
+      if (!shardMap.isKnown(nodeId) || !address.equals(shardMap.getAddress(nodeId))) {
         transport.setAddress(nodeId, address);
       }
     }
+    transport.setNodes(newMap.listNodes());
     shardMap = newMap;
   }
 

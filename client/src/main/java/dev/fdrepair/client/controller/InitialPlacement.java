@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * zones, then on other hosts. A node's first shard searches clockwise and its second one
  * counterclockwise, so two different nodes take over the shards of a lost one.
  */
-final class InitialPlacement {
+public final class InitialPlacement {
   private static final int SHARD_REPLICA_COUNT = 3;
   private static final int SMALL_CONTROLLER_SIZE = 3;
   private static final int LARGE_CONTROLLER_SIZE = 5;
@@ -32,7 +32,7 @@ final class InitialPlacement {
 
   InitialPlacement(ClusterConfig config) {
     this.config = config;
-    List<Integer> nodes = IntStream.range(0, config.getNodeCount()).boxed().toList();
+    List<Integer> nodes = IntStream.range(0, config.foundingNodeCount()).boxed().toList();
     List<List<Integer>> zones = groupNodes(nodes, this::getZone);
     zoneCount = zones.size();
     hostCount = groupNodes(nodes, this::getHost).size();
@@ -51,8 +51,17 @@ final class InitialPlacement {
   }
 
   List<Integer> placeController() {
-    boolean isLarge = ring.size() >= MIN_NODES_FOR_LARGE_CONTROLLER;
-    return chooseNodes(0, 1, isLarge ? LARGE_CONTROLLER_SIZE : SMALL_CONTROLLER_SIZE);
+    return chooseNodes(0, 1, getReplicaCount(ShardMap.CONTROLLER_GROUP, ring.size()));
+  }
+
+  /** Returns how many replicas {@code group} has in a cluster of {@code nodeCount} nodes. */
+  public static int getReplicaCount(int group, int nodeCount) {
+    if (group != ShardMap.CONTROLLER_GROUP) {
+      return Math.min(nodeCount, SHARD_REPLICA_COUNT);
+    }
+    return nodeCount >= MIN_NODES_FOR_LARGE_CONTROLLER
+        ? LARGE_CONTROLLER_SIZE
+        : Math.min(nodeCount, SMALL_CONTROLLER_SIZE);
   }
 
   private List<Integer> chooseNodes(int leader, int direction, int replicaCount) {

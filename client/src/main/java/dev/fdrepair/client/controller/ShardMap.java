@@ -5,57 +5,70 @@ import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.client.controller.proto.ReplicaPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import dev.fdrepair.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Which nodes hold each Raft group: the initial placement plus the changes that the controller has
- * recorded. Only the changes cross the network. Immutable.
+ * The cluster's nodes, and those that hold each Raft group: the initial placement plus the changes
+ * that the controller has recorded. Only the changes cross the network. Immutable.
  */
 public final class ShardMap {
   /** The controller's group number. A shard's group number is its shard number. */
   public static final int CONTROLLER_GROUP = -1;
 
   private final ClusterConfig config;
-  private final InitialPlacement initialPlacement;
   private final ShardMapChanges changes;
+  private final NodeTable nodes;
 
-  /** Indexed by group number plus 1. */
-  private final List<List<Integer>> replicasByGroup = new ArrayList<>();
+  /** These lists are indexed by group number plus 1. */
+  private final List<List<Integer>> initialNodesByGroup;
+
+  private final List<List<Integer>> replicasByGroup;
+  private final List<List<Integer>> targetsByGroup;
 
   private final Map<Integer, AddressChange> addressChangesByNode = new HashMap<>();
 
   private ShardMap(
-      ClusterConfig config, InitialPlacement initialPlacement, ShardMapChanges changes) {
+      ClusterConfig config, List<List<Integer>> initialNodesByGroup, ShardMapChanges changes) {
     this.config = config;
-    this.initialPlacement = initialPlacement;
+    this.initialNodesByGroup = initialNodesByGroup;
     this.changes = changes;
+    this.nodes = new NodeTable(config, changes);
+    this.replicasByGroup = new ArrayList<>(initialNodesByGroup);
+    this.targetsByGroup = new ArrayList<>(initialNodesByGroup);
     changes
         .getAddressesList()
         .forEach(change -> addressChangesByNode.put(change.getNodeId(), change));
-    replicasByGroup.add(initialPlacement.placeController());
-    for (int shard = 0; shard < config.shardCount(); shard++) {
-      replicasByGroup.add(initialPlacement.placeShard(shard));
-    }
     for (GroupPlacement placement : changes.getPlacementsList()) {
       replicasByGroup.set(
           placement.getGroup() + 1,
           placement.getReplicasList().stream().map(ReplicaPlacement::getNodeId).toList());
     }
+    changes
+        .getTargetsList()
+        .forEach(target -> targetsByGroup.set(target.getGroup() + 1, target.getNodeIdsList()));
   }
 
-  /** Returns the map of a new cluster. {@code config} must be the one it was created with. */
+  /** Returns the map of a new cluster, which follows from the founding nodes of {@code config}. */
   public static ShardMap createInitial(ClusterConfig config) {
-    return new ShardMap(config, new InitialPlacement(config), ShardMapChanges.getDefaultInstance());
+    var placement = new InitialPlacement(config);
+    List<List<Integer>> nodesByGroup = new ArrayList<>(List.of(placement.placeController()));
+    IntStream.range(0, config.shardCount())
+        .mapToObj(placement::placeShard)
+        .forEach(nodesByGroup::add);
+    return new ShardMap(config, nodesByGroup, ShardMapChanges.getDefaultInstance());
   }
 
   /** Returns the map that differs from the initial one by {@code newChanges}. */
   public ShardMap withChanges(ShardMapChanges newChanges) {
-    return new ShardMap(config, initialPlacement, newChanges);
+    return new ShardMap(config, initialNodesByGroup, newChanges);
   }
 
   public ShardMapChanges getChanges() {
@@ -70,8 +83,73 @@ public final class ShardMap {
     return config.shardCount();
   }
 
+  /** Returns the size of {@link #listNodes}. Ids can be higher. */
   public int getNodeCount() {
-    return config.getNodeCount();
+    return listNodes().size();
+  }
+
+  /** Returns the ids of the nodes that are not removed, in ascending order. */
+  public List<Integer> listNodes() {
+    return nodes.getCurrentNodeIds();
+  }
+
+  /** Like {@link #listNodes}, with the nodes that only the configuration has yet. */
+  public List<Integer> listKnownNodes() {
+    return nodes.listKnownNodeIds();
+  }
+
+  /** Returns the id of the next added node. */
+  public int getNextNodeId() {
+    return nodes.getIdCount();
+  }
+
+  /** Whether the configuration or the changes have the address of {@code nodeId}. */
+  public boolean isKnown(int nodeId) {
+    return nodes.isKnown(nodeId);
+  }
+
+  public NodeState getState(int nodeId) {
+    return nodes.getNode(nodeId).state();
+  }
+
+  /** Whether the node was added, and has not completed its first start. */
+  public boolean isJoining(int nodeId) {
+    return nodeId >= config.foundingNodeCount() && getStartNumber(nodeId) == 0;
+  }
+
+  public boolean isInMaintenance(int nodeId) {
+    return changes.containsMaintenanceEndMillis(nodeId);
+  }
+
+  /** Returns the numbers of all groups, the controller's first. */
+  public IntStream streamGroups() {
+    return IntStream.range(CONTROLLER_GROUP, getShardCount());
+  }
+
+  /** Returns the nodes of the replicas with which {@code group} was created. */
+  public List<Integer> getInitialReplicas(int group) {
+    return initialNodesByGroup.get(group + 1);
+  }
+
+  /**
+   * Returns the nodes on which the replicas of {@code group} belong while all nodes are healthy.
+   */
+  public List<Integer> getTarget(int group) {
+    return targetsByGroup.get(group + 1);
+  }
+
+  /** Returns the configuration that has this map's nodes, with their current addresses. */
+  public ClusterConfig toConfig() {
+    return config.withNodes(
+        IntStream.range(0, getNextNodeId()).mapToObj(this::describeNode).toList());
+  }
+
+  private NodeConfig describeNode(int nodeId) {
+    NodeConfig node = nodes.getNode(nodeId);
+    NodeAddress address = getAddress(nodeId);
+    String initialHost = nodeId < config.foundingNodeCount() ? node.initialHost() : address.host();
+    return new NodeConfig(
+        address, node.zone(), initialHost, getReplacementCount(nodeId), node.state());
   }
 
   /** Returns the nodes of {@code group}: the preferred leader, its successor, then the others. */
@@ -93,7 +171,7 @@ public final class ShardMap {
 
   /** Returns the node's current address, which differs from the initial one after a replacement. */
   public NodeAddress getAddress(int nodeId) {
-    ClusterConfig.NodeConfig node = config.getNode(nodeId);
+    NodeConfig node = nodes.getNode(nodeId);
     return findNewAddress(nodeId, node.address().toString(), node.replacementCount())
         .orElse(node.address());
   }
@@ -113,7 +191,8 @@ public final class ShardMap {
 
   /** Returns the number of the node's moves that the configuration or the changes show. */
   public int getReplacementCount(int nodeId) {
-    return Math.max(config.getNode(nodeId).replacementCount(), getRecordedReplacementCount(nodeId));
+    int configuredCount = isKnown(nodeId) ? nodes.getNode(nodeId).replacementCount() : 0;
+    return Math.max(configuredCount, getRecordedReplacementCount(nodeId));
   }
 
   /** Returns the number of the node's moves that the changes show. */
@@ -141,7 +220,7 @@ public final class ShardMap {
   /** Whether the node's configured host is neither its initial one nor that of its last move. */
   public boolean hasEditedHost(int nodeId) {
     AddressChange change = addressChangesByNode.get(nodeId);
-    ClusterConfig.NodeConfig node = config.getNode(nodeId);
+    NodeConfig node = nodes.getNode(nodeId);
     String expectedHost =
         change == null ? node.initialHost() : NodeAddress.parse(change.getAddress()).host();
     return !node.address().host().equals(expectedHost);
@@ -153,10 +232,10 @@ public final class ShardMap {
 
   /** Returns the node's address in this process's cluster directory. */
   public NodeAddress getConfiguredAddress(int nodeId) {
-    return config.getNode(nodeId).address();
+    return nodes.getNode(nodeId).address();
   }
 
   public String getZone(int nodeId) {
-    return config.getNode(nodeId).zone();
+    return nodes.getNode(nodeId).zone();
   }
 }

@@ -57,15 +57,19 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
     }
     var request = SendPartRequest.newBuilder().setPlan(plan).putAllNodeByShard(nodeByShard);
     List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();
-    for (int nodeId = 0; nodeId < shardMap.getNodeCount(); nodeId++) {
-      parts.add(sendPart(nodeId, request.setSource(createPart(nodeId)).build(), progressListener));
+    for (int nodeId : shardMap.listNodes()) {
+      parts.add(
+          sendPart(nodeId, request.setSource(createPart(parts.size())).build(), progressListener));
     }
     List<SendPartResponse> responses = calls.awaitAll(parts);
     List<BadRow> badRows = new ArrayList<>();
     for (int part = 0; part < responses.size(); part++) {
       source.reportListener().accept(responses.get(part).getReport(), part);
       for (BadRow row : responses.get(part).getBadRowsList()) {
-        badRows.add(row.toBuilder().setLocation("node " + part + ": " + row.getLocation()).build());
+        badRows.add(
+            row.toBuilder()
+                .setLocation("node " + shardMap.listNodes().get(part) + ": " + row.getLocation())
+                .build());
       }
     }
     return new SentRows(
@@ -93,7 +97,7 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
   private CompletableFuture<SourceDescription> describePart(
       int part, DescribeSourceRequest.Builder request) {
     return calls.callNode(
-        part % shardMap.getNodeCount(),
+        shardMap.listNodes().get(part % shardMap.getNodeCount()),
         LoadMethods.DESCRIBE_SOURCE,
         request.setSource(createPart(part)).build(),
         NodeCalls.NODE_RETRY_TIMEOUT);

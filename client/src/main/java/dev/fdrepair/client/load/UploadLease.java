@@ -84,6 +84,6 @@ final class UploadLease implements AutoCloseable {
   }
 
   private IntStream streamNodeIds() {
-    return IntStream.range(0, controller.getShardMap().getNodeCount());
+    return controller.getShardMap().listNodes().stream().mapToInt(Integer::intValue);
   }
 }

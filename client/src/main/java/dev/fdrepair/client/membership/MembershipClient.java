@@ -3,14 +3,24 @@ package dev.fdrepair.client.membership;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.client.membership.proto.AddNodesRequest;
+import dev.fdrepair.client.membership.proto.MaintenanceRequest;
+import dev.fdrepair.client.membership.proto.NodeIds;
+import dev.fdrepair.client.membership.proto.RebalanceProgress;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
 import dev.fdrepair.client.membership.proto.RebuildProgressRequest;
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Replaces lost nodes. Methods are thread-safe and do not block. */
+/**
+ * Adds, replaces and removes nodes, and puts them into maintenance. Methods are thread-safe and do
+ * not block.
+ */
 public final class MembershipClient {
   public static final Method<AddressChange, Empty> REPLACE_NODE =
       Method.of("membership.replaceNode", Role.ADMIN, AddressChange.parser(), Empty.parser());
@@ -21,6 +31,19 @@ public final class MembershipClient {
           RebuildProgressRequest.parser(),
           RebuildProgress.parser());
 
+  public static final Method<AddNodesRequest, NodeIds> ADD_NODES =
+      Method.of("membership.addNodes", Role.ADMIN, AddNodesRequest.parser(), NodeIds.parser());
+  public static final Method<NodeIds, Empty> REMOVE_NODES =
+      Method.of("membership.removeNodes", Role.ADMIN, NodeIds.parser(), Empty.parser());
+  public static final Method<MaintenanceRequest, Empty> SET_MAINTENANCE =
+      Method.of(
+          "membership.setMaintenance", Role.ADMIN, MaintenanceRequest.parser(), Empty.parser());
+  public static final Method<Empty, RebalanceProgress> GET_REBALANCE_PROGRESS =
+      Method.of(
+          "membership.getRebalanceProgress",
+          Role.READER,
+          Empty.parser(),
+          RebalanceProgress.parser());
   private final ControllerClient controller;
 
   public MembershipClient(ControllerClient controller) {
@@ -49,5 +72,54 @@ public final class MembershipClient {
   public CompletableFuture<RebuildProgress> getRebuildProgress(int nodeId) {
     return controller.callLeader(
         GET_REBUILD_PROGRESS, RebuildProgressRequest.newBuilder().setNodeId(nodeId).build());
+  }
+
+  /**
+   * Gives each of {@code nodes} an id, and yields those. Replicas move to a node once it runs with
+   * a cluster directory that has {@link ShardMap#toConfig}. A repeated call yields the same id for
+   * a node that has not started yet. Fails with INVALID_INPUT, and changes nothing, if an address
+   * or a zone does not fit the cluster.
+   */
+  public CompletableFuture<List<Integer>> addNodes(List<NodeConfig> nodes) {
+    AddNodesRequest.Builder request = AddNodesRequest.newBuilder();
+    nodes.forEach(node ->
+        request.addNodesBuilder().setAddress(node.address().toString()).setZone(node.zone()));
+    return controller.changeState(ADD_NODES, request.build()).thenApply(NodeIds::getNodeIdsList);
+  }
+
+  /**
+   * Starts to move all replicas off {@code nodeIds}. Each of those nodes exits once it has none.
+   * Fails with FAILED_PRECONDITION, and changes nothing, if too few nodes or zones would remain.
+   */
+  public CompletableFuture<Empty> removeNodes(List<Integer> nodeIds) {
+    return controller.changeState(
+        REMOVE_NODES, NodeIds.newBuilder().addAllNodeIds(nodeIds).build());
+  }
+
+  /**
+   * Makes {@code nodeIds} hand over their leaders and take no new work for {@code duration}, during
+   * which their replicas are not rebuilt. Fails with FAILED_PRECONDITION, and changes nothing, if a
+   * group would have no majority without them.
+   */
+  public CompletableFuture<Empty> startMaintenance(List<Integer> nodeIds, Duration duration) {
+    return setMaintenance(nodeIds, Math.max(1, duration.toMillis()));
+  }
+
+  public CompletableFuture<Empty> endMaintenance(List<Integer> nodeIds) {
+    return setMaintenance(nodeIds, 0);
+  }
+
+  /** Yields what remains until the replicas and leaders are where they belong. */
+  public CompletableFuture<RebalanceProgress> getRebalanceProgress() {
+    return controller.callLeader(GET_REBALANCE_PROGRESS, Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> setMaintenance(List<Integer> nodeIds, long durationMillis) {
+    return controller.changeState(
+        SET_MAINTENANCE,
+        MaintenanceRequest.newBuilder()
+            .addAllNodeIds(nodeIds)
+            .setDurationMillis(durationMillis)
+            .build());
   }
 }

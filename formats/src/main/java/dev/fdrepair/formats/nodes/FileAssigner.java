@@ -36,7 +36,7 @@ final class FileAssigner {
 
   private record HostFile(String host, ListedFile file) {}
 
-  /** The lists in the arguments and the result are indexed by node id. */
+  /** The lists in the arguments and the result have one element per node, in order of id. */
   static List<FileAssignment> assignFiles(
       List<FileListing> listings,
       List<String> hosts,
@@ -52,13 +52,13 @@ final class FileAssigner {
     List<StoredTypes> columnTypes = unifyTypes(columnNames, listings);
     List<Integer> groups = groupNodes(listings, hosts);
     List<FileAssignment> assignments = new ArrayList<>();
-    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
-      FileListing listing = listings.get(nodeId);
-      long rank = Collections.frequency(groups.subList(0, nodeId), groups.get(nodeId));
-      int groupSize = Collections.frequency(groups, groups.get(nodeId));
+    for (int index = 0; index < listings.size(); index++) {
+      FileListing listing = listings.get(index);
+      long rank = Collections.frequency(groups.subList(0, index), groups.get(index));
+      int groupSize = Collections.frequency(groups, groups.get(index));
       if (rank == 0) {
         for (String notice : listing.getNoticesList()) {
-          noticeListener.accept(NodeListings.prefixNode(nodeId, notice));
+          noticeListener.accept(NodeListings.prefixNode(listing.getNodeId(), notice));
         }
       }
       FileListing.Builder assigned =
@@ -67,7 +67,7 @@ final class FileAssigner {
               : listing.toBuilder()
                   .clearColumnTypes()
                   .addAllColumnTypes(
-                      Lists.transform(mapColumns(columnNames, listing, nodeId), columnTypes::get));
+                      Lists.transform(mapColumns(columnNames, listing), columnTypes::get));
       assignments.add(
           FileAssignment.newBuilder()
               .setListing(assigned.clearNotices())
@@ -95,39 +95,40 @@ final class FileAssigner {
           ErrorCode.INVALID_INPUT,
           missingParts.get() + "; copy them to a node, or load only some parts without --on-nodes");
     }
-    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
-      if (listings.get(nodeId).getFilesCount() == 0 && !parts.isComplete(shardCount)) {
+    for (int index = 0; index < listings.size(); index++) {
+      if (listings.get(index).getFilesCount() == 0 && !parts.isComplete(shardCount)) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            NodeListings.prefixNode(nodeId, listings.get(nodeId).getEmptyReason()));
+            NodeListings.prefixNode(
+                listings.get(index).getNodeId(), listings.get(index).getEmptyReason()));
       }
     }
   }
 
   /** Returns for each node the first node that has the same files. */
   private static List<Integer> groupNodes(List<FileListing> listings, List<String> hosts) {
-    Map<HostFile, Integer> firstNodeByFile = new HashMap<>();
+    Map<HostFile, Integer> firstIndexByFile = new HashMap<>();
     List<Integer> groups = new ArrayList<>();
-    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
-      List<ListedFile> files = listings.get(nodeId).getFilesList();
-      int firstNodeId = nodeId;
+    for (int index = 0; index < listings.size(); index++) {
+      List<ListedFile> files = listings.get(index).getFilesList();
+      int firstIndex = index;
       for (ListedFile file : files) {
-        firstNodeId =
+        firstIndex =
             requireNonNullElse(
-                firstNodeByFile.putIfAbsent(new HostFile(hosts.get(nodeId), file), nodeId),
-                firstNodeId);
+                firstIndexByFile.putIfAbsent(new HostFile(hosts.get(index), file), index),
+                firstIndex);
       }
       Set<ListedFile> difference =
           Sets.symmetricDifference(
               new LinkedHashSet<>(files),
-              new LinkedHashSet<>(listings.get(firstNodeId).getFilesList()));
+              new LinkedHashSet<>(listings.get(firstIndex).getFilesList()));
       if (!difference.isEmpty()) {
         throw FileErrors.createError(
             difference.iterator().next().getPath(),
             "the file appeared, changed or disappeared while nodes %d and %d listed its directory; repeat the load"
-                .formatted(firstNodeId, nodeId));
+                .formatted(listings.get(firstIndex).getNodeId(), listings.get(index).getNodeId()));
       }
-      groups.add(firstNodeId);
+      groups.add(firstIndex);
     }
     return groups;
   }
@@ -137,11 +138,10 @@ final class FileAssigner {
       List<String> columnNames, List<FileListing> listings) {
     List<ParquetColumnTypes> types =
         new ArrayList<>(Collections.nCopies(columnNames.size(), ParquetColumnTypes.of(List.of())));
-    for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
-      FileListing listing = listings.get(nodeId);
+    for (FileListing listing : listings) {
       if (listing.getFilesCount() > 0) {
         Iterator<StoredTypes> storedTypes = listing.getColumnTypesList().iterator();
-        for (int column : mapColumns(columnNames, listing, nodeId)) {
+        for (int column : mapColumns(columnNames, listing)) {
           types.set(column, types.get(column).withStoredTypes(storedTypes.next()));
         }
       }
@@ -149,11 +149,10 @@ final class FileAssigner {
     return types.stream().map(ParquetColumnTypes::toMessage).toList();
   }
 
-  private static List<Integer> mapColumns(
-      List<String> columnNames, FileListing listing, int nodeId) {
+  private static List<Integer> mapColumns(List<String> columnNames, FileListing listing) {
     return ColumnNames.resolveColumns(
         columnNames,
         listing.getColumnNamesList(),
-        NodeListings.prefixNode(nodeId, listing.getHeaderLocation()));
+        NodeListings.prefixNode(listing.getNodeId(), listing.getHeaderLocation()));
   }
 }

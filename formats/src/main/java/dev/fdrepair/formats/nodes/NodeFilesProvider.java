@@ -10,6 +10,7 @@ import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
 import dev.fdrepair.client.load.proto.SourceFile;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.ReportingRows;
@@ -33,6 +34,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
   private static final String NAME = "files";
   private static final String NODE_ID_VARIABLE = "{node}";
   private static final String ASSIGNMENT = "assignment";
+  private static final String NODE_COUNT = "node-count";
 
   /**
    * Returns the source with which each node reads its element of {@code assignments}.
@@ -46,12 +48,18 @@ public final class NodeFilesProvider implements RowSourceProvider {
         NAME,
         arguments,
         false,
-        nodeId ->
+        part ->
             Map.of(
+                NODE_COUNT,
+                Integer.toString(assignments.size()),
                 ASSIGNMENT,
-                Base64.getEncoder().encodeToString(assignments.get(nodeId).toByteArray())),
-        (report, nodeId) ->
-            reportListener.accept(addNodeId(ReportingRows.parseReport(report), nodeId)));
+                Base64.getEncoder()
+                    .encodeToString(assignments.get(part % assignments.size()).toByteArray())),
+        (report, part) ->
+            reportListener.accept(
+                addNodeId(
+                    ReportingRows.parseReport(report),
+                    assignments.get(part).getListing().getNodeId())));
   }
 
   static boolean hasNodeVariable(String path) {
@@ -70,6 +78,12 @@ public final class NodeFilesProvider implements RowSourceProvider {
 
   @Override
   public RowSource openPart(Map<String, String> arguments, int part, int partCount) {
+    if (!Integer.toString(partCount).equals(arguments.get(NODE_COUNT))) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "%s nodes listed their files, but the cluster now has %d; repeat the load"
+              .formatted(arguments.get(NODE_COUNT), partCount));
+    }
     FileAssignment assignment = parseAssignment(requireNonNull(arguments.get(ASSIGNMENT)));
     FileListing listing = assignment.getListing();
     if (listing.getFilesCount() == 0) {

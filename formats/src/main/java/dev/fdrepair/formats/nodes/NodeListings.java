@@ -21,8 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the files of {@code load --on-nodes} on every node. */
@@ -65,11 +68,19 @@ public final class NodeListings {
     // The client's cluster directory can predate the replacement of a node.
     var _ = calls.scheduler().await(client.getControllerClient().refreshShardMap());
     List<NodeStatus> nodes = client.getAdminClient().getClusterStatus().getNodesList();
+    Set<Integer> nodeIds = nodes.stream().map(NodeStatus::getId).collect(Collectors.toSet());
+    int idCount =
+        Math.max(
+            nodes.getLast().getId() + 1,
+            client.getControllerClient().getShardMap().getNextNodeId());
     var request =
         ListFilesRequest.newBuilder()
             .addAllPaths(pathNames)
             .putAllCsvOptions(options.arguments())
-            .setNodeCount(nodes.size());
+            .setNodeCount(idCount);
+    IntStream.range(0, idCount)
+        .filter(nodeId -> !nodeIds.contains(nodeId))
+        .forEach(request::addRemovedNodeIds);
     List<CompletableFuture<FileListing>> listings = new ArrayList<>();
     for (NodeStatus node : nodes) {
       if (node.getState() == NodeStatus.State.DOWN) {
@@ -96,11 +107,12 @@ public final class NodeListings {
   }
 
   static FileListing listLocalFiles(ListFilesRequest request) {
-    FileListing.Builder listing = FileListing.newBuilder();
+    FileListing.Builder listing = FileListing.newBuilder().setNodeId(request.getNodeId());
     List<InputPath> files = new ArrayList<>();
     List<Path> emptyPaths = new ArrayList<>();
     for (String pathName : request.getPathsList()) {
       checkNoSurplusPart(pathName, request.getNodeCount());
+      request.getRemovedNodeIdsList().forEach(nodeId -> checkNoRemovedPart(pathName, nodeId));
       Path path = NodeFilesProvider.resolvePath(pathName, request.getNodeId());
       if (!files.addAll(InputPath.findFiles(path, listing::addNotices))) {
         emptyPaths.add(path);
@@ -125,6 +137,16 @@ public final class NodeListings {
           surplusPath,
           "no node would read this path, because {node} is 0 to %d; move it, or name the paths without {node}"
               .formatted(nodeCount - 1));
+    }
+  }
+
+  private static void checkNoRemovedPart(String pathName, int removedNodeId) {
+    Path path = NodeFilesProvider.resolvePath(pathName, removedNodeId);
+    if (NodeFilesProvider.hasNodeVariable(pathName) && Files.exists(path)) {
+      throw FileErrors.createError(
+          path,
+          "no node would read this path, because node %d has been removed; move it, or name the paths without {node}"
+              .formatted(removedNodeId));
     }
   }
 }

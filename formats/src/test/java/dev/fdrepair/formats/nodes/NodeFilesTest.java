@@ -57,11 +57,33 @@ class NodeFilesTest {
   @Test
   void repeatedAttemptRefusesAChangedFile() throws IOException {
     writeFiles("feeds", "a");
-    NodeSource source = createSource(listFiles("feeds"));
-    assertThat(readPart(source, 0)).containsExactly("a");
+    NodeSource source = createSource(listFiles("feeds"), listFiles("feeds"));
+    assertThat(readPart(source, 1)).containsExactly("a");
     Files.writeString(directory.resolve("feeds/a.csv"), "id,note\nchanged,x\n");
 
-    assertThatThrownBy(() -> readPart(source, 0)).hasMessageContaining("a.csv: the file changed");
+    assertThatThrownBy(() -> readPart(source, 1)).hasMessageContaining("a.csv: the file changed");
+  }
+
+  @Test
+  void loadIsRefusedIfANodeIsAddedAfterTheListing() throws IOException {
+    writeFiles("feeds", "a");
+    NodeSource source = createSource(listFiles("feeds"));
+
+    assertThatThrownBy(() -> readPart(source, 0)).hasMessageContaining("the cluster now has 2");
+  }
+
+  @Test
+  void pathOfARemovedNodeIsRefused() throws IOException {
+    writeFiles("part-1", "a");
+    ListFilesRequest request =
+        ListFilesRequest.newBuilder()
+            .addPaths(directory.resolve("part-{node}").toString())
+            .setNodeCount(3)
+            .addRemovedNodeIds(1)
+            .build();
+
+    assertThatThrownBy(() -> NodeListings.listLocalFiles(request))
+        .hasMessageContaining("node 1 has been removed");
   }
 
   @Test

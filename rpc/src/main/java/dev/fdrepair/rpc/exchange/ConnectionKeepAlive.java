@@ -8,8 +8,10 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Pings one node after another for as long as a job would send to all of them directly. The TLS
@@ -29,7 +31,7 @@ public final class ConnectionKeepAlive {
   private final Scheduler scheduler;
   private final Transport transport;
   private final int nodeId;
-  private final int nodeCount;
+  private final Supplier<List<Integer>> nodesSupplier;
   private final LongSupplier roundBytesEstimator;
 
   /**
@@ -39,12 +41,12 @@ public final class ConnectionKeepAlive {
       Scheduler scheduler,
       Transport transport,
       int nodeId,
-      int nodeCount,
+      Supplier<List<Integer>> nodesSupplier,
       LongSupplier roundBytesEstimator) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.nodeId = nodeId;
-    this.nodeCount = nodeCount;
+    this.nodesSupplier = nodesSupplier;
     this.roundBytesEstimator = roundBytesEstimator;
   }
 
@@ -56,9 +58,12 @@ public final class ConnectionKeepAlive {
 
   private void startCycle() {
     scheduler.schedule(CYCLE_DURATION, this::startCycle);
+    List<Integer> nodes = nodesSupplier.get();
+    int nodeCount = nodes.size();
+    int localIndex = nodes.indexOf(nodeId);
     if (NetworkExchange.needsDirectMessages(roundBytesEstimator.getAsLong(), nodeCount)) {
       for (int distance = 1; distance < nodeCount; distance++) {
-        int peer = (nodeId + distance) % nodeCount;
+        int peer = nodes.get((localIndex + distance) % nodeCount);
         scheduler.schedule(
             CYCLE_DURATION.multipliedBy(distance).dividedBy(nodeCount),
             () -> {

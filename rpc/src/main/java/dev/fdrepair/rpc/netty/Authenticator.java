@@ -89,7 +89,10 @@ final class Authenticator {
         Hello.newBuilder()
             .setOrigin(peerCheck.getOrigin())
             .setAddresses(addresses.createAddressList(route.nodeId()))
-            .setTargetReplacementCount(config.getNode(route.nodeId()).replacementCount());
+            .setTargetReplacementCount(
+                route.nodeId() < config.getNodeCount()
+                    ? config.getNode(route.nodeId()).replacementCount()
+                    : 0);
     localNodeId.ifPresent(nodeId -> hello.setCaller(describeNode(nodeId)));
     return hello
         .setProtocolVersion(PROTOCOL_VERSION)

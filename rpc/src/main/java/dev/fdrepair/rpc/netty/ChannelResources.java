@@ -50,10 +50,8 @@ final class ChannelResources implements AutoCloseable {
   private final HostResolver resolver = new HostResolver();
   private final Supplier<SslContext> clientTlsContext;
   private final Supplier<SslContext> serverTlsContext;
-  private final int nodeCount;
 
-  ChannelResources(ClusterDirectory directory, int nodeCount) {
-    this.nodeCount = nodeCount;
+  ChannelResources(ClusterDirectory directory) {
     // Only the cluster's own certificate is trusted, and the handshake identifies the node, so host
     // names are not checked. A replacement node can therefore have any address.
     clientTlsContext =
@@ -142,9 +140,7 @@ final class ChannelResources implements AutoCloseable {
     }
     channel
         .pipeline()
-        .addLast(
-            new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true),
-            new FrameDecoder(nodeCount));
+        .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true), new FrameDecoder());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.fdrepair.rpc.netty;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,10 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a connection's bytes into frames. An unauthenticated peer may send only small ones. */
 final class FrameDecoder extends ByteToMessageDecoder {
-  private static final int MAX_HANDSHAKE_BYTES = 1_024;
-
-  /** Bounds the size of a handshake's address list. */
-  private static final int HANDSHAKE_BYTES_PER_NODE = 8;
+  /** Most of it is the caller's address list, which can be longer than this process's. */
+  private static final int MAX_HANDSHAKE_BYTES = 1_024 + 8 * ClusterConfig.MAX_NODE_ID_COUNT;
 
   private static final int MAX_UNRESERVED_BYTES = 16 << 10;
 
@@ -25,16 +24,12 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   private static final List<Frame.Kind> KINDS = List.of(Frame.Kind.values());
 
-  private int maxPayloadBytes;
+  private int maxPayloadBytes = MAX_HANDSHAKE_BYTES;
 
   /** Holds a client's large frame while it arrives. Null between nodes, which are never refused. */
   private @Nullable MemoryAccount memory;
 
   private int bytesToDiscard;
-
-  FrameDecoder(int nodeCount) {
-    maxPayloadBytes = MAX_HANDSHAKE_BYTES + HANDSHAKE_BYTES_PER_NODE * nodeCount;
-  }
 
   /** Makes the decoder answer and discard a large request that does not fit in {@code account}. */
   void setMemory(MemoryAccount account) {

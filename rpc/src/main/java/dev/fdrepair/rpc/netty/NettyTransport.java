@@ -64,7 +64,7 @@ public final class NettyTransport implements Transport {
             localNode == null ? List.of(role) : List.of(Role.values()),
             addresses,
             peerCheck);
-    this.resources = new ChannelResources(directory, config.getNodeCount());
+    this.resources = new ChannelResources(directory);
     this.role = role;
     this.localNode = localNode;
   }
@@ -129,14 +129,15 @@ public final class NettyTransport implements Transport {
     try {
       OutboundConnection connection = getConnection(new Route(nodeId, method.trafficClass()));
       connection.getEventLoop().execute(() -> connection.sendFrame(frame));
-    } catch (RejectedExecutionException _) {
+    } catch (FdRepairException | RejectedExecutionException _) {
       frame.release();
     }
   }
 
   @Override
   public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
-    return resources.probeHost(addresses.getAddress(nodeId), timeout);
+    return CompletableFuture.completedFuture(nodeId)
+        .thenCompose(id -> resources.probeHost(addresses.getAddress(id), timeout));
   }
 
   @Override

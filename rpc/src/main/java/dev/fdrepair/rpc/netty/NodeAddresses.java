@@ -27,7 +27,9 @@ final class NodeAddresses {
   NodeAddress getAddress(int nodeId) {
     NodeAddress address = addresses.get(nodeId);
     if (address == null) {
-      throw new FdRepairException(ErrorCode.NOT_FOUND, "the cluster has no node " + nodeId);
+      // An added node can call this process before the shard map that names it arrives.
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "the address of node " + nodeId + " is not known");
     }
     return address;
   }

@@ -88,6 +88,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             (host, failure) -> {
               if (failure != null) {
                 close(FdRepairException.from(failure).getMessage());
+              } else if (eventLoop.isShuttingDown()) {
+                close("the transport is closed");
               } else if (!isClosed()) {
                 connectSocket(
                     host, resources, new CallerHandshake(authenticator, route, role, this::open));

@@ -11,6 +11,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -77,6 +78,11 @@ public final class RelayingTransport implements Transport {
   @Override
   public void setAddress(int nodeId, NodeAddress address) {
     directTransport.setAddress(nodeId, address);
+  }
+
+  @Override
+  public void setNodes(List<Integer> nodeIds) {
+    routes.setNodes(nodeIds);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,14 +38,18 @@ final class RouteTable {
   private final Scheduler scheduler;
   private final Forwarder forwarder;
   private final int localNodeId;
-  private final int nodeCount;
+  private volatile List<Integer> nodeIds;
   private final Map<Integer, Entry> entriesByTarget = new ConcurrentHashMap<>();
 
   RouteTable(Scheduler scheduler, Forwarder forwarder, int localNodeId, int nodeCount) {
     this.scheduler = scheduler;
     this.forwarder = forwarder;
     this.localNodeId = localNodeId;
-    this.nodeCount = nodeCount;
+    this.nodeIds = IntStream.range(0, nodeCount).boxed().toList();
+  }
+
+  void setNodes(List<Integer> newNodeIds) {
+    nodeIds = newNodeIds;
   }
 
   void registerHandlers(Dispatcher dispatcher) {
@@ -85,16 +90,21 @@ final class RouteTable {
    * neighbors.
    */
   private int[] chooseRelays(int targetId, int failedSearchCount) {
-    int originId = localNodeId == NO_LOCAL_NODE ? targetId : localNodeId;
+    List<Integer> nodes = nodeIds;
+    int targetIndex = nodes.indexOf(targetId);
+    if (targetIndex < 0) {
+      return new int[0];
+    }
+    int originIndex = localNodeId == NO_LOCAL_NODE ? targetIndex : nodes.indexOf(localNodeId);
     int side = targetId % 2 == 0 ? 1 : -1;
     IntStream candidates =
         failedSearchCount == 0
-            ? IntStream.of(originId + side, originId - side * NEIGHBOR_DISTANCE)
-            : IntStream.of(originId, targetId)
+            ? IntStream.of(originIndex + side, originIndex - side * NEIGHBOR_DISTANCE)
+            : IntStream.of(originIndex, targetIndex)
                 .flatMap(
                     end -> IntStream.rangeClosed(end - NEIGHBOR_DISTANCE, end + NEIGHBOR_DISTANCE));
     return candidates
-        .map(nodeId -> Math.floorMod(nodeId, nodeCount))
+        .map(index -> nodes.get(Math.floorMod(index, nodes.size())))
         .filter(nodeId -> nodeId != localNodeId && nodeId != targetId)
         .distinct()
         .toArray();

@@ -238,7 +238,8 @@ public final class Controller {
       previous.getCancellation().cancel(createNotLeaderException());
     }
     if (leadership == null && leaderTerm.isPresent()) {
-      var started = new Leadership(scheduler, leaderTerm.getAsInt(), shardMap.getNodeCount());
+      var started =
+          new Leadership(scheduler, leaderTerm.getAsInt(), () -> getShardMap().listNodes());
       leadership = started;
       leaderTasks.forEach((name, task) -> started.startTask(name, () -> task.accept(started)));
     }

@@ -11,6 +11,7 @@ import dev.fdrepair.client.admin.proto.SetRulesRequest;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -37,7 +38,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Serves the requests that involve no shard: catalog reads, pins, heartbeats and rule changes. */
 public final class ControllerService {
@@ -91,13 +91,15 @@ public final class ControllerService {
   }
 
   private CompletableFuture<HeartbeatResponse> recordHeartbeat(Heartbeat heartbeat) {
-    controller.getLeadership().getLiveness().receiveHeartbeat(transport, heartbeat.getStatus());
+    NodeLiveness liveness = controller.getLeadership().getLiveness();
+    liveness.receiveHeartbeat(transport, heartbeat.getStatus());
     Catalog catalog = controller.getLocalCatalog();
     ShardMapChanges changes = catalog.state().getShardMap();
     boolean isNewer = changes.getEpoch() > heartbeat.getShardMapEpoch();
     return CompletableFuture.completedFuture(
         HeartbeatResponse.newBuilder()
             .setShardMap(isNewer ? changes : ShardMapChanges.getDefaultInstance())
+            .setHasSlowDisk(liveness.hasSlowDisk(heartbeat.getStatus()))
             .setPassAges(controller.getPassClock().computeAges(catalog))
             .build());
   }
@@ -108,11 +110,12 @@ public final class ControllerService {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE, "the controller's new leader is still collecting heartbeats");
     }
+    ShardMap shardMap = controller.getShardMap();
     return Futures.collectResults(
-            IntStream.range(0, controller.getShardMap().getNodeCount())
-                .mapToObj(nodeId -> liveness.confirmStatus(transport, nodeId))
+            shardMap.listNodes().stream()
+                .map(nodeId -> liveness.confirmStatus(transport, nodeId))
                 .toList())
-        .thenApply(statuses -> ClusterStatuses.assembleStatus(controller.getShardMap(), statuses));
+        .thenApply(statuses -> ClusterStatuses.assembleStatus(shardMap, statuses));
   }
 
   private TableDescriptor pinVersion(TableName name) {

@@ -48,27 +48,28 @@ public final class HeartbeatSender {
   private final ControllerClient controller;
   private final PassClock passClock;
   private final Supplier<NodeStatus> statusSupplier;
-  private final Duration retryInterval;
-  private final Duration idleInterval;
+  private final Runnable slowDiskListener;
 
   // One check or heartbeat is in progress at a time, and it owns these fields.
   private NodeStatus reportedStatus = NodeStatus.getDefaultInstance();
   private Optional<Integer> leader = Optional.empty();
   private long nextHeartbeatNanos;
 
+  /** {@code slowDiskListener} runs whenever the leader judges the local disk slow. */
   public HeartbeatSender(
       Scheduler scheduler,
       Transport transport,
       ControllerClient controller,
       PassClock passClock,
-      Supplier<NodeStatus> statusSupplier) {
+      Supplier<NodeStatus> statusSupplier,
+      Runnable slowDiskListener) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.controller = controller;
     this.passClock = passClock;
     this.statusSupplier = statusSupplier;
-    this.retryInterval = getRetryInterval(controller.getShardMap().getNodeCount());
-    this.idleInterval = Comparators.max(MIN_IDLE_INTERVAL, retryInterval);
+    this.slowDiskListener = slowDiskListener;
+
     this.nextHeartbeatNanos = scheduler.getNanoTime();
   }
 
@@ -87,11 +88,20 @@ public final class HeartbeatSender {
     return Comparators.max(CHECK_INTERVAL, INTERVAL_PER_NODE.multipliedBy(nodeCount));
   }
 
+  private Duration getRetryInterval() {
+    return getRetryInterval(controller.getShardMap().getNodeCount());
+  }
+
+  private Duration getIdleInterval() {
+    return Comparators.max(MIN_IDLE_INTERVAL, getRetryInterval());
+  }
+
   private void checkStatus() {
     NodeStatus status = statusSupplier.get();
     boolean hasChanged =
         leader.isPresent()
             && (status.getState() != reportedStatus.getState()
+                || status.getIsDraining() != reportedStatus.getIsDraining()
                 || !status.getReplicasList().equals(reportedStatus.getReplicasList()));
     boolean isDue = hasChanged || scheduler.getNanoTime() - nextHeartbeatNanos >= 0;
     Futures.onCompletion(
@@ -131,7 +141,7 @@ public final class HeartbeatSender {
         nodes.stream()
             .map(node ->
                 transport
-                    .call(node, HEARTBEAT, heartbeat, idleInterval)
+                    .call(node, HEARTBEAT, heartbeat, getIdleInterval())
                     .thenAccept(this::recordResponse)
                     .thenApply(_ -> node))
             .toList());
@@ -140,6 +150,9 @@ public final class HeartbeatSender {
   private void recordResponse(HeartbeatResponse response) {
     controller.updateShardMap(response.getShardMap());
     passClock.recordAges(response.getPassAges());
+    if (response.getHasSlowDisk()) {
+      slowDiskListener.run();
+    }
   }
 
   private void recordResult(NodeStatus status, Optional<Integer> newLeader) {
@@ -149,7 +162,7 @@ public final class HeartbeatSender {
     }
     leader = newLeader;
     reportedStatus = status;
-    Duration interval = newLeader.isPresent() ? idleInterval : retryInterval;
+    Duration interval = newLeader.isPresent() ? getIdleInterval() : getRetryInterval();
     nextHeartbeatNanos = scheduler.getNanoTime() + interval.toNanos();
   }
 }

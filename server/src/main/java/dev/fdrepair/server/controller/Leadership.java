@@ -4,7 +4,9 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +22,11 @@ public final class Leadership {
   private final VersionPins versionPins;
   private final LockWaiters lockWaiters;
 
-  Leadership(Scheduler scheduler, int term, int nodeCount) {
+  Leadership(Scheduler scheduler, int term, Supplier<List<Integer>> nodesSupplier) {
     this.scheduler = scheduler;
     this.term = term;
     this.cancellation = new Cancellation(scheduler);
-    this.liveness = new NodeLiveness(scheduler::getNanoTime, nodeCount);
+    this.liveness = new NodeLiveness(scheduler::getNanoTime, nodesSupplier);
     this.versionPins = new VersionPins(scheduler::getNanoTime);
     this.lockWaiters = new LockWaiters(scheduler::getNanoTime);
   }

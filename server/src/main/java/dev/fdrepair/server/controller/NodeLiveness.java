@@ -1,17 +1,19 @@
 package dev.fdrepair.server.controller;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /** The last heartbeat that the controller's leader has received from each node. Thread-safe. */
 public final class NodeLiveness {
@@ -21,25 +23,34 @@ public final class NodeLiveness {
   /** Shorter than the timeout of the callers that request the cluster's status. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(1_500);
 
-  private final Duration heartbeatTimeout;
-  private final LongSupplier nanoClock;
-  private final NodeStatus[] statuses;
-  private final long[] heartbeatNanos;
-  private final long[] processStartNanos;
-  private final int[] timeoutCounts;
-  private final BitSet unreportedNodes = new BitSet();
+  /** A disk is slow from this latency, if it is also several times that of the median node. */
+  private static final long MIN_SLOW_FSYNC_MILLIS = 500;
 
-  NodeLiveness(LongSupplier nanoClock, int nodeCount) {
+  private static final int SLOW_FSYNC_FACTOR = 4;
+
+  private final LongSupplier nanoClock;
+  private final Supplier<List<Integer>> nodesSupplier;
+  private final List<Integer> initialNodes;
+  private final Map<Integer, NodeEntry> entriesByNode = new HashMap<>();
+
+  private static final class NodeEntry {
+    NodeStatus status;
+    long heartbeatNanos;
+    OptionalLong processStartNanos = OptionalLong.empty();
+    int timeoutCount;
+
+    NodeEntry(int nodeId, long nowNanos) {
+      status = ClusterStatuses.createDownStatus(nodeId);
+      heartbeatNanos = nowNanos;
+    }
+  }
+
+  /** {@code nodesSupplier} returns the ids of the current nodes, in ascending order. */
+  NodeLiveness(LongSupplier nanoClock, Supplier<List<Integer>> nodesSupplier) {
     this.nanoClock = nanoClock;
-    this.heartbeatTimeout =
-        HeartbeatSender.getRetryInterval(nodeCount).multipliedBy(2).plus(MAX_HEARTBEAT_DELAY);
-    this.statuses = new NodeStatus[nodeCount];
-    this.heartbeatNanos = new long[nodeCount];
-    this.processStartNanos = new long[nodeCount];
-    this.timeoutCounts = new int[nodeCount];
-    unreportedNodes.set(0, nodeCount);
-    Arrays.setAll(statuses, ClusterStatuses::createDownStatus);
-    Arrays.fill(heartbeatNanos, nanoClock.getAsLong());
+    this.nodesSupplier = nodesSupplier;
+    this.initialNodes = nodesSupplier.get();
+    initialNodes.forEach(this::getEntry);
   }
 
   /**
@@ -57,50 +68,69 @@ public final class NodeLiveness {
                   status.getId(),
                   AdminMethods.GET_NODE_STATUS,
                   Empty.getDefaultInstance(),
-                  heartbeatTimeout)
+                  getHeartbeatTimeout())
               .thenAccept(this::recordHeartbeat);
     }
   }
 
   private synchronized boolean isKnownProcess(NodeStatus status) {
-    return !unreportedNodes.get(status.getId())
-        && processStartNanos[status.getId()] == status.getStartNanos();
+    return getEntry(status.getId())
+        .processStartNanos
+        .equals(OptionalLong.of(status.getStartNanos()));
   }
 
   synchronized void recordHeartbeat(NodeStatus status) {
-    processStartNanos[status.getId()] = status.getStartNanos();
-    statuses[status.getId()] = status;
-    unreportedNodes.clear(status.getId());
-    heartbeatNanos[status.getId()] = nanoClock.getAsLong();
+    NodeEntry entry = getEntry(status.getId());
+    entry.processStartNanos = OptionalLong.of(status.getStartNanos());
+    entry.status = status;
+    entry.heartbeatNanos = nanoClock.getAsLong();
   }
 
   /** Treats a node that has failed to answer a request as down until its next heartbeat. */
   public synchronized void markDown(int nodeId) {
-    statuses[nodeId] = ClusterStatuses.createDownStatus(nodeId);
+    getEntry(nodeId).status = ClusterStatuses.createDownStatus(nodeId);
   }
 
-  /** Returns the time since the node's last heartbeat, or else since this leadership began. */
+  /** Returns the time since the node's last heartbeat, or else since this leader has known it. */
   public synchronized Duration getHeartbeatAge(int nodeId) {
-    return Duration.ofNanos(nanoClock.getAsLong() - heartbeatNanos[nodeId]);
+    return Duration.ofNanos(nanoClock.getAsLong() - getEntry(nodeId).heartbeatNanos);
   }
 
   /** Returns how many jobs have timed out on the node since one last completed on it. */
   public synchronized int getTimeoutCount(int nodeId) {
-    return timeoutCounts[nodeId];
+    return getEntry(nodeId).timeoutCount;
   }
 
   public synchronized void setTimeoutCount(int nodeId, int count) {
-    timeoutCounts[nodeId] = count;
+    getEntry(nodeId).timeoutCount = count;
   }
 
-  /** Whether every node has either sent this leader a heartbeat or had the time to do so. */
-  synchronized boolean isComplete() {
-    return unreportedNodes.stream().allMatch(this::isHeartbeatExpired);
+  /** Whether every node that precedes this leader has sent it a heartbeat, or had the time to. */
+  public synchronized boolean isComplete() {
+    return initialNodes.stream()
+        .allMatch(
+            nodeId -> getEntry(nodeId).processStartNanos.isPresent() || isHeartbeatExpired(nodeId));
   }
 
-  /** Returns every node's status, in order of id. */
+  /** Returns the status of every current node, in order of id. */
   public synchronized List<NodeStatus> getStatuses() {
-    return IntStream.range(0, statuses.length).mapToObj(this::getStatus).toList();
+    return nodesSupplier.get().stream().map(this::getStatus).toList();
+  }
+
+  /**
+   * Whether the disk of {@code status} is an outlier. Fewer than half of the running nodes can be.
+   */
+  boolean hasSlowDisk(NodeStatus status) {
+    if (status.getFsyncMillis() < MIN_SLOW_FSYNC_MILLIS) {
+      return false;
+    }
+    List<NodeStatus> runningNodes =
+        getStatuses().stream().filter(node -> node.getState() != NodeStatus.State.DOWN).toList();
+    long fasterCount =
+        runningNodes.stream()
+            .filter(node -> SLOW_FSYNC_FACTOR * node.getFsyncMillis() <= status.getFsyncMillis())
+            .count();
+    return 2 * fasterCount > runningNodes.size();
   }
 
   /**
@@ -121,10 +151,23 @@ public final class NodeLiveness {
   }
 
   private synchronized NodeStatus getStatus(int nodeId) {
-    return isHeartbeatExpired(nodeId) ? ClusterStatuses.createDownStatus(nodeId) : statuses[nodeId];
+    return isHeartbeatExpired(nodeId)
+        ? ClusterStatuses.createDownStatus(nodeId)
+        : getEntry(nodeId).status;
   }
 
   private boolean isHeartbeatExpired(int nodeId) {
-    return getHeartbeatAge(nodeId).compareTo(heartbeatTimeout) > 0;
+    return getHeartbeatAge(nodeId).compareTo(getHeartbeatTimeout()) > 0;
+  }
+
+  private Duration getHeartbeatTimeout() {
+    return HeartbeatSender.getRetryInterval(nodesSupplier.get().size())
+        .multipliedBy(2)
+        .plus(MAX_HEARTBEAT_DELAY);
+  }
+
+  @CanIgnoreReturnValue
+  private NodeEntry getEntry(int nodeId) {
+    return entriesByNode.computeIfAbsent(nodeId, _ -> new NodeEntry(nodeId, nanoClock.getAsLong()));
   }
 }

@@ -3,19 +3,25 @@ package dev.fdrepair.server.controller;
 import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.client.controller.proto.GroupTarget;
+import dev.fdrepair.client.controller.proto.NodeRecord;
 import dev.fdrepair.client.controller.proto.ReplicaPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.NodeStart;
+import dev.fdrepair.server.controller.proto.NodesChange;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The commands that change the shard map. */
-final class ShardMapTransitions {
+public final class ShardMapTransitions {
   private ShardMapTransitions() {}
 
   static Catalog applyCommand(Catalog catalog, ShardMapCommand command) {
@@ -25,6 +31,7 @@ final class ShardMapTransitions {
           case SET_PLACEMENT -> setPlacement(current, command.getSetPlacement());
           case SET_ADDRESS -> setAddress(current, command.getSetAddress());
           case RECORD_START -> recordStart(current, command.getRecordStart());
+          case CHANGE_NODES -> changeNodes(current, command.getChangeNodes());
           case ACTION_NOT_SET -> current;
         };
     return new Catalog(
@@ -42,17 +49,17 @@ final class ShardMapTransitions {
     return applyCommand(catalog, converted.build());
   }
 
-  /** Compare-and-set: the placement's highest generation must be the stored one's plus 1. */
+  /** Compare-and-set: the placement's generation must be the stored one's plus 1. */
   private static ShardMapChanges setPlacement(ShardMapChanges changes, GroupPlacement placement) {
     Map<Integer, GroupPlacement> placements = new TreeMap<>();
     changes.getPlacementsList().forEach(stored -> placements.put(stored.getGroup(), stored));
     GroupPlacement previous = placements.put(placement.getGroup(), placement);
-    int expectedGeneration = previous == null ? 1 : getMaxGeneration(previous) + 1;
-    if (getMaxGeneration(placement) != expectedGeneration) {
+    int expectedGeneration = previous == null ? 1 : getGeneration(previous) + 1;
+    if (getGeneration(placement) != expectedGeneration) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
           "expected generation %d for group %d, but got %d"
-              .formatted(expectedGeneration, placement.getGroup(), getMaxGeneration(placement)));
+              .formatted(expectedGeneration, placement.getGroup(), getGeneration(placement)));
     }
     return changes.toBuilder().clearPlacements().addAllPlacements(placements.values()).build();
   }
@@ -69,6 +76,38 @@ final class ShardMapTransitions {
         .build();
   }
 
+  /** The rejection is retryable, so that the request is validated against the new nodes. */
+  public static ShardMapChanges changeNodes(ShardMapChanges changes, NodesChange change) {
+    if (change.getExpectedVersion() != changes.getNodesVersion()) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "expected nodes_version %d, but another request has changed it to %d"
+              .formatted(change.getExpectedVersion(), changes.getNodesVersion()));
+    }
+    Map<Integer, Long> maintenance = new TreeMap<>(changes.getMaintenanceEndMillisMap());
+    maintenance.putAll(change.getMaintenanceEndMillisMap());
+    maintenance.values().removeIf(endMillis -> endMillis == 0);
+    return changes.toBuilder()
+        .setNodesVersion(changes.getNodesVersion() + 1)
+        .clearNodes()
+        .addAllNodes(
+            mergeByKey(changes.getNodesList(), change.getNodesList(), NodeRecord::getNodeId))
+        .clearTargets()
+        .addAllTargets(
+            mergeByKey(changes.getTargetsList(), change.getTargetsList(), GroupTarget::getGroup))
+        .clearMaintenanceEndMillis()
+        .putAllMaintenanceEndMillis(maintenance)
+        .build();
+  }
+
+  private static <T> Collection<T> mergeByKey(
+      List<T> stored, List<T> replacements, Function<T, Integer> keyFunction) {
+    Map<Integer, T> valuesByKey = new TreeMap<>();
+    Stream.concat(stored.stream(), replacements.stream())
+        .forEach(value -> valuesByKey.put(keyFunction.apply(value), value));
+    return valuesByKey.values();
+  }
+
   /** A delayed command of an earlier start does not lower the number. */
   private static ShardMapChanges recordStart(ShardMapChanges changes, NodeStart start) {
     ShardMapChanges.Builder result = changes.toBuilder();
@@ -81,10 +120,9 @@ final class ShardMapTransitions {
         .build();
   }
 
-  private static int getMaxGeneration(GroupPlacement placement) {
+  private static int getGeneration(GroupPlacement placement) {
     return placement.getReplicasList().stream()
         .mapToInt(ReplicaPlacement::getGeneration)
-        .max()
-        .orElse(0);
+        .reduce(placement.getGeneration(), Math::max);
   }
 }

@@ -3,12 +3,12 @@ package dev.fdrepair.server.job;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Transport;
@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -37,22 +38,25 @@ public final class JobCoordinator {
 
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Nearly every node has a worker, so a new coordinator asks only this many for the job. */
+  /**
+   * Nearly every node with a shard has a worker, so a new coordinator asks only this many for the
+   * job.
+   */
   private static final int MAX_DESCRIBE_CALLS = 16;
 
   private final Scheduler scheduler;
   private final Transport transport;
-  private final ClusterConfig config;
+  private final Supplier<ShardMap> shardMaps;
   private final int nodeId;
   private final JobAdmission admission = new JobAdmission();
   private final FullNodes fullNodes = new FullNodes();
   private final Map<Long, List<WorkerMonitor>> monitorsByJob = new ConcurrentHashMap<>();
 
   public JobCoordinator(
-      Scheduler scheduler, Transport transport, ClusterConfig config, int nodeId) {
+      Scheduler scheduler, Transport transport, Supplier<ShardMap> shardMaps, int nodeId) {
     this.scheduler = scheduler;
     this.transport = transport;
-    this.config = config;
+    this.shardMaps = shardMaps;
     this.nodeId = nodeId;
   }
 
@@ -140,14 +144,15 @@ public final class JobCoordinator {
   }
 
   private StartJobRequest.Builder createRequest(JobAttempt attempt, Set<Integer> workerNodes) {
+    int nodeIdCount = shardMaps.get().getNextNodeId();
     var request =
         StartJobRequest.newBuilder()
             .setJobId(attempt.getJobId())
             .setSeriesId(attempt.seriesId())
             .setAttempt(attempt.number())
             .setCoordinatorNode(nodeId)
-            .setNodeCount(config.getNodeCount());
-    IntStream.range(0, config.getNodeCount())
+            .setNodeCount(nodeIdCount);
+    IntStream.range(0, nodeIdCount)
         .filter(node -> !workerNodes.contains(node))
         .forEach(request::addExcludedNodes);
     return request;
@@ -205,7 +210,10 @@ public final class JobCoordinator {
       }
       try {
         return ShardAssignment.assignShards(
-            config.shardCount(), nodes, attempt.availability().requireAllNodes(), allowsFollowers);
+            shardMaps.get().getShardCount(),
+            nodes,
+            attempt.availability().requireAllNodes(),
+            allowsFollowers);
       } catch (FdRepairException unavailable) {
         if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;
@@ -219,9 +227,16 @@ public final class JobCoordinator {
   /** Yields the start request of the first node that still has a worker of the job. */
   private CompletableFuture<Optional<StartJobRequest>> findAnyWorker(long jobId) {
     JobId job = JobId.newBuilder().setId(jobId).build();
+    ShardMap shardMap = shardMaps.get();
     List<CompletableFuture<StartJobRequest>> calls =
-        IntStream.range(0, Math.min(config.getNodeCount(), MAX_DESCRIBE_CALLS))
-            .mapToObj(node -> transport.call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT))
+        shardMap
+            .streamGroups()
+            .filter(group -> group != ShardMap.CONTROLLER_GROUP)
+            .boxed()
+            .flatMap(shard -> shardMap.getReplicas(shard).stream())
+            .distinct()
+            .limit(MAX_DESCRIBE_CALLS)
+            .map(node -> transport.call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT))
             .toList();
     return Futures.findFirstResult(calls);
   }

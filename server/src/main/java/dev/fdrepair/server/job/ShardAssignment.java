@@ -70,7 +70,7 @@ final class ShardAssignment {
    */
   static List<Integer> listFollowerNodes(List<NodeStatus> nodes) {
     return nodes.stream()
-        .filter(node -> node.getState() == NodeStatus.State.UP)
+        .filter(node -> node.getState() == NodeStatus.State.UP && !node.getIsDraining())
         .filter(node -> hasShardReplica(node, ReplicaStatus::getActive))
         .filter(node -> !hasShardReplica(node, ReplicaStatus::getLeader))
         .map(NodeStatus::getId)

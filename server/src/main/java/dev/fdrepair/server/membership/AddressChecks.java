@@ -5,6 +5,7 @@ import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.proto.ConfiguredNode;
 import dev.fdrepair.rpc.proto.Hello;
@@ -15,12 +16,20 @@ import java.util.Optional;
  * addresses and replacement counts. Thread-safe.
  */
 record AddressChecks(ControllerClient controller, int localNodeId, String localAddress) {
-  /** Throws FAILED_PRECONDITION if another process has replaced this one. */
+  /**
+   * Throws FAILED_PRECONDITION if the node is removed, or another process has replaced this one.
+   */
   void checkNotReplaced() {
     checkNotReplaced(controller.getShardMap(), localNodeId);
   }
 
   static void checkNotReplaced(ShardMap shardMap, int localNodeId) {
+    if (shardMap.getState(localNodeId) == NodeState.REMOVED) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "node %d has been removed from the cluster, and its data directory can be deleted"
+              .formatted(localNodeId));
+    }
     if (!shardMap.getAddress(localNodeId).equals(shardMap.getConfiguredAddress(localNodeId))) {
       throw createReplacementError(
           localNodeId,

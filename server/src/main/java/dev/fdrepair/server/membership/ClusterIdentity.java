@@ -1,5 +1,6 @@
 package dev.fdrepair.server.membership;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.membership.proto.StoredAddress;
@@ -47,6 +48,7 @@ public final class ClusterIdentity implements PeerCheck {
 
   private final FrameFile file;
   private final int localNodeId;
+  private final int foundingNodeCount;
   private final List<Integer> configuredHashes;
 
   /** The hash of each called node's address in that node's own cluster directory. */
@@ -65,6 +67,7 @@ public final class ClusterIdentity implements PeerCheck {
   public ClusterIdentity(Disk disk, Path dataDirectory, ClusterConfig config, RaftOptions raft) {
     this.file = new FrameFile(disk, dataDirectory.resolve(FILE_NAME));
     this.localNodeId = raft.nodeId();
+    this.foundingNodeCount = config.foundingNodeCount();
     this.configuredHashes =
         config.nodes().stream().map(node -> node.address().computeHash()).toList();
     this.storedMap =
@@ -72,14 +75,16 @@ public final class ClusterIdentity implements PeerCheck {
     AddressChecks.checkNotReplaced(storedMap, localNodeId);
     this.savedState =
         file.readRecoverableMessage(StoredAddress.parser())
-            .filter(saved -> saved.getAddressHashesCount() == config.getNodeCount());
+            .filter(saved -> saved.getAddressHashesCount() > localNodeId);
 
     int replacementCount = config.getNode(localNodeId).replacementCount();
     int localHash = configuredHashes.get(localNodeId);
     StoredAddress.Builder initial =
         savedState.orElse(StoredAddress.getDefaultInstance()).toBuilder();
+    configuredHashes.stream()
+        .skip(initial.getAddressHashesCount())
+        .forEach(initial::addAddressHashes);
     if (savedState.isEmpty()) {
-      initial.addAllAddressHashes(configuredHashes);
       if (disk.exists(raft.directory())) {
         initial.setOrigin(
             storedMap.hasEditedHost(localNodeId) && !lacksLocalMove(storedMap)
@@ -107,6 +112,14 @@ public final class ClusterIdentity implements PeerCheck {
             .build();
   }
 
+  /**
+   * Whether the cluster has never had another node, as far as the stored map and the configuration
+   * show.
+   */
+  public boolean isOnlyNode() {
+    return configuredHashes.size() == 1 && storedMap.getNextNodeId() == 1;
+  }
+
   /** Saves the state now, and periodically after a change. Must precede the start of the node. */
   public void startSaving(Scheduler scheduler) {
     saveIfChanged(scheduler, scheduler.createSerialExecutor(FILE_NAME));
@@ -132,12 +145,10 @@ public final class ClusterIdentity implements PeerCheck {
     ControllerClient client = controller;
     ShardMap shardMap = getShardMap();
     AddressList addresses = hello.getAddresses();
-    if (addresses.getAddressHashesCount() != shardMap.getNodeCount()) {
-      throw createRefusal("node_count=" + shardMap.getNodeCount());
+    if (addresses.getAddressHashesCount() < foundingNodeCount) {
+      throw createRefusal("node_count=" + shardMap.getNextNodeId());
     }
-    if (client != null
-        && declaredHashesByNode.isEmpty()
-        && hello.getRole().equals(Role.NODE.name())) {
+    if (client != null && hello.hasCaller() && hello.getRole().equals(Role.NODE.name())) {
       fetchMovesFromCaller(client, hello);
     }
     StoredAddress current = state;
@@ -153,7 +164,9 @@ public final class ClusterIdentity implements PeerCheck {
             || current.getOrigin() != ClusterOrigin.CREATED_VALUE
             || shardMap.getReplacementCount(localNodeId) > 0;
     Set<Integer> movedNodeIds = Set.copyOf(addresses.getMovedNodeIdsList());
-    for (int nodeId = 0; nodeId < shardMap.getNodeCount(); nodeId++) {
+    // Either directory can predate the addition of nodes.
+    int commonCount = Math.min(addresses.getAddressHashesCount(), configuredHashes.size());
+    for (int nodeId = 0; nodeId < commonCount; nodeId++) {
       boolean mayHaveChanged =
           comparesAllNodes
               || movedNodeIds.contains(nodeId)
@@ -171,7 +184,8 @@ public final class ClusterIdentity implements PeerCheck {
   public synchronized void recordChallenge(Challenge challenge) {
     int nodeId = challenge.getNodeId();
     declaredHashesByNode.put(nodeId, challenge.getAddressHash());
-    if (challenge.getAddressHash() == state.getAddressHashes(nodeId)) {
+    if (nodeId < configuredHashes.size()
+        && challenge.getAddressHash() == state.getAddressHashes(nodeId)) {
       state = state.toBuilder().setAddressHashes(nodeId, configuredHashes.get(nodeId)).build();
     }
   }
@@ -185,9 +199,9 @@ public final class ClusterIdentity implements PeerCheck {
   }
 
   /**
-   * A node that has reached no other one may know only addresses that they have left. The caller
-   * checks this node's addresses in turn, so it gives a copy no map. Earlier releases wrote no
-   * counts.
+   * A node that has reached no other one may know only addresses that they have left, and any node
+   * may lack an added one. The caller checks this node's addresses in turn, so it gives a copy no
+   * map. Earlier releases wrote no counts.
    */
   private void fetchMovesFromCaller(ControllerClient client, Hello hello) {
     ShardMap shardMap = client.getShardMap();
@@ -196,9 +210,12 @@ public final class ClusterIdentity implements PeerCheck {
     boolean mayHaveMoved =
         hello.getCaller().getReplacementCount() > shardMap.getReplacementCount(nodeId)
             || hello.getOrigin() == ClusterOrigin.UPGRADED;
-    if (mayHaveMoved
-        && !address.equals(shardMap.getAddress(nodeId))
-        && !isFetchingShardMap.getAndSet(true)) {
+    boolean lacksAddress =
+        !shardMap.isKnown(nodeId)
+            || (declaredHashesByNode.isEmpty()
+                && mayHaveMoved
+                && !address.equals(shardMap.getAddress(nodeId)));
+    if (lacksAddress && !isFetchingShardMap.getAndSet(true)) {
       Futures.onCompletion(
           client.fetchShardMapAt(nodeId, address), (_, _) -> isFetchingShardMap.set(false));
     }
@@ -220,7 +237,9 @@ public final class ClusterIdentity implements PeerCheck {
     }
     return hello.getOrigin() != ClusterOrigin.UPGRADED
         || hasKnownAddress(hello.getAddresses(), hello.getCaller().getNodeId(), shardMap)
-        || !configuredHashes.containsAll(declaredHashesByNode.values());
+        || !configuredHashes.containsAll(
+            Maps.filterKeys(declaredHashesByNode, nodeId -> nodeId < configuredHashes.size())
+                .values());
   }
 
   /** Whether the configuration counts a move of this node that {@code shardMap} does not have. */
@@ -230,6 +249,10 @@ public final class ClusterIdentity implements PeerCheck {
   }
 
   private boolean hasKnownAddress(AddressList addresses, int nodeId, ShardMap shardMap) {
+    if (nodeId >= Math.min(addresses.getAddressHashesCount(), configuredHashes.size())) {
+      // One side has this address only from the shard map.
+      return true;
+    }
     Integer hash = addresses.getAddressHashes(nodeId);
     return hash.equals(configuredHashes.get(nodeId))
         || hash.equals(declaredHashesByNode.get(nodeId))

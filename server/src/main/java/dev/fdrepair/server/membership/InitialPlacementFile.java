@@ -39,7 +39,8 @@ public final class InitialPlacementFile {
 
   private static Int32Value computeChecksum(ShardMap shardMap) {
     Hasher hasher = Hashing.crc32c().newHasher();
-    Placements.streamGroups(shardMap)
+    shardMap
+        .streamGroups()
         .forEach(group -> shardMap.getReplicas(group).stream().sorted().forEach(hasher::putInt));
     return Int32Value.of(hasher.hash().asInt());
   }

@@ -15,6 +15,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
@@ -40,6 +41,7 @@ public final class MembershipService {
       Method.of("membership.saveShardMap", Role.NODE, ShardMapChanges.parser(), Empty.parser());
 
   private final Transport transport;
+  private final Scheduler scheduler;
   private final RaftService raft;
   private final Controller controller;
   private final ControllerClient controllerClient;
@@ -56,6 +58,7 @@ public final class MembershipService {
       Controller controller,
       ShardMapView view) {
     this.transport = transport;
+    this.scheduler = environment.scheduler();
     this.raft = raft;
     this.controller = controller;
     this.controllerClient = view.getControllerClient();
@@ -69,7 +72,8 @@ public final class MembershipService {
 
   /**
    * Must be called before the Raft groups are registered. {@code replacementListener} receives an
-   * error once another process has replaced this one. Throws it if the stored map shows that.
+   * error once the node is removed, or another process has replaced this one. Throws it if the
+   * stored map shows that.
    */
   public void start(
       Dispatcher dispatcher,
@@ -102,10 +106,12 @@ public final class MembershipService {
         ControllerMethods.FORWARD_SHARD_MAP_READ,
         request ->
             controllerClient.callLeader(ControllerMethods.READ_SHARD_MAP, request, STATUS_TIMEOUT));
-    controller.addLeaderTask(
-        "rebuild-replicas",
-        leadership ->
-            new ReplicaRebuilder(raft, controller, writer, leadership, rebuildDelay).run());
+    new ResizeService(
+            new ReplicaRebuilder.Dependencies(scheduler, raft, controller, writer, rebuildDelay),
+            transport,
+            this::saveShardMapOnMajority)
+        .start(dispatcher);
+
     dispatcher.register(MembershipClient.REPLACE_NODE, this::replaceNode);
     dispatcher.register(
         MembershipClient.GET_REBUILD_PROGRESS,
@@ -148,15 +154,15 @@ public final class MembershipService {
         .thenRun(() -> checkAddress(change))
         .thenCompose(_ -> isRunning(change.getNodeId()))
         .thenCompose(isRunning -> recordAddress(change, isRunning))
-        .thenAccept(controllerClient::updateShardMap)
-        .thenCompose(_ -> saveShardMapOnMajority());
+        .thenCompose(this::saveShardMapOnMajority);
   }
 
   /**
-   * After a restart, the controller may need the moved node before it can apply its log. Its
+   * After a restart, the controller may need a moved or added node before it can apply its log. Its
    * members must therefore have the new address in their {@link ShardMapFile}.
    */
-  private CompletableFuture<Empty> saveShardMapOnMajority() {
+  private CompletableFuture<Empty> saveShardMapOnMajority(ShardMapChanges changes) {
+    controllerClient.updateShardMap(changes);
     ShardMap shardMap = controllerClient.getShardMap();
     List<Integer> members = shardMap.getReplicas(ShardMap.CONTROLLER_GROUP);
     var result = new CompletableFuture<Empty>();
@@ -172,7 +178,7 @@ public final class MembershipService {
               result.completeExceptionally(
                   new FdRepairException(
                       ErrorCode.OUTCOME_UNKNOWN,
-                      "no majority of the nodes %s has saved the address; repeat the command"
+                      "no majority of the nodes %s has saved the shard map; repeat the command"
                           .formatted(members),
                       failure));
             }
@@ -227,20 +233,8 @@ public final class MembershipService {
 
   private void checkAddress(AddressChange change) {
     checkNodeId(change.getNodeId());
-    ShardMap shardMap = controller.getShardMap();
-    NodeAddress address = NodeAddress.parse(change.getAddress());
-    for (int node = 0; node < shardMap.getNodeCount(); node++) {
-      NodeAddress other = shardMap.getAddress(node);
-      boolean sharesPort =
-          other.host().equals(address.host())
-              && Math.abs(other.port() - address.port()) < NodeAddress.PORT_COUNT;
-      if (sharesPort && node != change.getNodeId()) {
-        throw new FdRepairException(
-            ErrorCode.INVALID_INPUT,
-            "the %d ports from %s overlap those of node %d at %s"
-                .formatted(NodeAddress.PORT_COUNT, address, node, other));
-      }
-    }
+    new NodeChanges(controller.getShardMap(), Set.of())
+        .checkAddress(change.getNodeId(), NodeAddress.parse(change.getAddress()));
   }
 
   private CompletableFuture<NodeStatus> confirmStatus(int nodeId) {
@@ -251,10 +245,11 @@ public final class MembershipService {
   private RebuildProgress getRebuildProgress(NodeStatus status) {
     int nodeId = status.getId();
     ShardMap currentMap = controller.getShardMap();
-    ShardMap initialMap = Placements.getInitialMap(currentMap);
+
     List<Integer> groups =
-        Placements.streamGroups(initialMap)
-            .filter(group -> initialMap.getReplicas(group).contains(nodeId))
+        currentMap
+            .streamGroups()
+            .filter(group -> currentMap.getTarget(group).contains(nodeId))
             .boxed()
             .toList();
 
@@ -273,11 +268,6 @@ public final class MembershipService {
   }
 
   private void checkNodeId(int nodeId) {
-    int nodeCount = controller.getShardMap().getNodeCount();
-    if (nodeId < 0 || nodeId >= nodeCount) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "expected a node id from 0 to %d, but got %d".formatted(nodeCount - 1, nodeId));
-    }
+    new NodeChanges(controller.getShardMap(), Set.of()).checkNodeId(nodeId);
   }
 }

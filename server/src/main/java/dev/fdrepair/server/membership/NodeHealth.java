@@ -1,10 +1,20 @@
 package dev.fdrepair.server.membership;
 
-/** What a node's heartbeats say about it. */
+/** What a node's heartbeats and its maintenance mean for its replicas. */
 enum NodeHealth {
   RUNNING,
-  /** Silent or without a working disk, but for so short a time that it may only be restarting. */
+  /** Running, but it gets no replica: it is draining or in maintenance. */
+  DRAINING,
+  /** Running, but its disk has been slow for so long that its replicas move elsewhere. */
+  SLOW,
+  /**
+   * Silent or without a working disk, but in maintenance, or so briefly that it may be restarting.
+   */
   DOWN,
   /** Silent or without a working disk for so long that its replicas are rebuilt elsewhere. */
-  LOST
+  LOST;
+
+  boolean isRunning() {
+    return this != DOWN && this != LOST;
+  }
 }

@@ -1,110 +1,163 @@
 package dev.fdrepair.server.membership;
 
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import dev.fdrepair.server.raft.Placement;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * Chooses the next replica to move. It is a pure function of its components.
- *
- * @param health indexed by node id
- */
-record PlacementPlanner(ShardMap initialMap, ShardMap currentMap, List<NodeHealth> health) {
+/** Chooses a group's next placement. It is a pure function of its components. */
+record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode) {
   /**
-   * Returns the group's next placement, which differs in one replica: one that returns to its
-   * initial node, or else one that leaves a lost node. A group without a running majority stays
-   * where it is, because it could not commit the change.
-   */
-  Optional<Placement> planMove(int group) {
-    List<Integer> nodes = currentMap.getReplicas(group);
-    if (nodes.stream().filter(this::isRunning).count() <= nodes.size() / 2) {
-      return Optional.empty();
-    }
-    return planReturn(group, nodes).or(() -> planRebuild(group, nodes, Set.of()));
-  }
-
-  /**
-   * Like {@link #planMove(int)}. If a move was interrupted, a running majority includes a replica
-   * outside the placement, and the group can still leave a lost node.
+   * Returns a placement in which a substitute replaces a lost node. A group without a running
+   * majority stays where it is, because it could not commit the change. If a move was interrupted,
+   * that majority includes a replica outside the placement.
    *
    * @param activeNodes the nodes that have an active replica of the group
    */
-  Optional<Placement> planMove(int group, Set<Integer> activeNodes) {
-    List<Integer> nodes = currentMap.getReplicas(group);
-    return planMove(group)
-        .or(() ->
-            activeNodes.size() > nodes.size() / 2
-                ? planRebuild(group, nodes, activeNodes)
-                : Optional.empty());
-  }
-
-  private Optional<Placement> planReturn(int group, List<Integer> nodes) {
-    List<Integer> initialNodes = initialMap.getReplicas(group);
-    return initialNodes.stream()
-        .filter(node -> isRunning(node) && !nodes.contains(node))
-        .findFirst()
-        .map(node -> moveReplica(group, initialNodes.indexOf(node), node));
-  }
-
-  private Optional<Placement> planRebuild(
-      int group, List<Integer> nodes, Set<Integer> excludedNodes) {
+  Optional<Placement> planRebuild(int group, Set<Integer> activeNodes) {
+    List<Integer> nodes = shardMap.getReplicas(group);
+    boolean hasRunningMajority = hasRunningMajority(group);
+    if (!hasRunningMajority && activeNodes.size() <= nodes.size() / 2) {
+      return Optional.empty();
+    }
     return nodes.stream()
-        .filter(node -> health.get(node) == NodeHealth.LOST)
+        .filter(node -> getHealth(node) == NodeHealth.LOST)
         .findFirst()
-        .map(nodes::indexOf)
-        .flatMap(index ->
-            chooseSubstitute(nodes, index, excludedNodes)
-                .map(node -> moveReplica(group, index, node)));
+        .flatMap(lostNode ->
+            chooseSubstitute(group, lostNode, hasRunningMajority ? Set.of() : activeNodes)
+                .map(node -> replaceNode(group, lostNode, node)));
   }
 
   /**
-   * Prefers another zone, then another host, then fewer leaders, then a node outside the
-   * controller, then fewer replicas.
+   * Returns a placement that is one step nearer to the group's target, or that leaves a slow or a
+   * leaving node. The old replica votes until the new one has caught up.
    */
-  private Optional<Integer> chooseSubstitute(
-      List<Integer> nodes, int lostIndex, Set<Integer> excludedNodes) {
-    List<Integer> survivors =
-        nodes.stream().filter(node -> !node.equals(nodes.get(lostIndex))).toList();
-    int[] leaderCounts = new int[health.size()];
-    int[] replicaCounts = new int[health.size()];
-    for (int shard = 0; shard < currentMap.getShardCount(); shard++) {
-      leaderCounts[currentMap.getReplicas(shard).getFirst()]++;
-      currentMap.getReplicas(shard).forEach(node -> replicaCounts[node]++);
+  Optional<Placement> planMove(int group) {
+    if (!hasRunningMajority(group)) {
+      return Optional.empty();
     }
+    return planStepToTarget(group).or(() -> planEviction(group));
+  }
+
+  boolean isRunning(int node) {
+    return getHealth(node).isRunning();
+  }
+
+  private Optional<Placement> planStepToTarget(int group) {
+    List<Integer> nodes = shardMap.getReplicas(group);
+    List<Integer> target = shardMap.getTarget(group);
+    List<Integer> surplusNodes = nodes.stream().filter(node -> !target.contains(node)).toList();
+    Optional<Integer> newNode =
+        target.stream().filter(node -> !nodes.contains(node) && canReceive(node)).findFirst();
+    if (newNode.isPresent() && nodes.size() < target.size()) {
+      return Optional.of(
+          moveToNodes(group, Stream.concat(nodes.stream(), newNode.stream()).toList()));
+    }
+    if (newNode.isPresent()) {
+      var domains = new FailureDomains(shardMap);
+      int oldNode =
+          Collections.min(
+              surplusNodes,
+              Comparator.comparing(this::isRunning)
+                  .thenComparingInt(
+                      node -> domains.computeSharingChange(nodes, node, newNode.get()))
+                  .thenComparing(node -> nodes.indexOf(node) != target.indexOf(newNode.get())));
+      return Optional.of(replaceNode(group, oldNode, newNode.get()));
+    }
+    if (nodes.size() > target.size()) {
+      Integer oldNode = Collections.min(surplusNodes, Comparator.comparing(this::isRunning));
+      return Optional.of(
+              moveToNodes(group, nodes.stream().filter(node -> !node.equals(oldNode)).toList()))
+          .filter(placement -> placement.getNodes().stream().allMatch(this::isRunning));
+    }
+    return nodes.containsAll(target) && !nodes.equals(target)
+        ? Optional.of(moveToNodes(group, target))
+        : Optional.empty();
+  }
+
+  /** A slow node still gives the group a zone, so it stays unless a substitute is as separate. */
+  private Optional<Placement> planEviction(int group) {
+    List<Integer> nodes = shardMap.getReplicas(group);
+    boolean awaitsTarget =
+        shardMap.getTarget(group).stream()
+            .anyMatch(node ->
+                !nodes.contains(node)
+                    && getHealth(node) == NodeHealth.DOWN
+                    && !shardMap.isInMaintenance(node));
+    if (awaitsTarget || !nodes.stream().allMatch(this::isRunning)) {
+      return Optional.empty();
+    }
+    var domains = new FailureDomains(shardMap);
+    return nodes.stream()
+        .filter(node -> getHealth(node) == NodeHealth.SLOW || isLeaving(node))
+        .flatMap(oldNode ->
+            chooseSubstitute(group, oldNode, Set.of())
+                .filter(node ->
+                    isLeaving(oldNode) || domains.computeSharingChange(nodes, oldNode, node) <= 0)
+                .map(node -> replaceNode(group, oldNode, node))
+                .stream())
+        .findFirst();
+  }
+
+  /**
+   * Prefers a node of the target, then another zone, then another host, then fewer leaders, then a
+   * node outside the controller, then fewer replicas.
+   */
+  private Optional<Integer> chooseSubstitute(int group, int oldNode, Set<Integer> excludedNodes) {
+    List<Integer> nodes = shardMap.getReplicas(group);
+    int[] leaderCounts = new int[shardMap.getNextNodeId()];
+    int[] replicaCounts = new int[shardMap.getNextNodeId()];
+    for (int shard = 0; shard < shardMap.getShardCount(); shard++) {
+      leaderCounts[shardMap.getReplicas(shard).getFirst()]++;
+      shardMap.getReplicas(shard).forEach(node -> replicaCounts[node]++);
+    }
+    var domains = new FailureDomains(shardMap);
     Comparator<Integer> preference =
-        Comparator.<Integer>comparingLong(
-                node -> countSharing(node, survivors, currentMap::getZone))
-            .thenComparingLong(node -> countSharing(node, survivors, this::getHost))
+        Comparator.<Integer, Boolean>comparing(node -> !shardMap.getTarget(group).contains(node))
+            .thenComparingInt(node -> domains.computeSharingChange(nodes, oldNode, node))
             .thenComparingInt(node -> leaderCounts[node])
-            .thenComparing(currentMap.getReplicas(ShardMap.CONTROLLER_GROUP)::contains)
+            .thenComparing(shardMap.getReplicas(ShardMap.CONTROLLER_GROUP)::contains)
             .thenComparingInt(node -> replicaCounts[node]);
-    return IntStream.range(0, health.size())
-        .boxed()
-        .filter(node -> isRunning(node) && !nodes.contains(node) && !excludedNodes.contains(node))
+    return shardMap.listNodes().stream()
+        .filter(node -> canReceive(node) && !nodes.contains(node) && !excludedNodes.contains(node))
         .min(preference);
   }
 
-  private static long countSharing(
-      int node, List<Integer> others, IntFunction<String> failureDomain) {
-    return others.stream()
-        .filter(other -> failureDomain.apply(other).equals(failureDomain.apply(node)))
-        .count();
+  private Placement replaceNode(int group, int oldNode, int newNode) {
+    return moveToNodes(
+        group,
+        shardMap.getReplicas(group).stream()
+            .map(node -> node == oldNode ? newNode : node)
+            .toList());
   }
 
-  private Placement moveReplica(int group, int index, int node) {
-    return Placements.getPlacement(currentMap, group).replaceReplica(index, node);
+  /** The last step to the target also establishes its order. */
+  private Placement moveToNodes(int group, List<Integer> nodes) {
+    List<Integer> target = shardMap.getTarget(group);
+    return Placements.getPlacement(shardMap, group)
+        .moveToNodes(Set.copyOf(nodes).equals(Set.copyOf(target)) ? target : nodes);
   }
 
-  private String getHost(int node) {
-    return currentMap.getAddress(node).host();
+  private boolean hasRunningMajority(int group) {
+    List<Integer> nodes = shardMap.getReplicas(group);
+    return nodes.stream().filter(this::isRunning).count() > nodes.size() / 2;
   }
 
-  private boolean isRunning(int node) {
-    return health.get(node) == NodeHealth.RUNNING;
+  private boolean canReceive(int node) {
+    return getHealth(node) == NodeHealth.RUNNING && !isLeaving(node);
+  }
+
+  private boolean isLeaving(int node) {
+    return shardMap.getState(node) != NodeState.MEMBER;
+  }
+
+  private NodeHealth getHealth(int node) {
+    return healthByNode.getOrDefault(node, NodeHealth.DOWN);
   }
 }

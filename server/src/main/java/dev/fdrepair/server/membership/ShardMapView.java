@@ -20,11 +20,12 @@ import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.Placement;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gives the local replicas the node's shard map, and confirms it on demand. Thread-safe. */
@@ -52,6 +53,8 @@ public final class ShardMapView implements MembershipView {
   private final CompletableFuture<Void> majorityConfirmation = confirmation.copy();
 
   private final AtomicBoolean isAskingAllNodes = new AtomicBoolean();
+  private final Set<Integer> askedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> respondedNodes = ConcurrentHashMap.newKeySet();
 
   /** The number of this start, once the controller's leader has supplied the previous one. */
   private volatile int startNumber;
@@ -96,6 +99,11 @@ public final class ShardMapView implements MembershipView {
     return Optional.of(Placements.getPlacement(controller.getShardMap(), group.value()));
   }
 
+  @Override
+  public Optional<Placement> findConfirmedPlacement(GroupId group) {
+    return leaderConfirmation.isDone() ? findPlacement(group) : Optional.empty();
+  }
+
   /** Only the controller's members ask every node. A group that includes all nodes never moves. */
   @Override
   public CompletableFuture<?> confirmShardMap(GroupId group, boolean isMostlyEmpty) {
@@ -105,7 +113,7 @@ public final class ShardMapView implements MembershipView {
     }
 
     if (group.equals(GroupId.CONTROLLER) && !isAskingAllNodes.getAndSet(true)) {
-      askAllNodes(shardMap.getNodeCount(), shardMap.getReplicas(group.value()).size());
+      askAllNodes();
     }
     return group.equals(GroupId.CONTROLLER) && !isMostlyEmpty ? majorityConfirmation : confirmation;
   }
@@ -175,24 +183,30 @@ public final class ShardMapView implements MembershipView {
         });
   }
 
-  private void askAllNodes(int nodeCount, int memberCount) {
+  /**
+   * Asks the nodes of the latest map that have not been asked, and evaluates the responses against
+   * that map. A joining node may never start, and has no map unless it has.
+   */
+  private void askAllNodes() {
+    ShardMap shardMap = controller.getShardMap();
+    List<Integer> nodes =
+        shardMap.listNodes().stream()
+            .filter(node -> shardMap.getEpoch() == 0 || !shardMap.isJoining(node))
+            .toList();
+    int memberCount = shardMap.getReplicas(ShardMap.CONTROLLER_GROUP).size();
     // The members alone do not suffice, unless the controller can have left only one of them.
-    int majorityCount = Math.min(nodeCount - 1, Math.max(nodeCount / 2, memberCount) + 1);
-    var responseCount = new AtomicInteger();
-    Runnable responseListener =
-        () -> {
-          int count = responseCount.incrementAndGet();
-          if (count == majorityCount) {
-            majorityConfirmation.complete(null);
-          } else if (count == nodeCount) {
-            confirmation.complete(null);
-          }
-        };
-    IntStream.range(0, nodeCount).forEach(node -> fetchShardMap(node, responseListener));
+    int majorityCount = Math.min(nodes.size() - 1, Math.max(nodes.size() / 2, memberCount) + 1);
+    long responseCount = nodes.stream().filter(respondedNodes::contains).count();
+    if (responseCount == nodes.size()) {
+      confirmation.complete(null);
+    } else if (responseCount >= majorityCount) {
+      majorityConfirmation.complete(null);
+    }
+    nodes.stream().filter(askedNodes::add).forEach(this::fetchShardMap);
   }
 
   /** Asks {@code node} until it responds or the map is confirmed. */
-  private void fetchShardMap(int node, Runnable responseListener) {
+  private void fetchShardMap(int node) {
     if (confirmation.isDone()) {
       return;
     }
@@ -202,9 +216,10 @@ public final class ShardMapView implements MembershipView {
         (changes, failure) -> {
           if (failure == null) {
             controller.updateShardMap(changes);
-            responseListener.run();
+            respondedNodes.add(node);
+            askAllNodes();
           } else {
-            scheduler.schedule(retryInterval, () -> fetchShardMap(node, responseListener));
+            scheduler.schedule(retryInterval, () -> fetchShardMap(node));
           }
         });
   }

@@ -26,6 +26,9 @@ public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
   public List<Integer> selectWitnesses(
       int fencedNode, List<Integer> memberHolders, Set<Integer> excludedNodes) {
     ShardMap map = shardMap.get();
+    if (!map.isKnown(fencedNode) || !memberHolders.stream().allMatch(map::isKnown)) {
+      return List.of();
+    }
     IntFunction<String> getHost = node -> map.getAddress(node).host();
     List<Integer> holders = new ArrayList<>(memberHolders);
     Comparator<Integer> hostPreference =
@@ -42,8 +45,7 @@ public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
             .thenComparing(restartPreference);
     Consumer<Comparator<Integer>> addWitness =
         preference ->
-            IntStream.range(0, map.getNodeCount())
-                .boxed()
+            map.listNodes().stream()
                 .filter(node -> !excludedNodes.contains(node) && !holders.contains(node))
                 .min(preference)
                 .ifPresent(holders::add);

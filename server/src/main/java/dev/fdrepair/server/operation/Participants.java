@@ -2,10 +2,10 @@ package dev.fdrepair.server.operation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -18,6 +18,7 @@ import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Runs one step of an operation on all shards in parallel, through one delegate per {@link
@@ -30,10 +31,19 @@ public final class Participants {
   /** Staging an undo reads the pass's whole patch. */
   private static final Duration STAGE_UNDO_TIMEOUT = Duration.ofSeconds(80);
 
-  private final List<ShardBatch> batches;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Supplier<ShardMap> shardMaps;
+  private final int nodeId;
+  private List<ShardBatch> batches = List.of();
+  private long batchesEpoch = -1;
 
-  public Participants(Scheduler scheduler, Transport transport, ClusterConfig config, int nodeId) {
-    this.batches = ShardBatch.partitionShards(scheduler, transport, config, nodeId);
+  public Participants(
+      Scheduler scheduler, Transport transport, Supplier<ShardMap> shardMaps, int nodeId) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.shardMaps = shardMaps;
+    this.nodeId = nodeId;
   }
 
   /** Returns the message that identifies the operation's latest attempt to a shard. */
@@ -120,6 +130,16 @@ public final class Participants {
   private OperationCounts runStep(StepRequest step, Cancellation cancellation) {
     return DelegateService.sumCounts(
         cancellation.awaitAll(
-            batches.stream().map(batch -> batch.runStep(step, cancellation)).toList()));
+            getBatches().stream().map(batch -> batch.runStep(step, cancellation)).toList()));
+  }
+
+  /** A batch remembers its failed delegates, so it is kept until the shard map changes. */
+  private synchronized List<ShardBatch> getBatches() {
+    ShardMap shardMap = shardMaps.get();
+    if (shardMap.getEpoch() != batchesEpoch) {
+      batches = ShardBatch.partitionShards(scheduler, transport, shardMap, nodeId);
+      batchesEpoch = shardMap.getEpoch();
+    }
+    return batches;
   }
 }

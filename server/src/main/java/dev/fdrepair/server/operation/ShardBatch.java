@@ -1,9 +1,9 @@
 package dev.fdrepair.server.operation;
 
 import com.google.common.collect.Lists;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.operation.proto.StepRequest;
@@ -11,7 +11,10 @@ import dev.fdrepair.server.shard.proto.OperationCounts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,19 +48,27 @@ final class ShardBatch {
 
   /** Returns the batches of a coordinator on node {@code nodeId}, which serves its own batch. */
   static List<ShardBatch> partitionShards(
-      Scheduler scheduler, Transport transport, ClusterConfig config, int nodeId) {
-    int nodeCount = config.getNodeCount();
-    int batchSize = Math.max(MIN_NODES_PER_BATCH, (int) Math.sqrt(nodeCount));
+      Scheduler scheduler, Transport transport, ShardMap shardMap, int nodeId) {
+    int batchSize = Math.max(MIN_NODES_PER_BATCH, (int) Math.sqrt(shardMap.getNodeCount()));
+    Map<Integer, List<Integer>> shardsByLeader =
+        IntStream.range(0, shardMap.getShardCount())
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    shard -> shardMap.getReplicas(shard).getFirst(),
+                    TreeMap::new,
+                    Collectors.toList()));
     List<ShardBatch> batches = new ArrayList<>();
-    for (List<Integer> nodes :
-        Lists.partition(IntStream.range(0, nodeCount).boxed().toList(), batchSize)) {
+    for (List<Integer> nodes : Lists.partition(List.copyOf(shardsByLeader.keySet()), batchSize)) {
       List<Integer> shards =
           nodes.stream()
-              .flatMap(node ->
-                  Stream.iterate(
-                      node, shard -> shard < config.shardCount(), shard -> shard + nodeCount))
+              .flatMap(node -> shardsByLeader.getOrDefault(node, List.of()).stream())
               .toList();
-      List<Integer> delegates = nodes.contains(nodeId) ? List.of(nodeId) : nodes;
+      // All nodes of a batch may be removed during a step, so the coordinator is the last delegate.
+      List<Integer> delegates =
+          nodes.contains(nodeId) || shardsByLeader.size() <= batchSize
+              ? List.of(nodeId)
+              : Stream.concat(nodes.stream(), Stream.of(nodeId)).toList();
       batches.add(new ShardBatch(scheduler, transport, delegates, shards));
     }
     return batches;

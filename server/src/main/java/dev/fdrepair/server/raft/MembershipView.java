@@ -59,4 +59,9 @@ public interface MembershipView {
             + " restart the node with an empty directory, or with its part of the restored backup")
         .formatted(node);
   }
+
+  /** Like {@link #findPlacement}, but empty until the controller's leader has confirmed the map. */
+  default Optional<Placement> findConfirmedPlacement(GroupId group) {
+    return Optional.empty();
+  }
 }

@@ -47,6 +47,7 @@ public final class RaftService {
   private final Map<Integer, GroupHost<?>> hostsByGroup = new ConcurrentHashMap<>();
 
   private volatile BooleanSupplier diskHangDetector = () -> false;
+  private volatile BooleanSupplier drainDetector = () -> false;
 
   /** Creates a service whose groups have no shard map, so that no node is ever replaced. */
   public RaftService(
@@ -109,6 +110,7 @@ public final class RaftService {
             fencing,
             membership,
             () -> diskHangDetector.getAsBoolean(),
+            () -> drainDetector.getAsBoolean(),
             group,
             Placement.ofInitialNodes(initialNodes),
             executor);
@@ -134,6 +136,21 @@ public final class RaftService {
    */
   public void setDiskHangDetector(BooleanSupplier detector) {
     diskHangDetector = detector;
+  }
+
+  /** Like {@link #setDiskHangDetector}, for a node whose disk works. */
+  public void setDrainDetector(BooleanSupplier detector) {
+    drainDetector = detector;
+  }
+
+  /**
+   * Makes the local leaders hand over at once. The drain detector must be true. Yields whether each
+   * has found a successor. The result does not complete if a replica fails meanwhile.
+   */
+  public CompletableFuture<Boolean> handOverLeadership() {
+    return Futures.collectResults(
+            hostsByGroup.values().stream().map(GroupHost::handOverLeadership).toList())
+        .thenApply(results -> !results.contains(false));
   }
 
   /**

@@ -11,7 +11,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.raft.GroupId;
@@ -68,11 +67,11 @@ public final class ShardHost {
   }
 
   /** Declares all shards of the cluster to {@code raft}, which opens this node's replicas. */
-  public void registerShards(RaftService raft, ClusterConfig config) {
-    ShardMap initialMap = ShardMap.createInitial(config);
-    for (int shard = 0; shard < config.shardCount(); shard++) {
-      raft.register(GroupId.ofShard(shard), initialMap.getReplicas(shard), this::openReplica);
+  public void registerShards(RaftService raft, ShardMap shardMap) {
+    for (int shard = 0; shard < shardMap.getShardCount(); shard++) {
+      raft.register(GroupId.ofShard(shard), shardMap.getInitialReplicas(shard), this::openReplica);
     }
+
     scheduleUnmapping();
   }
 

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class NodeLivenessTest {
   private final AtomicLong nanoClock = new AtomicLong();
-  private final NodeLiveness liveness = new NodeLiveness(nanoClock::get, 2);
+  private final NodeLiveness liveness = new NodeLiveness(nanoClock::get, () -> List.of(0, 1));
 
   @Test
   void viewIsCompleteOnceEveryNodeHasReported() {

@@ -2,15 +2,17 @@ package dev.fdrepair.server.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.server.raft.Placement;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,22 +20,23 @@ class PlacementPlannerTest {
   private static final int NODE_COUNT = 9;
 
   private final ShardMap initialMap = ShardMap.createInitial(createConfig());
-  private final List<NodeHealth> health =
-      new ArrayList<>(Collections.nCopies(NODE_COUNT, NodeHealth.RUNNING));
+  private final Map<Integer, NodeHealth> health =
+      new HashMap<>(Maps.asMap(Set.copyOf(initialMap.listNodes()), _ -> NodeHealth.RUNNING));
 
   @Test
   void nodeThatMayBeRestartingKeepsItsReplicas() {
-    health.set(0, NodeHealth.DOWN);
+    health.put(0, NodeHealth.DOWN);
 
     assertThat(applyAllMoves(initialMap)).isSameAs(initialMap);
   }
 
   @Test
   void lostNodesReplicasMoveWithinItsZoneAndItsLeadersToDifferentNodes() {
-    health.set(0, NodeHealth.LOST);
+    health.put(0, NodeHealth.LOST);
     ShardMap rebuilt = applyAllMoves(initialMap);
 
-    Placements.streamGroups(rebuilt)
+    rebuilt
+        .streamGroups()
         .forEach(group -> assertThat(rebuilt.getReplicas(group)).doesNotContain(0));
     for (int shard = 0; shard < rebuilt.getShardCount(); shard++) {
       assertThat(rebuilt.getReplicas(shard))
@@ -47,28 +50,56 @@ class PlacementPlannerTest {
 
   @Test
   void returningNodesRestoreTheInitialPlacement() {
-    health.set(0, NodeHealth.LOST);
+    health.put(0, NodeHealth.LOST);
     ShardMap shardMap = applyAllMoves(initialMap);
-    health.set(3, NodeHealth.LOST);
+    health.put(3, NodeHealth.LOST);
     shardMap = applyAllMoves(shardMap);
-    Collections.fill(health, NodeHealth.RUNNING);
+    health.replaceAll((_, _) -> NodeHealth.RUNNING);
     ShardMap restored = applyAllMoves(shardMap);
 
-    Placements.streamGroups(restored)
+    restored
+        .streamGroups()
         .forEach(group ->
             assertThat(restored.getReplicas(group)).isEqualTo(initialMap.getReplicas(group)));
   }
 
   @Test
   void groupWithoutARunningMajorityStays() {
-    initialMap.getReplicas(0).subList(0, 2).forEach(node -> health.set(node, NodeHealth.LOST));
+    initialMap.getReplicas(0).subList(0, 2).forEach(node -> health.put(node, NodeHealth.LOST));
+
+    assertThat(applyAllMoves(initialMap).getReplicas(0)).isEqualTo(initialMap.getReplicas(0));
+  }
+
+  @Test
+  void slowNodeLosesItsReplicasToItsOwnZone() {
+    health.put(0, NodeHealth.SLOW);
+
+    ShardMap moved = applyAllMoves(initialMap);
+
+    moved.streamGroups().forEach(group -> assertThat(moved.getReplicas(group)).doesNotContain(0));
+    assertThat(moved.getReplicas(0)).map(moved::getZone).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void slowZoneKeepsItsShards() {
+    List.of(0, 3, 6).forEach(node -> health.put(node, NodeHealth.SLOW));
+
+    assertThat(applyAllMoves(initialMap).getReplicas(0)).isEqualTo(initialMap.getReplicas(0));
+  }
+
+  @Test
+  void slowNodeStaysWhileAnotherReplicaIsDown() {
+    health.put(0, NodeHealth.SLOW);
+    health.put(initialMap.getReplicas(0).get(1), NodeHealth.DOWN);
 
     assertThat(applyAllMoves(initialMap).getReplicas(0)).isEqualTo(initialMap.getReplicas(0));
   }
 
   private ShardMap applyAllMoves(ShardMap shardMap) {
-    for (int group : Placements.streamGroups(shardMap).toArray()) {
-      Optional<Placement> move = new PlacementPlanner(initialMap, shardMap, health).planMove(group);
+    for (int group : shardMap.streamGroups().toArray()) {
+      var planner = new PlacementPlanner(shardMap, health);
+      Optional<Placement> move =
+          planner.planRebuild(group, Set.of()).or(() -> planner.planMove(group));
       if (move.isPresent()) {
         ShardMapChanges.Builder changes =
             ShardMapChanges.newBuilder().addPlacements(Placements.toMessage(group, move.get()));

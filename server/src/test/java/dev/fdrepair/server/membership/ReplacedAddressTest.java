@@ -49,7 +49,8 @@ class ReplacedAddressTest {
     ShardMap after = readShardMap();
 
     assertThat(after.getAddress(1)).hasToString("restored:7400");
-    Placements.streamGroups(after)
+    after
+        .streamGroups()
         .forEach(
             group -> assertThat(after.getReplicas(group)).isEqualTo(before.getReplicas(group)));
   }

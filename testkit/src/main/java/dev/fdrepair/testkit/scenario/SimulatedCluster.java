@@ -1,10 +1,15 @@
 package dev.fdrepair.testkit.scenario;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
@@ -22,10 +27,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Real nodes and clients on simulated machines. The thread that drives the simulation owns it. */
 public final class SimulatedCluster {
@@ -41,8 +51,15 @@ public final class SimulatedCluster {
   private final int recentPassCount;
   private final Duration rebuildDelay;
   private final List<SimulatedDisk> disks = new ArrayList<>();
-  private final SimulatedProcess[] processes;
-  private final Node[] nodes;
+  private final NavigableMap<Integer, SimulatedProcess> processes = new TreeMap<>();
+  private final NavigableMap<Integer, Node> nodes = new TreeMap<>();
+
+  /**
+   * The cluster directories of the added nodes. No node's directory is updated after its first
+   * start.
+   */
+  private final Map<Integer, ClusterConfig> configsByNode = new HashMap<>();
+
   private int nextClientId;
   private long jobMemoryBytes = DEFAULT_JOB_MEMORY_BYTES;
 
@@ -77,8 +94,7 @@ public final class SimulatedCluster {
             IntStream.range(0, nodeCount)
                 .mapToObj(id -> new ClusterConfig.NodeConfig(new NodeAddress("host" + id, 1), ""))
                 .toList());
-    this.processes = new SimulatedProcess[nodeCount];
-    this.nodes = new Node[nodeCount];
+
     this.nextClientId = nodeCount;
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       disks.add(simulation.createDisk());
@@ -86,8 +102,55 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Returns the number of node ids, including those of removed nodes. */
   public int getNodeCount() {
-    return config.getNodeCount();
+    return disks.size();
+  }
+
+  /**
+   * Keeps the endpoint ids below {@code idCount} for added nodes. Must precede the first client.
+   */
+  void reserveNodeIds(int idCount) {
+    nextClientId = Math.max(nextClientId, idCount);
+  }
+
+  /** Starts the nodes of {@code newConfig} that have never run, with empty disks. */
+  void startAddedNodes(ClusterConfig newConfig) {
+    for (int nodeId = disks.size(); nodeId < newConfig.getNodeCount(); nodeId++) {
+      configsByNode.put(nodeId, newConfig);
+      disks.add(simulation.createDisk());
+      startNode(nodeId);
+    }
+  }
+
+  /** Ends the node's process like SIGTERM. The result completes once it has ended. */
+  CompletableFuture<?> stopNode(int nodeId) {
+    SimulatedProcess process = getProcess(nodeId);
+    Node node = getNode(nodeId);
+    Runnable shutdown =
+        () -> {
+          node.drain();
+          node.close();
+        };
+    var exit = new CompletableFuture<Boolean>();
+    Futures.onCompletion(
+        process.getScheduler().startTask("shutdown", Executors.callable(shutdown)),
+        (_, _) ->
+            simulation.schedule(
+                Duration.ZERO,
+                () -> {
+                  process.kill();
+                  exit.complete(true);
+                }));
+    return exit;
+  }
+
+  /** Returns the most recent shard map of any node. */
+  public ShardMap getShardMap() {
+    return nodes.values().stream()
+        .map(node -> node.getControllerClient().getShardMap())
+        .max(Comparator.comparingLong(ShardMap::getEpoch))
+        .orElseThrow();
   }
 
   Duration getRebuildDelay() {
@@ -96,23 +159,23 @@ public final class SimulatedCluster {
 
   /** Returns the status of the node's replica of {@code group}, if the node runs and has one. */
   Optional<GroupStatus> findGroupStatus(int nodeId, GroupId group) {
-    return processes[nodeId].isAlive()
-        ? Optional.ofNullable(nodes[nodeId].getGroupStatuses().get(group))
+    return getProcess(nodeId).isAlive()
+        ? Optional.ofNullable(getNode(nodeId).getGroupStatuses().get(group))
         : Optional.empty();
   }
 
   /** Returns the groups of which the node has a replica. */
   List<GroupId> listGroups(int nodeId) {
-    return List.copyOf(nodes[nodeId].getGroupStatuses().keySet());
+    return List.copyOf(getNode(nodeId).getGroupStatuses().keySet());
   }
 
   /** Returns the node's latest process, which may have ended. */
   public SimulatedProcess getProcess(int nodeId) {
-    return processes[nodeId];
+    return requireNonNull(processes.get(nodeId));
   }
 
   public Node getNode(int nodeId) {
-    return nodes[nodeId];
+    return requireNonNull(nodes.get(nodeId));
   }
 
   public SimulatedDisk getDisk(int nodeId) {
@@ -129,10 +192,34 @@ public final class SimulatedCluster {
     jobMemoryBytes = byteCount;
   }
 
-  /** Starts a new process for a node that is down. */
+  /** Starts a new process for a node that is down. That of a removed node exits. */
   public void startNode(int nodeId) {
-    processes[nodeId] = simulation.startProcess(nodeId, disks.get(nodeId));
-    nodes[nodeId] = startNode(nodeId, processes[nodeId]);
+    SimulatedProcess process = simulation.startProcess(nodeId, disks.get(nodeId));
+    processes.put(nodeId, process);
+    try {
+      Node node = startNode(nodeId, process);
+      nodes.put(nodeId, node);
+      var _ =
+          node.getReplacementError()
+              .thenRun(
+                  () -> simulation.schedule(Duration.ZERO, () -> exitIfRemoved(nodeId, process)));
+    } catch (FdRepairException failure) {
+      if (!exitIfRemoved(nodeId, process)) {
+        throw failure;
+      }
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private boolean exitIfRemoved(int nodeId, SimulatedProcess process) {
+    boolean isRemoved =
+        !nodes.isEmpty()
+            && nodeId < getShardMap().getNextNodeId()
+            && !getShardMap().listNodes().contains(nodeId);
+    if (isRemoved) {
+      process.kill();
+    }
+    return isRemoved;
   }
 
   /** Runs node {@code nodeId} in {@code process}, which need not have that node's endpoint. */
@@ -143,7 +230,7 @@ public final class SimulatedCluster {
         process.getTransport(),
         process.getDispatcher(),
         new NodeOptions(
-            config,
+            configsByNode.getOrDefault(nodeId, config),
             DATA_DIRECTORY,
             raft,
             jobMemoryBytes,
@@ -161,21 +248,19 @@ public final class SimulatedCluster {
   public FdRepairClient connectClient(SimulatedProcess process) {
     Transport transport =
         RelayingTransport.createForClient(
-            process.getScheduler(), process.getTransport(), Role.ADMIN, getNodeCount());
+            process.getScheduler(), process.getTransport(), Role.ADMIN, config.getNodeCount());
     return FdRepairClient.create(process.getEnvironment(), transport, config);
   }
 
   /** Reads the status from the nodes' memory, so it is current and needs no network. */
   public ClusterStatus getStatus() {
+    ShardMap shardMap = getShardMap();
     return ClusterStatuses.assembleStatus(
-        Stream.of(nodes)
-            .map(node -> node.getControllerClient().getShardMap())
-            .max(Comparator.comparingLong(ShardMap::getEpoch))
-            .orElseThrow(),
-        IntStream.range(0, nodes.length)
-            .mapToObj(id ->
-                processes[id].isAlive()
-                    ? nodes[id].getStatus()
+        shardMap,
+        shardMap.listNodes().stream()
+            .map(id ->
+                id < getNodeCount() && getProcess(id).isAlive()
+                    ? getNode(id).getStatus()
                     : ClusterStatuses.createDownStatus(id))
             .toList());
   }

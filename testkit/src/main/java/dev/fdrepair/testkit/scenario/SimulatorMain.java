@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -7,14 +8,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Runs a range of seeds: {@code SimulatorMain FIRST_SEED [SEED_COUNT]}. Exits with 1 if any fails.
+ * Runs a range of seeds: {@code SimulatorMain [--resize] FIRST_SEED [SEED_COUNT]}. Exits with 1 if
+ * any fails.
  */
 public final class SimulatorMain {
   private SimulatorMain() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] allArguments) {
+    boolean resizes = allArguments.length > 0 && allArguments[0].equals("--resize");
+    String[] arguments = Arrays.copyOfRange(allArguments, resizes ? 1 : 0, allArguments.length);
     if (arguments.length < 1 || arguments.length > 2) {
-      System.err.println("usage: SimulatorMain FIRST_SEED [SEED_COUNT]");
+      System.err.println("usage: SimulatorMain [--resize] FIRST_SEED [SEED_COUNT]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
@@ -23,7 +27,9 @@ public final class SimulatorMain {
     Map<String, Long> totals = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       for (ScenarioResult result :
-          List.of(FaultScenario.runSeed(seed), FaultScenario.runLifecycleSeed(seed))) {
+          resizes
+              ? List.of(ResizeScenario.runSeed(seed))
+              : List.of(FaultScenario.runSeed(seed), FaultScenario.runLifecycleSeed(seed))) {
         result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
         if (!result.failures().isEmpty()) {
           failedSeeds.add(seed);

@@ -128,7 +128,11 @@ class LossyExchangeTest {
       simulation.getNetwork().setRequestListener(methods::add);
       SimulatedProcess process = simulation.startProcess(0, simulation.createDisk());
       new ConnectionKeepAlive(
-              process.getScheduler(), process.getTransport(), 0, 400, () -> roundBytes)
+              process.getScheduler(),
+              process.getTransport(),
+              0,
+              () -> IntStream.range(0, 400).boxed().toList(),
+              () -> roundBytes)
           .start(process.getDispatcher());
 
       simulation.runFor(Duration.ofSeconds(48));

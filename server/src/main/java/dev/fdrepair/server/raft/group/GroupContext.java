@@ -25,6 +25,7 @@ public record GroupContext(
     FenceServices fencing,
     MembershipView membership,
     BooleanSupplier isDiskHung,
+    BooleanSupplier isDraining,
     GroupId group,
     Placement initialPlacement,
     Executor executor) {

@@ -46,7 +46,9 @@ public final class Peers {
         placementFile.readRecoverableMessage(StoredPlacement.parser());
     this.placement =
         stored
-            .map(message -> Placement.fromMessages(message.getPlacementList()))
+            .map(message ->
+                Placement.fromMessages(
+                    message.getPlacementList(), message.getPlacementGeneration()))
             .orElse(context.initialPlacement());
     this.removalReport = stored.orElse(StoredPlacement.getDefaultInstance()).getRemovalReport();
   }
@@ -99,7 +101,7 @@ public final class Peers {
 
   /** Durably replaces the placement if {@code candidate} is newer. */
   public void adoptPlacement(Placement candidate) {
-    if (candidate.getGeneration() > placement.getGeneration()) {
+    if (candidate.generation() > placement.generation()) {
       writeState(candidate, removalReport);
       LOGGER.info("{} is now placed on nodes {}", context.group(), candidate.getNodes());
     }
@@ -132,7 +134,7 @@ public final class Peers {
     var _ =
         response.thenAcceptAsync(
             report -> {
-              adoptPlacement(Placement.fromMessages(report.getPlacementList()));
+              adoptPlacement(Placement.fromReport(report));
               context.executor().execute(() -> listener.accept(report));
             },
             context.executor());
@@ -174,7 +176,8 @@ public final class Peers {
         .setGroup(context.group().value())
         .setSenderNode(context.localNode())
         .setHistory(context.membership().encodeHistory())
-        .addAllPlacement(offeredPlacement.toMessages());
+        .addAllPlacement(offeredPlacement.toMessages())
+        .setPlacementGeneration(offeredPlacement.generation());
   }
 
   private void writeState(Placement newPlacement, Report newRemovalReport) {
@@ -182,6 +185,7 @@ public final class Peers {
     placementFile.writeMessage(
         StoredPlacement.newBuilder()
             .addAllPlacement(newPlacement.toMessages())
+            .setPlacementGeneration(newPlacement.generation())
             .setRemovalReport(newRemovalReport)
             .build());
     placement = newPlacement;

@@ -12,6 +12,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,6 +103,27 @@ final class MembershipReconciler {
       takeNextStep(placed);
     }
     catchUpPosition = node.state().commitIndex();
+  }
+
+  /**
+   * Starts a transfer to a voter that may lead, and returns whether there is one. Successive
+   * attempts try different voters, because one may have just failed.
+   */
+  boolean transferToAnyVoter(int attemptIndex) {
+    long minPosition = Math.min(catchUpPosition, node.state().commitIndex());
+    List<RaftEndpoint> candidates =
+        Stream.concat(getPlacedMembers().stream(), node.state().remoteVotingMembers().stream())
+            .distinct()
+            .filter(node.state().remoteVotingMembers()::contains)
+            .filter(member -> isResponsive(member) && hasSuitableDisk(member))
+            .sorted(
+                Comparator.comparing(
+                    member -> !isLocalOr(member, follower -> follower.matchIndex() >= minPosition)))
+            .toList();
+    if (!candidates.isEmpty()) {
+      writeDrain.transferLeadership(candidates.get(attemptIndex % candidates.size()));
+    }
+    return !candidates.isEmpty();
   }
 
   /** Whether this replica leads a group that has fewer voters than its placement. */
@@ -261,7 +283,7 @@ final class MembershipReconciler {
   }
 
   private boolean isPlacementStale() {
-    int generation = parts.peers().getPlacement().getGeneration();
+    int generation = parts.peers().getPlacement().generation();
     return node.state().members().stream()
         .anyMatch(member -> Endpoint.getReplica(member).generation() > generation);
   }

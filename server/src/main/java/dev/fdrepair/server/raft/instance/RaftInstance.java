@@ -59,6 +59,8 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   /** The other replicas wait this long after their start, so that the preferred leader wins. */
   private static final Duration CAMPAIGN_DELAY = Duration.ofSeconds(1);
 
+  private static final Duration HANDOVER_INTERVAL = Duration.ofMillis(20);
+
   /** Periodic reports are unused, and cannot be turned off. */
   private static final int REPORT_PERIOD_SECONDS = 1_000_000;
 
@@ -156,6 +158,23 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   /** Fences a silent peer without waiting for the next maintenance. Thread-safe. */
   public void requestFence() {
     executor.submit(() -> fences.createFenceIfNeeded(isCaughtUp));
+  }
+
+  /**
+   * Yields true once this replica does not lead, and false if no voter can succeed it. Thread-safe.
+   */
+  public CompletableFuture<Boolean> handOverLeadership() {
+    var result = new CompletableFuture<Boolean>();
+    executor.submit(() -> {
+      if (node.state().leaderState() == null) {
+        result.complete(true);
+      } else {
+        // The responses show which followers are draining too.
+        throttle.updateFollowers();
+        scheduleHandover(result, 0);
+      }
+    });
+    return result;
   }
 
   /** Lets the next start do without a peer that is down. Called after the last {@link #stop}. */
@@ -289,12 +308,12 @@ public final class RaftInstance<R> implements MessageSender.Owner {
 
   @Override
   public boolean hasImpairedDisk() {
-    return hasImpairedDisk;
+    return hasImpairedDisk || isDraining();
   }
 
   @Override
   public long getImpairedDiskFreeBytes() {
-    return impairedDiskFreeBytes;
+    return isDraining() ? 0 : impairedDiskFreeBytes;
   }
 
   public boolean hasDiskFailure() {
@@ -342,7 +361,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
     if (!isCaughtUp) {
       guard.refreshReports(this::checkCatchUp);
     } else if (isLeader()) {
-      reconciler.reconcileMembers(hasImpairedDisk, impairedDiskFreeBytes);
+      reconciler.reconcileMembers(hasImpairedDisk(), getImpairedDiskFreeBytes());
     }
     if (logMemory.needsSnapshot()) {
       takeSnapshot();
@@ -402,10 +421,32 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   /** MicroRaft counts a candidate's own vote even if its log has its removal. */
   private boolean canCampaign() {
     boolean isPreferredLeader =
-        parts.peers().getPlacement().replicas().getFirst().equals(parts.id());
+        parts.peers().getPlacement().replicas().getFirst().equals(parts.id()) && !isDraining();
     return isActive()
         && !electionTimer.isAwaitingWinner()
         && (isPreferredLeader || parts.context().hasElapsed(startNanos, CAMPAIGN_DELAY));
+  }
+
+  private void scheduleHandover(CompletableFuture<Boolean> result, int attemptCount) {
+    parts
+        .context()
+        .schedule(
+            HANDOVER_INTERVAL,
+            () -> {
+              if (executor.isStopped() || node.state().leaderState() == null) {
+                result.complete(true);
+              } else if (writeDrain.isRunning()) {
+                scheduleHandover(result, attemptCount);
+              } else if (reconciler.transferToAnyVoter(attemptCount)) {
+                scheduleHandover(result, attemptCount + 1);
+              } else {
+                result.complete(false);
+              }
+            });
+  }
+
+  private boolean isDraining() {
+    return parts.context().isDraining().getAsBoolean();
   }
 
   private void onTick() {

@@ -19,7 +19,12 @@ import java.util.function.BooleanSupplier;
 /** Defers a leader's proposals for the steps that need a log without uncommitted entries. */
 final class WriteDrain {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
-  private static final Duration TIMEOUT = Duration.ofMillis(300);
+
+  /**
+   * A timeout of 300 ms would expire during one fsync of a slow disk, which most needs the
+   * transfer.
+   */
+  private static final int MAX_POLL_COUNT = 60;
 
   private final GroupContext context;
   private final RaftNodeImpl node;
@@ -52,7 +57,7 @@ final class WriteDrain {
   void transferLeadership(RaftEndpoint target) {
     runWhenDrained(
         target,
-        context.getNanoTime(),
+        0,
         () -> {
           int term = node.state().term();
           EntryId logEnd = EntryIds.of(term, node.state().commitIndex());
@@ -69,7 +74,7 @@ final class WriteDrain {
   void promoteLearner(RaftEndpoint learner) {
     runWhenDrained(
         learner,
-        context.getNanoTime(),
+        0,
         () -> {
           var _ =
               node.changeMembership(
@@ -81,18 +86,18 @@ final class WriteDrain {
   }
 
   /** Calls {@code step} while {@code target} has the whole committed log, until it returns true. */
-  private void runWhenDrained(RaftEndpoint target, long startNanos, BooleanSupplier step) {
+  private void runWhenDrained(RaftEndpoint target, int pollCount, BooleanSupplier step) {
     LeaderState leaderState = node.state().leaderState();
     FollowerState follower =
         leaderState == null ? null : leaderState.getFollowerStateOrNull(target);
     boolean hasEnded =
         follower == null
-            || context.hasElapsed(startNanos, TIMEOUT)
+            || pollCount == MAX_POLL_COUNT
             || (isDrained(follower) && step.getAsBoolean());
     isRunning = !hasEnded;
     if (isRunning) {
       throttle.releaseAppends();
-      context.schedule(POLL_INTERVAL, () -> runWhenDrained(target, startNanos, step));
+      context.schedule(POLL_INTERVAL, () -> runWhenDrained(target, pollCount + 1, step));
       return;
     }
     while (!deferredActions.isEmpty()) {

@@ -132,6 +132,18 @@ public final class GroupHost<R> {
         () -> replica == null || replica.getLifecycle().storeStartNumber(), context.executor());
   }
 
+  /** See {@link RaftInstance#handOverLeadership}. */
+  public CompletableFuture<Boolean> handOverLeadership() {
+    Replica<R> current = replica;
+    return current == null
+        ? CompletableFuture.completedFuture(true)
+        : current
+            .getLifecycle()
+            .findInstance()
+            .map(RaftInstance::handOverLeadership)
+            .orElse(CompletableFuture.completedFuture(true));
+  }
+
   public CompletableFuture<?> shutDown() {
     isClosed = true;
     Replica<R> target = replica;
@@ -165,7 +177,8 @@ public final class GroupHost<R> {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
     try {
-      adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
+      adoptPlacement(
+          Placement.fromMessages(probe.getPlacementList(), probe.getPlacementGeneration()));
     } catch (UncheckedIOException failure) {
       if (!probe.getRequestsFence()) {
         throw failure;
@@ -187,8 +200,10 @@ public final class GroupHost<R> {
           .findFenceOrDropTicket(context.group(), probe.getSenderNode())
           .ifPresent(report::setFence);
     }
+    Placement placement = peers.getPlacement();
     return addNodeRecords(peers.mergeRemovalReport(report))
-        .addAllPlacement(peers.getPlacement().toMessages())
+        .addAllPlacement(placement.toMessages())
+        .setPlacementGeneration(placement.generation())
         .build();
   }
 
@@ -313,10 +328,22 @@ public final class GroupHost<R> {
    */
   private void checkPlacement(Replica<R> target) {
     OptionalInt leader = target.getStatus().leader();
+    if (leader.isEmpty()) {
+      adoptRecordedPlacement();
+    }
     if (leader.isEmpty() || isReplaced(target, peers.getPlacement())) {
       peers.probeMembers((_, report) -> deleteIfRemoved(target, report));
     } else if (!peers.getPlacement().getNodes().contains(leader.getAsInt())) {
       peers.probeNode(leader.getAsInt(), _ -> {});
+    }
+  }
+
+  /** All nodes of an old or an initial placement may have been removed from the cluster. */
+  private void adoptRecordedPlacement() {
+    try {
+      context.membership().findConfirmedPlacement(context.group()).ifPresent(peers::adoptPlacement);
+    } catch (UncheckedIOException failure) {
+      LOGGER.debug("{} cannot store its placement: {}", context.group(), failure.getMessage());
     }
   }
 
@@ -325,7 +352,7 @@ public final class GroupHost<R> {
     ReplicaId id = target.getReplicaId();
     boolean isRemoved =
         report.getIsLeader()
-            && isReplaced(target, Placement.fromMessages(report.getPlacementList()))
+            && isReplaced(target, Placement.fromReport(report))
             && !report.getCurrentMembersList().contains(id.toMessage())
             && !report.getPossibleMembersList().contains(id.toMessage());
     if (isRemoved && isCurrent(target)) {
@@ -360,7 +387,7 @@ public final class GroupHost<R> {
 
   private static boolean isReplaced(Replica<?> target, Placement placement) {
     ReplicaId id = target.getReplicaId();
-    return placement.getGeneration() > id.generation() && !placement.replicas().contains(id);
+    return placement.generation() > id.generation() && !placement.replicas().contains(id);
   }
 
   private Path getReplicaDirectory(ReplicaId id) {

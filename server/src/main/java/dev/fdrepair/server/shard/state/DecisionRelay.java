@@ -9,6 +9,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,19 +29,19 @@ public final class DecisionRelay {
 
   private final Scheduler scheduler;
   private final Transport transport;
-  private final int primaryRelayId;
-  private final int secondaryRelayId;
+  private final ControllerClient controller;
+  private final int nodeId;
   private final DecisionFetcher controllerFetcher;
   private final DecisionFetcher relayFetcher = new DecisionFetcher(this::askRelays);
 
   public DecisionRelay(
       Scheduler scheduler, Transport transport, ControllerClient controller, int nodeId) {
-    int nodeCount = controller.getShardMap().getNodeCount();
-    int blockSize = (int) Math.sqrt(nodeCount);
+
     this.scheduler = scheduler;
     this.transport = transport;
-    this.secondaryRelayId = nodeId - nodeId % blockSize;
-    this.primaryRelayId = Math.min(secondaryRelayId + blockSize, nodeCount) - 1;
+    this.controller = controller;
+    this.nodeId = nodeId;
+
     this.controllerFetcher = new DecisionFetcher(controller::getDecision);
   }
 
@@ -56,6 +57,11 @@ public final class DecisionRelay {
 
   /** The primary relay may only be waiting for the controller, so its late answer still counts. */
   private CompletableFuture<OperationDecision> askRelays(long operationId) {
+    List<Integer> nodes = controller.getShardMap().listNodes();
+    int blockSize = (int) Math.sqrt(nodes.size());
+    int blockStart = Math.max(0, nodes.indexOf(nodeId)) / blockSize * blockSize;
+    int secondaryRelayId = nodes.get(blockStart);
+    int primaryRelayId = nodes.get(Math.min(blockStart + blockSize, nodes.size()) - 1);
     OperationId request = OperationId.newBuilder().setId(operationId).build();
     CompletableFuture<OperationDecision> primaryAnswer =
         transport.call(primaryRelayId, RELAY_DECISION, request, RELAY_TIMEOUT);

@@ -1,0 +1,139 @@
+package dev.fdrepair.server.membership;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.controller.proto.NodeRecord;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.client.membership.proto.MaintenanceRequest;
+import dev.fdrepair.client.membership.proto.NodeIds;
+import dev.fdrepair.client.membership.proto.RebalanceProgress;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.NodeLiveness;
+import dev.fdrepair.server.controller.proto.NodesChange;
+import dev.fdrepair.server.controller.proto.ShardMapCommand;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests that add and remove nodes, and that start and end their maintenance. */
+final class ResizeService {
+  private final ReplicaRebuilder.Dependencies dependencies;
+  private final Transport transport;
+  private final Controller controller;
+  private final Function<ShardMapChanges, CompletableFuture<?>> mapSaver;
+  private volatile @Nullable ReplicaRebuilder rebuilder;
+
+  /** {@code mapSaver} stores a map on most members of the controller. */
+  ResizeService(
+      ReplicaRebuilder.Dependencies dependencies,
+      Transport transport,
+      Function<ShardMapChanges, CompletableFuture<?>> mapSaver) {
+    this.dependencies = dependencies;
+    this.transport = transport;
+    this.controller = dependencies.controller();
+    this.mapSaver = mapSaver;
+  }
+
+  void start(Dispatcher dispatcher) {
+    controller.addLeaderTask(
+        "rebuild-replicas",
+        leadership -> {
+          var started = new ReplicaRebuilder(dependencies, leadership);
+          rebuilder = started;
+          started.run();
+        });
+    dispatcher.register(
+        MembershipClient.ADD_NODES,
+        request ->
+            changeNodes(changes -> changes.planAddition(request.getNodesList()))
+                .thenApply(change ->
+                    NodeIds.newBuilder()
+                        .addAllNodeIds(
+                            Lists.transform(change.getNodesList(), NodeRecord::getNodeId))
+                        .build()));
+    dispatcher.register(
+        MembershipClient.REMOVE_NODES,
+        request ->
+            changeNodes(changes -> changes.planRemoval(request.getNodeIdsList()))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    dispatcher.register(
+        MembershipClient.SET_MAINTENANCE,
+        request ->
+            changeNodes(changes ->
+                    changes.planMaintenance(request.getNodeIdsList(), computeEndMillis(request)))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    dispatcher.register(
+        MembershipClient.GET_REBALANCE_PROGRESS,
+        _ -> controller.readCatalog().thenApply(_ -> getProgress()));
+  }
+
+  private long computeEndMillis(MaintenanceRequest request) {
+    return request.getDurationMillis() <= 0
+        ? 0
+        : LongMath.saturatedAdd(
+            dependencies.scheduler().getCurrentTimeMillis(), request.getDurationMillis());
+  }
+
+  private RebalanceProgress getProgress() {
+    var _ = getCompleteLiveness();
+    ReplicaRebuilder current = rebuilder;
+    if (current == null) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "the controller's new leader is starting its tasks");
+    }
+    return current.getProgress();
+  }
+
+  /** Planning takes a task, because it can take a second for 1,000 nodes. */
+  private CompletableFuture<NodesChange> changeNodes(Function<NodeChanges, NodesChange> planner) {
+    return controller
+        .readCatalog()
+        .thenCompose(_ -> findDownNodes())
+        .thenCompose(downNodes ->
+            dependencies
+                .scheduler()
+                .startTask(
+                    "plan-nodes",
+                    () -> planner.apply(new NodeChanges(controller.getShardMap(), downNodes))))
+        .thenCompose(change ->
+            dependencies
+                .writer()
+                .executeCommand(ShardMapCommand.newBuilder().setChangeNodes(change))
+                .thenCompose(mapSaver::apply)
+                .thenApply(_ -> change));
+  }
+
+  /** Asks the nodes, because the heartbeat of one that has just stopped is still valid. */
+  private CompletableFuture<Set<Integer>> findDownNodes() {
+    NodeLiveness liveness = getCompleteLiveness();
+    return Futures.collectResults(
+            controller.getShardMap().listNodes().stream()
+                .map(nodeId -> liveness.confirmStatus(transport, nodeId))
+                .toList())
+        .thenApply(statuses ->
+            statuses.stream()
+                .filter(status ->
+                    status.getState() == NodeStatus.State.DOWN || status.getDiskFailureMillis() > 0)
+                .map(NodeStatus::getId)
+                .collect(Collectors.toSet()));
+  }
+
+  private NodeLiveness getCompleteLiveness() {
+    NodeLiveness liveness = controller.getLeadership().getLiveness();
+    if (!liveness.isComplete()) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "the controller's new leader is still collecting heartbeats");
+    }
+    return liveness;
+  }
+}
