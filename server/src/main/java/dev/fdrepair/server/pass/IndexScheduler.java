@@ -1,7 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.BoolValue;
+import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -24,12 +24,14 @@ import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.job.JobAttempt;
 import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.JobType;
+import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.IndexParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,9 @@ public final class IndexScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
 
   private static final Duration CHECK_RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** A worker that restarts within this time costs no build. A machine reboots in less. */
+  private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(3);
 
   /** A build costs less than a full pass, which has this timeout by default. */
   private static final Duration JOB_TIMEOUT = Duration.ofHours(2);
@@ -96,9 +101,20 @@ public final class IndexScheduler {
 
     long lastPauseNanos;
 
+    /** When a check first missed a worker of the index. Empty once that is current again. */
+    OptionalLong incompleteNanos = OptionalLong.empty();
+
     TableState(long nowNanos) {
       retryNanos = nowNanos;
       updateNanos = nowNanos;
+    }
+
+    /** Returns false once the index has been incomplete for {@link #RESTART_TIMEOUT}. */
+    boolean awaitsAbsentWorker(long nowNanos) {
+      if (incompleteNanos.isEmpty()) {
+        incompleteNanos = OptionalLong.of(nowNanos);
+      }
+      return nowNanos - incompleteNanos.getAsLong() < RESTART_TIMEOUT.toNanos();
     }
 
     void setState(State state) {
@@ -234,10 +250,20 @@ public final class IndexScheduler {
       if (table.getRulesCount() == 0 || rowCount < minShardRowCount) {
         state.setState(State.UNNEEDED);
       } else {
-        if (!runJob(IndexWorker.CHECK_JOB, leadership, table, state).contains(BoolValue.of(true))) {
+        List<IndexCheck.State> results =
+            Lists.transform(
+                runJob(IndexWorker.CHECK_JOB, leadership, table, state), IndexCheck::getState);
+        if (!results.contains(IndexCheck.State.CURRENT)) {
+          if (results.contains(IndexCheck.State.INCOMPLETE)
+              && state.awaitsAbsentWorker(getNanoTime())) {
+            state.setState(State.PENDING);
+            state.retryNanos = getNanoTime() + CHECK_RETRY_DELAY.toNanos();
+            return;
+          }
           isBuilding = true;
           buildIndex(leadership, table, state);
         }
+        state.incompleteNanos = OptionalLong.empty();
         state.setState(State.CURRENT);
       }
       state.updateNanos = getNanoTime();

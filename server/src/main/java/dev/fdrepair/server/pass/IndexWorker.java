@@ -1,6 +1,5 @@
 package dev.fdrepair.server.pass;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.repair.WorkerContext;
@@ -12,10 +11,12 @@ import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.LocalSnapshots.WorkerInput;
+import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.IndexParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,10 +24,10 @@ import org.slf4j.LoggerFactory;
 public final class IndexWorker {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexWorker.class);
 
-  /** The index is current if any worker returns true. */
-  static final JobType<IndexParameters, BoolValue> CHECK_JOB =
+  /** The index is current if any worker says so. */
+  static final JobType<IndexParameters, IndexCheck> CHECK_JOB =
       new JobType<>(
-          "index-check", IndexParameters.parser(), BoolValue.parser(), JobType.Kind.BACKGROUND);
+          "index-check", IndexParameters.parser(), IndexCheck.parser(), JobType.Kind.BACKGROUND);
 
   static final JobType<IndexParameters, Empty> BUILD_JOB =
       new JobType<>("index", IndexParameters.parser(), Empty.parser(), JobType.Kind.BACKGROUND);
@@ -45,7 +46,11 @@ public final class IndexWorker {
         (job, parameters) ->
             indexes.borrowIndex(
                 parameters.getInput(),
-                lease -> Optional.of(BoolValue.of(checkIndex(job, parameters, lease)))));
+                lease ->
+                    Optional.of(
+                        IndexCheck.newBuilder()
+                            .setState(checkIndex(job, parameters, lease))
+                            .build())));
     workers.registerFunction(
         BUILD_JOB,
         (job, parameters) ->
@@ -57,10 +62,11 @@ public final class IndexWorker {
                 }));
   }
 
-  private boolean checkIndex(
+  private IndexCheck.State checkIndex(
       JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
     TableInput input = parameters.getInput();
     Optional<IndexEntry> entry = lease.findEntry();
+    var isIncomplete = new AtomicBoolean();
     boolean isCurrent =
         snapshots
             .readBalancedShare(
@@ -70,7 +76,10 @@ public final class IndexWorker {
                     new WorkBalancer.Request(
                         entry.map(IndexEntry::getShare).orElse(null),
                         !parameters.getHasEqualShares()),
-                selector -> selectCurrentShare(selector, lease),
+                selector -> {
+                  isIncomplete.set(entry.isPresent() && !selector.hasFixedShares());
+                  return selectCurrentShare(selector, lease);
+                },
                 local -> {
                   WorkerContext context = local.context();
                   boolean hasFewChanges =
@@ -85,8 +94,9 @@ public final class IndexWorker {
             .orElse(false);
     if (isCurrent) {
       lease.recordUse();
+      return IndexCheck.State.CURRENT;
     }
-    return isCurrent;
+    return isIncomplete.get() ? IndexCheck.State.INCOMPLETE : IndexCheck.State.STALE;
   }
 
   private static Optional<WorkerShare> selectCurrentShare(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
@@ -116,6 +117,25 @@ class IndexedPassTest {
     fixture.admin.dropTable(TABLE);
     fixture.simulation.runFor(Duration.ofMinutes(1));
     assertThat(listIndexFiles("")).isEmpty();
+  }
+
+  /** The periodic check runs while the worker is down. */
+  @ParameterizedTest
+  @CsvSource({"90, true", "400, false"})
+  void indexIsRebuiltOnlyAfterALongAbsence(int absenceSeconds, boolean keepsIndex) {
+    startIndexedTable();
+    List<Path> files = listIndexFiles("/index");
+
+    fixture.cluster.getProcess(workerNode).kill();
+    fixture.simulation.runFor(Duration.ofSeconds(absenceSeconds));
+    fixture.cluster.startNode(workerNode);
+    fixture.cluster.awaitReady();
+    fixture.simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(listIndexFiles("/index").equals(files)).isEqualTo(keepsIndex);
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getState())
+        .isEqualTo(RetainedIndexStatus.State.CURRENT);
+    assertPassEqualsFullPass("indexed");
   }
 
   @ParameterizedTest
