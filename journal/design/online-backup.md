@@ -41,9 +41,8 @@ Histories hold log positions, operation ids and logical times, which later ones 
 shard and the catalog add an offset to their Raft positions. The row hash seed includes a secret of the cluster; the restore chooses the public part so that the stored
 hashes stay usable.
 
-The shards cannot be divided differently, because positions of different shards are not comparable. So a cluster without tables changes its shard count. It adds
-Raft groups if it needs more, and leaves surplus groups empty, which avoids a protocol for deleting groups. A table's descriptor carries its count, so
-a client with an old map routes correctly.
+The shards cannot be divided differently, because positions of different shards are not comparable. So the cluster must have the backup's shard
+count, which today is set in `cluster.properties` before its first start. That way a backup of 3 nodes was restored on 9, and one of 9 on 3; undo, a pass and a load followed on both.
 
 **Mistake.** The restored table first got a new creation position. The controller takes archived passes before that position for those of a dropped table, so
 `reject` of an old pass failed. A test that compares five operations on the original and on the copy found it.
@@ -80,10 +79,22 @@ to a directory ran 57 to 66% of the time, and were deleted in between.
 | 2 | 18.7 | 42.8 | 2.3 | 271 |
 | 3 | 37.0 | 41.8 | 1.1 | 152 |
 
+## Next: a running cluster takes the shard count
+
+Not built. For a cluster without tables or open operations:
+
+1. Add `shard_count`, the initial replicas of added groups and the highest count so far to `ShardMapChanges`. Only add groups. Surplus ones stay empty and
+   in `streamGroups`, which avoids a protocol for deleting them.
+2. Record the new groups, save the map on all nodes, which register them, and wait until their replicas are active. `DataLoss` must exempt a group that has never
+   been within the count, because it looks like a lost majority. Then record the count, and save the map on all nodes again.
+3. Put the count into `TableDescriptor` and `LoadPlan`, and partition by those. A client or node with an old map would otherwise put rows on the wrong shard. For an
+   unknown group, the router must refresh its map.
+4. After a failure, abort the staged tables, wait for their close, and change the count back.
+
 ## Open
 
 - Measure on separate, idle machines, with files larger than the memory. An upload reads cold files through the page cache, and is not throttled.
 - A backup of fewer shards than a cluster with tables has, as after a split, is refused. It needs the split's own procedure on the staged table.
 - Only the leader downloads, and its followers copy from it. Each replica could read the store itself.
-- The retained index is not saved, so the first pass after a restore builds it again or screens.
+- The retained index is in no checkpoint, so a restored table must build it again.
 - A directory keeps the hidden temporary file of a killed upload.

@@ -57,4 +57,4 @@ The proposal is not built. With both remedies the model finds nothing within the
 - Old copies other than empty ones, logs of several entries, and fences, which should not be combined with it in one group.
 - A leader must take back an acknowledgement that it has already counted, which means changing MicroRaft's match indexes and vote tallies.
 
-Extend the model by the first two before building. Until then [`cluster declare-lost`](permanent-loss.md) ends the wait with one command.
+Extend the model by the first two before building. The planned [`cluster declare-lost`](permanent-loss.md) would end the wait with one command.

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "restore",
     description = {
       "Restore tables from a backup into a running cluster that lacks them.",
-      "A cluster without tables takes the backup's shard count."
+      "The cluster must have the backup's shard count."
     },
     footer = BackupLocations.FOOTER)
 final class RestoreCommand extends ClientCommand {

@@ -70,7 +70,7 @@ final class BackupRestorer {
     if (shardCount != summary.getShardCount()) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
-          "it has %d shards, but the cluster has %d"
+          "it has %1$d shards, but the cluster has %2$d; restore it into a new cluster whose cluster.properties has shard_count=%1$d before the first start"
               .formatted(summary.getShardCount(), shardCount));
     }
     run.executeCommand(

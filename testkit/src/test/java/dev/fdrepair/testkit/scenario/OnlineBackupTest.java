@@ -278,6 +278,15 @@ class OnlineBackupTest {
   }
 
   @Test
+  void backupWithAnotherShardCountIsRefused() {
+    var _ = backUpTwoTables();
+
+    try (var fixture = new ClusterFixture(2, 1)) {
+      assertRefused(fixture, "shard_count=6");
+    }
+  }
+
+  @Test
   void backupOfALaterReleaseIsRefused() throws IOException {
     String key = "backups/20300101-000000-000.backup";
     byte[] manifest = BackupManifest.newBuilder().setFormatVersion(99).build().toByteArray();
