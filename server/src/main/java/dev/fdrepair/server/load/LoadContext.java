@@ -12,15 +12,21 @@ import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.shard.ShardHost;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** What the parts of the load service share. */
+/**
+ * What the parts of the load service share.
+ *
+ * @param workerCount the threads of all {@link LoadWorkers}
+ */
 record LoadContext(
     int nodeId,
     NodeCalls calls,
     ControllerClient controller,
     ShardHost shards,
-    MemoryBudget memory) {
+    MemoryBudget memory,
+    AtomicInteger workerCount) {
   Scheduler getScheduler() {
     return calls.scheduler();
   }

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -56,7 +57,8 @@ public final class LoadService {
             new NodeCalls(environment.scheduler(), transport),
             controller,
             shards,
-            environment.memory());
+            environment.memory(),
+            new AtomicInteger());
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -148,7 +150,7 @@ public final class LoadService {
     MemoryBudget memory = context.memory();
     return memory.getAvailableBytes(MemoryPool.LOADS)
         >= Math.max(
-            ShardLoad.WRITER_RESERVATION_BYTES, memory.getReservedBytes(MemoryPool.LOADS) / 2);
+            ShardRowSink.MIN_RESERVATION_BYTES, memory.getReservedBytes(MemoryPool.LOADS) / 2);
   }
 
   private CompletableFuture<FinishShardResponse> finishShard(FinishShardRequest request) {

@@ -1,9 +1,7 @@
 package dev.fdrepair.server.load;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
-import dev.fdrepair.client.load.RowPartitioner;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.SourceTag;
@@ -16,16 +14,12 @@ import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.RecountResponse;
 import dev.fdrepair.client.load.proto.SourcePart;
-import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.server.shard.LocalShard;
-import dev.fdrepair.server.shard.state.RowSizeLimit;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.load.DuplicateKeyException;
 import dev.fdrepair.storage.load.LoadEffect;
@@ -35,45 +29,25 @@ import dev.fdrepair.storage.load.StagedLoad;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's rows of one load attempt as segments, and stages them.
  *
- * <p>Any thread may call the methods. The writer is confined to {@code executor}. Each segment
+ * <p>Any thread may call the methods. The writer belongs to the workers until they have finished, and then to {@code executor}. Each segment
  * starts to replicate as soon as it is written. The first failure or duplicate key completes {@code
  * outcome}; later blocks are discarded, and the next poll reports it.
  */
 final class ShardLoad {
   /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
   private static final int QUEUE_POOL_DIVISOR = 16;
-
-  static final int WRITER_RESERVATION_BYTES = 4 << 20;
-  private static final int ROW_OVERHEAD_BYTES = 32;
-  private static final int CELL_OVERHEAD_BYTES = 8;
-
-  /**
-   * One column of long cells can make up a whole segment. Encoding copies it to a dictionary, a
-   * compressed dictionary and a section, each with spare capacity.
-   */
-  private static final long LONG_CELL_EXTRA_COPY_COUNT = 5;
-
-  private static final int MIN_LONG_CELL_BYTES = 128;
-
-  /**
-   * A compaction holds several copies of a row, so a load may grow one to this part of the heap.
-   */
-  private static final int ROW_HEAP_DIVISOR = 32;
 
   private static final Duration LEASE_EXTENSION_INTERVAL = Duration.ofMinutes(1);
 
@@ -82,13 +56,11 @@ final class ShardLoad {
   private final int shardNumber;
   private final LocalShard shard;
   private final TableStore store;
-  private final long maxRowBytes;
-  private final RowPartitioner partitioner;
+  private final LoadWorkers workers;
   private final Executor executor;
   private final CompletableFuture<FinishShardResponse> outcome = new CompletableFuture<>();
   private final MemoryAccount queueMemory;
-  private final MemoryAccount writerMemory;
-  private final AtomicLong rowCount = new AtomicLong();
+  private final AtomicBoolean hasSegment = new AtomicBoolean();
   private final CompletableFuture<FinishShardResponse> uploadResult = outcome.copy();
   private final AtomicBoolean hasAllRows = new AtomicBoolean();
   private final AtomicBoolean isStaging = new AtomicBoolean();
@@ -105,35 +77,43 @@ final class ShardLoad {
 
   private volatile @Nullable CompletableFuture<RecountResponse> recount;
 
-  /** The estimated size of the rows since the last early flush. */
-  private long segmentBytes;
-
-  /** What encoding their long cells needs in addition. */
-  private long encodingBytes;
-
-  /** Whether the size of some row was accepted because of its stored cells. */
-  private boolean dependsOnStoredRows;
-
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableStore store) {
     this.context = context;
     this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
-    this.writerMemory = context.memory().openAccount(MemoryPool.LOADS);
+    
     this.plan = request.getPlan();
     this.shardNumber = request.getShard();
     this.shard = shard;
     this.store = store;
     this.openedVersion = store.getVersion();
-    this.maxRowBytes =
-        Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
-    this.partitioner = new RowPartitioner(plan, context.getShardCount());
     this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
-    this.writer =
+    var firstWriter =
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateSegment);
-    writerMemory.reserveBytes(WRITER_RESERVATION_BYTES);
+    this.writer = firstWriter;
+    MemoryAccount memory = context.memory().openAccount(MemoryPool.LOADS);
+    memory.reserveBytes(ShardRowSink.MIN_RESERVATION_BYTES);
+    workers =
+        new LoadWorkers(
+            context,
+            store.getFiles().getLimits().loadSegments(),
+            new ShardRowSink(context, request, store, firstWriter, memory, outcome::isDone),
+            () -> tryCreateSink(request, firstWriter),
+            this::recordFailure);
     endDeferral = store.expectLoad();
   }
 
-  /** Completes once the block's rows have been encoded, which gives the sender backpressure. */
+  /** A further worker needs the heap of a whole segment, so that segments do not get smaller. */
+  private @Nullable ShardRowSink tryCreateSink(OpenShardRequest request, LoadWriter firstWriter) {
+    MemoryAccount memory = context.memory().openAccount(MemoryPool.LOADS);
+    if (!memory.tryReserveBytes(firstWriter.getMaxHeapBytes()) || memory.isPoolNearlyFull()) {
+      memory.close();
+      return null;
+    }
+    return new ShardRowSink(
+        context, request, store, firstWriter.createSibling(), memory, outcome::isDone);
+  }
+
+  /** Completes once a worker has taken the block, which gives the sender backpressure. */
   CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
     int size = request.getRows().size();
     long queuedBytes = queueMemory.getReservedBytes();
@@ -145,19 +125,26 @@ final class ShardLoad {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the load queue of shard " + shardNumber + " is full");
     }
-    return CompletableFuture.supplyAsync(
-        () -> {
-          if (blockIds.add(request.getBlockId())) {
-            useWriter(openWriter ->
-                RowBlock.decodeRows(
-                    request.getRows().toByteArray(),
-                    plan.getColumnsCount() + (RowBlock.hasActionCell(plan) ? 1 : 0),
-                    createSink(openWriter)));
+    var acknowledgement = new CompletableFuture<Empty>();
+    Consumer<RowSink> task =
+        sink -> {
+          acknowledgement.complete(Empty.getDefaultInstance());
+          try {
+            RowBlock.decodeRows(
+                request.getRows().toByteArray(),
+                plan.getColumnsCount() + (RowBlock.hasActionCell(plan) ? 1 : 0),
+                sink);
+          } finally {
+            queueMemory.releaseBytes(size);
           }
-          queueMemory.releaseBytes(size);
-          return Empty.getDefaultInstance();
-        },
-        executor);
+        };
+    synchronized (blockIds) {
+      if (blockIds.add(request.getBlockId()) && workers.trySubmitTask(task)) {
+        return acknowledgement;
+      }
+    }
+    queueMemory.releaseBytes(size);
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   /** Starts to write the remaining rows unless that has started, and polls it. */
@@ -170,9 +157,8 @@ final class ShardLoad {
   CompletableFuture<FinishShardResponse> stageRows(FinishShardRequest request) {
     startLastSegment(request);
     if (isStaging.compareAndSet(false, true)) {
-      executor.execute(() ->
-          useWriter(openWriter -> {
-            if (dependsOnStoredRows && store.getVersion() != openedVersion) {
+      useWriterAfter(uploadResult, openWriter -> {
+            if (workers.dependsOnStoredRows() && store.getVersion() != openedVersion) {
               throw new FdRepairException(
                   ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
             }
@@ -183,31 +169,35 @@ final class ShardLoad {
                     plan.getSampleSize(),
                     settings.getDryRun() || settings.hasMaxChangeShare());
             FinishShardResponse.Builder response =
-                LoadMessages.encodeEffect(effect, rowCount.get());
+                LoadMessages.encodeEffect(effect, workers.getRowCount());
             StagedLoad load = openWriter.finish();
             if (plan.hasIfNewerColumn()) {
               recounter = new LoadRecounter(store, load);
             }
             stageFiles(request.getId(), load, response.setStagedRowCount(load.rowCount()).build());
-          }));
+          });
     }
     return pollResult(outcome);
   }
 
   private void startLastSegment(FinishShardRequest request) {
-    if (hasAllRows.compareAndSet(false, true)) {
-      executor.execute(() ->
-          useWriter(openWriter -> {
-            if (request.hasSource()) {
-              readSource(request.getSource(), createSink(openWriter));
-            } else {
-              checkRowCount(request.getExpectedRowCount());
-            }
-            openWriter.releaseBuffers();
-            writerMemory.forceResizeTo(0);
-            uploadResult.complete(createProgress().setIsUploaded(true).build());
-          }));
+    if (!hasAllRows.compareAndSet(false, true)) {
+      return;
     }
+    executor.execute(() ->
+        useWriter(_ -> {
+          if (request.hasSource()) {
+            submitSplits(request.getSource());
+          }
+          useWriterAfter(
+              workers.finish(),
+              _ -> {
+                if (!request.hasSource()) {
+                  checkRowCount(request.getExpectedRowCount());
+                }
+                uploadResult.complete(createProgress().setIsUploaded(true).build());
+              });
+        }));
   }
 
   private CompletableFuture<FinishShardResponse> pollResult(
@@ -238,7 +228,7 @@ final class ShardLoad {
     try {
       return RecountResponse.newBuilder()
           .setCounts(
-              LoadMessages.encodeCounts(recounter.countAtCommit(endedVersion), rowCount.get()))
+              LoadMessages.encodeCounts(recounter.countAtCommit(endedVersion), workers.getRowCount()))
           .build();
     } finally {
       closeCounter();
@@ -264,140 +254,65 @@ final class ShardLoad {
   void cancel() {
     endDeferral.run();
     outcome.completeExceptionally(createCancellation());
-    executor.execute(this::discardWriter);
+    discardWriterAfterWorkers();
     executor.execute(this::closeCounter);
   }
 
+  private void useWriterAfter(CompletableFuture<?> condition, Consumer<LoadWriter> action) {
+    Futures.onCompletion(condition, (_, _) -> executor.execute(() -> useWriter(action)));
+  }
+
   private void useWriter(Consumer<LoadWriter> action) {
-    if (writer == null) {
+    if (writer == null || outcome.isDone()) {
       return;
     }
     try {
       action.accept(writer);
-    } catch (DuplicateKeyException duplicate) {
-      outcome.complete(
-          createProgress().setDuplicate(LoadMessages.encodeDuplicate(duplicate)).build());
-      discardWriter();
     } catch (RuntimeException failure) {
-      outcome.completeExceptionally(FdRepairException.from(failure));
-      discardWriter();
+      recordFailure(failure);
     }
   }
 
-  /** Returns a sink that takes source tags as positions. */
-  private RowSink createSink(LoadWriter openWriter) {
-    return (buffer, offsets, lengths, sourceTag) -> {
-      if (outcome.isDone()) {
-        throw createCancellation();
-      }
-      checkInputRowSize(lengths);
-      reserveRow(openWriter, lengths);
-      if (lengths.length > plan.getColumnsCount()
-          && lengths[plan.getColumnsCount()] != RowSink.NULL_LENGTH) {
-        openWriter.addDeletion(buffer, offsets, lengths, sourceTag);
-      } else {
-        openWriter.addRow(buffer, offsets, lengths, sourceTag);
-      }
-      if (partitioner.getShard(buffer, offsets, lengths) != shardNumber) {
-        throw new FdRepairException(
-            ErrorCode.INVALID_INPUT, "a row of another shard was passed to shard " + shardNumber);
-      }
-      checkRowSize(buffer, offsets, lengths);
-      rowCount.incrementAndGet();
-    };
-  }
-
-  private List<Value> copyKey(byte[] buffer, int[] offsets, int[] lengths) {
-    return store.getFiles().getSchema().keyColumns().stream()
-        .map(plan.getColumnsList()::indexOf)
-        .map(cell ->
-            Value.wrap(Arrays.copyOfRange(buffer, offsets[cell], offsets[cell] + lengths[cell])))
-        .toList();
-  }
-
-  /** An export must load again, and writes can grow a row to twice their {@link RowSizeLimit}. */
-  private void checkInputRowSize(int[] lengths) {
-    long rowBytes = 0;
-    for (int length : lengths) {
-      rowBytes += Math.max(length, 0);
-    }
-    long limitBytes = Math.max(2L * RowLimits.MAX_ROW_BYTES, maxRowBytes);
-    if (rowBytes > limitBytes) {
-      throw new FdRepairException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the byte count of an input row is %d; the limit is %d, and a node with %d times the row's size as --memory can load it"
-              .formatted(rowBytes, limitBytes, ROW_HEAP_DIVISOR));
+  private void recordFailure(RuntimeException failure) {
+    boolean isFirst =
+        failure instanceof DuplicateKeyException duplicate
+            ? outcome.complete(
+                createProgress().setDuplicate(LoadMessages.encodeDuplicate(duplicate)).build())
+            : outcome.completeExceptionally(FdRepairException.from(failure));
+    if (isFirst) {
+      discardWriterAfterWorkers();
     }
   }
 
-  private void checkRowSize(byte[] buffer, int[] offsets, int[] lengths) {
-    Schema schema = store.getFiles().getSchema();
-    if (plan.getColumnsCount() == schema.getColumnCount()
-        && Ints.min(lengths) != RowSink.KEPT_LENGTH) {
-      return;
-    }
-    dependsOnStoredRows |= RowSizeLimit.requiresRead(lengths, schema.getColumnCount(), maxRowBytes);
-    List<Integer> columns = plan.getColumnsList();
-    Supplier<List<Value>> key = () -> copyKey(buffer, offsets, lengths);
-    if (RowSizeLimit.isExceededByLoad(
-        store, schema.getColumnCount(), key, columns, lengths, maxRowBytes)) {
-      throw new FdRepairException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the load would grow the row with the key %s beyond the limit of %d bytes"
-              .formatted(key.get(), maxRowBytes));
-    }
+  private void discardWriterAfterWorkers() {
+    Futures.onCompletion(workers.finish(), (_, _) -> executor.execute(this::discardWriter));
   }
 
-  /** Grows the writer's reservation, or ends its segment early if the budget has no room. */
-  private void reserveRow(LoadWriter openWriter, int[] lengths) {
-    if (segmentBytes >= openWriter.getMaxHeapBytes()) {
-      return;
-    }
-    long rowBytes = ROW_OVERHEAD_BYTES;
-    int maxLength = 0;
-    for (int length : lengths) {
-      rowBytes += CELL_OVERHEAD_BYTES + 2L * Math.max(0, length);
-      maxLength = Math.max(maxLength, length);
-    }
-    long rowEncodingBytes =
-        maxLength < MIN_LONG_CELL_BYTES ? 0 : LONG_CELL_EXTRA_COPY_COUNT * maxLength;
-    encodingBytes += rowEncodingBytes;
-    segmentBytes += rowBytes;
-    long missingBytes = segmentBytes + encodingBytes - writerMemory.getReservedBytes();
-    long growthBytes = Math.max(missingBytes, WRITER_RESERVATION_BYTES);
-    // Growing writers leave room for the first reservations of other loads.
-    if (missingBytes > 0
-        && segmentBytes > rowBytes
-        && (writerMemory.isPoolNearlyFull() || !writerMemory.tryReserveBytes(growthBytes))) {
-      openWriter.flushSegment();
-      segmentBytes = rowBytes;
-      encodingBytes = rowEncodingBytes;
-    }
-  }
-
-  private void readSource(SourcePart part, RowSink sink) {
+  private void submitSplits(SourcePart part) {
     if (!part.getPerShard()) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected the source of one shard");
     }
     RowSource source = LoadContext.openSource(part);
-    IntStream.range(0, source.getSplitCount())
-        .forEach(split ->
-            source.readSplit(
-                split,
-                (buffer, offsets, lengths, position) ->
-                    sink.addRow(
-                        buffer,
-                        offsets,
-                        lengths,
-                        SourceTag.packTag(part.getPart(), split, position))));
+    for (int split : IntStream.range(0, source.getSplitCount()).toArray()) {
+      var _ =
+          workers.trySubmitTask(sink -> {
+            if (!outcome.isDone()) {
+              source.readSplit(
+                  split,
+                  (buffer, offsets, lengths, position) ->
+                      sink.addRow(
+                          buffer, offsets, lengths, SourceTag.packTag(part.getPart(), split, position)));
+            }
+          });
+    }
   }
 
   private void checkRowCount(long expectedRowCount) {
-    if (rowCount.get() != expectedRowCount) {
+    if (workers.getRowCount() != expectedRowCount) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
           "shard %d received %d of %d rows"
-              .formatted(shardNumber, rowCount.get(), expectedRowCount));
+              .formatted(shardNumber, workers.getRowCount(), expectedRowCount));
     }
   }
 
@@ -421,7 +336,7 @@ final class ShardLoad {
 
   private void replicateSegment(String fileName) {
     unstagedFiles.add(fileName);
-    if (unstagedFiles.size() == 1) {
+    if (!hasSegment.getAndSet(true)) {
       scheduleLeaseExtension();
     }
     Futures.logFailure(
@@ -453,14 +368,14 @@ final class ShardLoad {
       writer.close();
       writer = null;
     }
-    writerMemory.close();
+    
   }
 
   private FinishShardResponse.Builder createProgress() {
-    return FinishShardResponse.newBuilder().setRowCount(rowCount.get());
+    return FinishShardResponse.newBuilder().setRowCount(workers.getRowCount());
   }
 
-  private static FdRepairException createCancellation() {
+  static FdRepairException createCancellation() {
     return new FdRepairException(ErrorCode.ABORTED, "the load was aborted");
   }
 }

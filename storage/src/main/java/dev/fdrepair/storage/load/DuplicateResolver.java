@@ -16,12 +16,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link DuplicatePolicy} to all rows of one load by marking the losing rows as deleted.
  * Earlier segments are searched through their key indexes, and their source tags are in mapped
- * files, so the heap does not grow with the load. Confined to the thread of its {@link LoadWriter}.
+ * files, so the heap does not grow with the load. Thread-safe.
  */
 final class DuplicateResolver {
   /** About 1% of the rows are false positives after ten segments. */
@@ -40,7 +41,7 @@ final class DuplicateResolver {
     this.ifNewerColumn = options.ifNewerColumn();
   }
 
-  List<TaggedSegment> getSegments() {
+  synchronized List<TaggedSegment> getSegments() {
     return List.copyOf(segments);
   }
 
@@ -77,24 +78,36 @@ final class DuplicateResolver {
 
   /** Resolves the live rows of {@code added} against those of all earlier segments. */
   void addSegment(TaggedSegment added, long[] keyHashes) {
-    if (addedKeys == null) {
-      addedKeys = new KeyHashFilter(FILTER_WORDS_PER_SEGMENT_ROW * keyHashes.length);
+    List<TaggedSegment> earlierSegments;
+    int[] candidateRows;
+    synchronized (this) {
+      if (addedKeys == null) {
+        addedKeys = new KeyHashFilter(FILTER_WORDS_PER_SEGMENT_ROW * keyHashes.length);
+      }
+      candidateRows = addedKeys.addHashes(keyHashes).stream().toArray();
+      earlierSegments = List.copyOf(segments);
+      segments.add(added);
     }
-    BitSet candidateRows = addedKeys.addHashes(keyHashes);
-    for (TaggedSegment earlier : segments) {
-      candidateRows.andNot(added.rows().deletedRows());
-      candidateRows.stream().forEach(row -> resolveRow(added, row, keyHashes[row], earlier));
+    // The filter saturates in a load of many segments, so the probes must be cheap too.
+    long[] candidateHashes = IntStream.of(candidateRows).mapToLong(row -> keyHashes[row]).toArray();
+    for (TaggedSegment earlier : earlierSegments) {
+      earlier
+          .rows()
+          .segment()
+          .visitCandidateRows(
+              candidateHashes,
+              candidateHashes.length,
+              (index, earlierRow) -> resolveRow(added, candidateRows[index], earlier, earlierRow));
     }
-    segments.add(added);
   }
 
-  private void resolveRow(TaggedSegment added, int row, long keyHash, TaggedSegment earlier) {
+  private synchronized void resolveRow(
+      TaggedSegment added, int row, TaggedSegment earlier, int earlierRow) {
     Segment addedSegment = added.rows().segment();
     Segment earlierSegment = earlier.rows().segment();
-    int earlierRow =
-        earlierSegment.findCandidateRow(
-            keyHash, candidate -> earlierSegment.hasKey(candidate, addedSegment.getKey(row)));
-    if (earlierRow == Segment.NO_ROW || earlier.rows().deletedRows().get(earlierRow)) {
+    if (added.rows().deletedRows().get(row)
+        || earlier.rows().deletedRows().get(earlierRow)
+        || !earlierSegment.hasKey(earlierRow, addedSegment.getKey(row))) {
       return;
     }
     List<Value> key = addedSegment.getKey(row).values();

@@ -63,14 +63,22 @@ public final class LoadWriter implements AutoCloseable {
 
   /** Creates a writer that passes the name of each fsynced segment to {@code onSegmentWritten}. */
   public LoadWriter(TableFiles files, LoadOptions options, Consumer<String> onSegmentWritten) {
+    this(files.withEmptyCache(), options, onSegmentWritten, new DuplicateResolver(options));
+  }
+
+  private LoadWriter(
+      TableFiles files,
+      LoadOptions options,
+      Consumer<String> onSegmentWritten,
+      DuplicateResolver duplicates) {
     checkColumns(files.getSchema(), options);
     List<Integer> columns = options.columns();
     SegmentLayout layout = files.getRowLayout();
-    this.files = files.withEmptyCache();
+    this.files = files;
     this.options = options;
     this.onSegmentWritten = onSegmentWritten;
     builder = new SegmentBuilder(layout, files.getLimits().loadSegments());
-    duplicates = new DuplicateResolver(options);
+    this.duplicates = duplicates;
     loadedColumns = columns.stream().map(builder::getColumn).toArray(ColumnBuilder[]::new);
     absentColumns =
         IntStream.range(0, layout.columnCount())
@@ -78,6 +86,19 @@ public final class LoadWriter implements AutoCloseable {
             .mapToObj(builder::getColumn)
             .toArray(ColumnBuilder[]::new);
     keyCellIndexes = layout.keyColumns().stream().mapToInt(columns::indexOf).toArray();
+  }
+
+  /**
+   * Returns a writer with which another thread adds rows to this load. It only adds and flushes
+   * rows, and must have flushed them before this writer computes the effect or finishes.
+   */
+  public LoadWriter createSibling() {
+    return new LoadWriter(files, options, onSegmentWritten, duplicates);
+  }
+
+  /** Drops the rows of the current segment. The writer cannot finish afterwards. */
+  public void discardRows() {
+    builder.releaseBuffers();
   }
 
   /**

@@ -180,9 +180,10 @@ public final class SegmentBuilder {
         });
   }
 
-  /** Frees the arrays of an empty builder. */
+  /** Drops all rows, and frees the arrays. */
   public void releaseBuffers() {
     Arrays.stream(columns).forEach(ColumnBuilder::clear);
+    codedKeyRowCount = NOT_CODED;
     codedKeys = layout.keyColumns().stream().map(_ -> new CodedColumn()).toList();
     codedColumn = new CodedColumn();
     buffer = new SectionBuffer();

@@ -190,4 +190,21 @@ class LoadWriterTest {
         .mapToObj(id -> createRow(Integer.toString(id), "zip", null))
         .toList();
   }
+
+  @Test
+  void siblingsResolveTheirDuplicatesTogether() {
+    var options = fixture.createOptions(DuplicatePolicy.LAST);
+    try (var writer = new LoadWriter(fixture.files, options, _ -> {})) {
+      List<LoadWriter> writers = List.of(writer, writer.createSibling(), writer.createSibling());
+      for (int tag = 0; tag < 200; tag++) {
+        StoreFixture.addRow(
+            writers.get(tag % 3), List.of(Integer.toString(tag % 50), "zip", "city" + tag / 50), tag);
+      }
+      writers.forEach(LoadWriter::flushSegment);
+
+      fixture.commitLoad(writer.finish());
+    }
+
+    assertThat(fixture.scanLiveRows()).hasSize(50).allMatch(row -> row.contains("city3"));
+  }
 }
