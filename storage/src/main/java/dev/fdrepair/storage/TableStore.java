@@ -42,6 +42,7 @@ import dev.fdrepair.storage.state.ManifestReader;
 import dev.fdrepair.storage.state.ManifestWriter;
 import dev.fdrepair.storage.state.OperationState;
 import dev.fdrepair.storage.state.TableState;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -73,6 +74,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableStore implements AutoCloseable {
   /** The memtables of all tables of a shard may be as large as those of this many tables. */
   private static final int MAX_FULL_MEMTABLE_COUNT = 4;
+
+  /** Covers the start of a scheduler's next command. */
+  private static final Duration NEXT_LOAD_DELAY = Duration.ofSeconds(3);
 
   private final TableFiles files;
   private final StoreHost host;
@@ -237,8 +241,9 @@ public final class TableStore implements AutoCloseable {
 
   /**
    * Defers the compaction of committed loads until the result is run, so that one sweep merges them
-   * with a load that is on its way. It affects only this replica, and running it again does
-   * nothing.
+   * with a load that is on its way. If they are small beside the table, the deferral lasts a little
+   * longer, for a next load that has yet to start. It affects only this replica, and running the
+   * result again does nothing.
    */
   public Runnable expectLoad() {
     synchronized (state) {
@@ -246,21 +251,34 @@ public final class TableStore implements AutoCloseable {
     }
     var isEnded = new AtomicBoolean();
     return () -> {
+      if (isEnded.getAndSet(true)) {
+        return;
+      }
       synchronized (state) {
-        state.live.addExpectedLoads(isEnded.getAndSet(true) ? 0 : -1);
-        startDueWork();
+        if (state.live.hasSmallLoadBacklog()) {
+          files.getScheduler().schedule(NEXT_LOAD_DELAY, this::endDeferral);
+        } else {
+          endDeferral();
+        }
       }
     };
   }
 
+  private void endDeferral() {
+    synchronized (state) {
+      state.live.addExpectedLoads(-1);
+      startDueWork();
+    }
+  }
+
   /**
-   * Whether a committed load is still an overlay, a compaction is running or due, and no other load
-   * is on its way.
+   * Whether a committed load is still an overlay, a compaction is running, and no other load is on
+   * its way.
    */
   public boolean isCompactingLoad() {
     synchronized (state) {
       return Iterables.any(state.live.getSealedLayers().overlays(), Load.class::isInstance)
-          && compaction.isBusy()
+          && compaction.isRunning()
           && !state.live.hasExpectedLoads();
     }
   }

@@ -21,7 +21,7 @@ public final class FakeDisk implements Disk {
 
   private final List<Map.Entry<String, Arena>> mappings = new ArrayList<>();
 
-  long usableBytes = Long.MAX_VALUE;
+  public long usableBytes = Long.MAX_VALUE;
 
   /** Runs before each file is created, to interleave other work or to throw. */
   Runnable beforeCreate = () -> {};

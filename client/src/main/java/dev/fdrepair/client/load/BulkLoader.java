@@ -1,7 +1,7 @@
 package dev.fdrepair.client.load;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.Empty;
+import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.LoadOperation;
@@ -39,6 +39,8 @@ public final class BulkLoader {
 
   /** How long a load waits for a lock under which nothing commits. A long pass can hold it. */
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(15);
+
+  private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(30);
 
   private final ControllerClient controller;
   private final AdminClient admin;
@@ -265,17 +267,23 @@ public final class BulkLoader {
             .setUpload(UploadId.newBuilder().setId(lease.getId()))
             .setTableId(table.getTableId())
             .setTableVersion(table.getVersion());
-    List<CompletableFuture<Empty>> responses = new ArrayList<>();
+    long deadlineNanos = calls.scheduler().getNanoTime() + MAX_COMPACTION_WAIT.toNanos();
+    List<CompletableFuture<BoolValue>> responses = new ArrayList<>();
     for (int shard = 0; shard < getShardMap().getShardCount(); shard++) {
+      AwaitCompactionRequest shardRequest = request.setShard(shard).build();
       responses.add(
-          controller
-              .getRouter()
-              .callLeader(
-                  shard,
-                  LoadMethods.AWAIT_COMPACTION,
-                  request.setShard(shard).build(),
-                  LoadMethods.COMPACTION_TIMEOUT)
-              .exceptionally(_ -> Empty.getDefaultInstance()));
+          NodeCalls.pollUntil(
+                  () ->
+                      controller
+                          .getRouter()
+                          .callLeader(
+                              shardRequest.getShard(),
+                              LoadMethods.AWAIT_COMPACTION,
+                              shardRequest,
+                              LoadMethods.COMPACTION_TIMEOUT),
+                  isRunning ->
+                      !isRunning.getValue() || calls.scheduler().getNanoTime() - deadlineNanos > 0)
+              .exceptionally(_ -> BoolValue.of(false)));
     }
     try {
       var _ = calls.awaitAll(responses);

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.load;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
@@ -58,11 +59,15 @@ public final class LoadMethods {
   public static final Method<UploadId, Empty> END_UPLOAD =
       Method.of("load.end_upload", Role.WRITER, UploadId.parser(), Empty.parser());
 
-  public static final Method<AwaitCompactionRequest, Empty> AWAIT_COMPACTION =
+  /** A long poll, which yields whether the compaction is still running. */
+  public static final Method<AwaitCompactionRequest, BoolValue> AWAIT_COMPACTION =
       Method.of(
-          "load.await_compaction", Role.WRITER, AwaitCompactionRequest.parser(), Empty.parser());
+          "load.await_compaction",
+          Role.WRITER,
+          AwaitCompactionRequest.parser(),
+          BoolValue.parser());
 
-  /** The longest time between a load's commit and its return. */
+  /** How long a load that has committed waits for a shard that does not answer. */
   public static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(4);
 
   /** A node discards an upload that its client has not renewed for this long. */

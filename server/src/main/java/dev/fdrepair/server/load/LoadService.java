@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.InputLayout;
@@ -84,14 +85,16 @@ public final class LoadService {
     dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
   }
 
-  private CompletableFuture<Empty> awaitCompaction(AwaitCompactionRequest request) {
+  private CompletableFuture<BoolValue> awaitCompaction(AwaitCompactionRequest request) {
     var _ = useAttempt(request.getUpload(), this::discardAttempt);
-    return context
-        .shards()
-        .getLocalShard(request.getShard())
-        .awaitLoadCompaction(
-            request.getTableId(), request.getTableVersion(), LoadMethods.COMPACTION_TIMEOUT)
-        .thenApply(_ -> Empty.getDefaultInstance());
+    CompletableFuture<BoolValue> compaction =
+        context
+            .shards()
+            .getLocalShard(request.getShard())
+            .awaitLoadCompaction(
+                request.getTableId(), request.getTableVersion(), LoadMethods.COMPACTION_TIMEOUT)
+            .thenApply(_ -> BoolValue.of(false));
+    return LongPoll.awaitResult(context.getScheduler(), compaction, () -> BoolValue.of(true));
   }
 
   private CompletableFuture<NearDuplicateResponse> findNearDuplicates(

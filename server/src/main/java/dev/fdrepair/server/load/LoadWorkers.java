@@ -65,8 +65,8 @@ final class LoadWorkers {
   }
 
   /**
-   * Completes, also after a failure, once all tasks have run and the workers have written their last
-   * segments.
+   * Completes, also after a failure, once all tasks have run and the workers have written their
+   * last segments.
    */
   synchronized CompletableFuture<?> finish() {
     if (!isFinishing) {
@@ -122,7 +122,8 @@ final class LoadWorkers {
 
   /** Each worker ends with a partial segment, so a small load keeps one. */
   private void addWorkerIfUseful() {
-    if (tasks.isEmpty() || getRowCount() < (long) workers.size() * segmentLimits.maxRowCount() / 2) {
+    if (tasks.isEmpty()
+        || getRowCount() < (long) workers.size() * segmentLimits.maxRowCount() / 2) {
       return;
     }
     ShardRowSink sink =

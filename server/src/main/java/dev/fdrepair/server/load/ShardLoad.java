@@ -41,9 +41,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one shard's rows of one load attempt as segments, and stages them.
  *
- * <p>Any thread may call the methods. The writer belongs to the workers until they have finished, and then to {@code executor}. Each segment
- * starts to replicate as soon as it is written. The first failure or duplicate key completes {@code
- * outcome}; later blocks are discarded, and the next poll reports it.
+ * <p>Any thread may call the methods. The writer belongs to the workers until they have finished,
+ * and then to {@code executor}. Each segment starts to replicate as soon as it is written. The
+ * first failure or duplicate key completes {@code outcome}; later blocks are discarded, and the
+ * next poll reports it.
  */
 final class ShardLoad {
   /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
@@ -80,7 +81,7 @@ final class ShardLoad {
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableStore store) {
     this.context = context;
     this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
-    
+
     this.plan = request.getPlan();
     this.shardNumber = request.getShard();
     this.shard = shard;
@@ -157,7 +158,9 @@ final class ShardLoad {
   CompletableFuture<FinishShardResponse> stageRows(FinishShardRequest request) {
     startLastSegment(request);
     if (isStaging.compareAndSet(false, true)) {
-      useWriterAfter(uploadResult, openWriter -> {
+      useWriterAfter(
+          uploadResult,
+          openWriter -> {
             if (workers.dependsOnStoredRows() && store.getVersion() != openedVersion) {
               throw new FdRepairException(
                   ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
@@ -228,7 +231,8 @@ final class ShardLoad {
     try {
       return RecountResponse.newBuilder()
           .setCounts(
-              LoadMessages.encodeCounts(recounter.countAtCommit(endedVersion), workers.getRowCount()))
+              LoadMessages.encodeCounts(
+                  recounter.countAtCommit(endedVersion), workers.getRowCount()))
           .build();
     } finally {
       closeCounter();
@@ -301,7 +305,10 @@ final class ShardLoad {
                   split,
                   (buffer, offsets, lengths, position) ->
                       sink.addRow(
-                          buffer, offsets, lengths, SourceTag.packTag(part.getPart(), split, position)));
+                          buffer,
+                          offsets,
+                          lengths,
+                          SourceTag.packTag(part.getPart(), split, position)));
             }
           });
     }
@@ -368,7 +375,6 @@ final class ShardLoad {
       writer.close();
       writer = null;
     }
-    
   }
 
   private FinishShardResponse.Builder createProgress() {

@@ -1,9 +1,13 @@
 package dev.fdrepair.storage.base;
 
+import dev.fdrepair.storage.directory.HelperTasks;
 import dev.fdrepair.storage.directory.TableFiles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Makes the index files of a base match the table's indexed columns. */
 public final class IndexUpdater {
@@ -17,8 +21,8 @@ public final class IndexUpdater {
   }
 
   /**
-   * Returns {@code input} with further fsynced index files. It indexes about one full segment, so
-   * that a compaction does not wait long.
+   * Returns {@code input} with further fsynced index files. It indexes about one full segment per
+   * two cores, so that a compaction does not wait long.
    *
    * @param newFileNames receives the name of each file written, even if the update fails
    */
@@ -27,19 +31,38 @@ public final class IndexUpdater {
       List<TableSegment> input,
       List<Integer> columns,
       List<String> newFileNames) {
-    int remainingRowCount = files.getLimits().loadSegments().maxRowCount();
-    List<TableSegment> segments = new ArrayList<>();
+    int taskCount = Math.max(1, files.getScheduler().getParallelism() / 2);
+    long fullRowCount = files.getLimits().loadSegments().maxRowCount();
+    List<TableSegment> unindexed = new ArrayList<>();
+    long rowCount = 0;
     for (TableSegment segment : input) {
-      List<IndexFile> indexFiles = new ArrayList<>(listUsedFiles(segment, columns));
-      List<Integer> unindexedColumns = segment.findUnindexedColumns(columns);
-      if (remainingRowCount > 0 && !unindexedColumns.isEmpty()) {
-        remainingRowCount -= segment.getRowCount();
-        indexFiles.add(IndexFile.writeIndexes(files, segment.base(), unindexedColumns));
-        newFileNames.add(indexFiles.getLast().file().getName());
+      if (rowCount < taskCount * fullRowCount && !segment.findUnindexedColumns(columns).isEmpty()) {
+        rowCount += segment.getRowCount();
+        unindexed.add(segment);
       }
-      segments.add(segment.withIndexFiles(List.copyOf(indexFiles)));
     }
-    return List.copyOf(segments);
+    Map<BaseSegment, IndexFile> newFiles = new ConcurrentHashMap<>();
+    HelperTasks.runBuilders(
+        files,
+        (int) (rowCount / fullRowCount) - 1,
+        unindexed,
+        queue -> {
+          for (TableSegment segment = queue.poll(); segment != null; segment = queue.poll()) {
+            IndexFile file =
+                IndexFile.writeIndexes(
+                    files, segment.base(), segment.findUnindexedColumns(columns));
+            newFileNames.add(file.file().getName());
+            newFiles.put(segment.base(), file);
+          }
+        });
+    return input.stream()
+        .map(segment ->
+            segment.withIndexFiles(
+                Stream.concat(
+                        listUsedFiles(segment, columns).stream(),
+                        Stream.ofNullable(newFiles.get(segment.base())))
+                    .toList()))
+        .toList();
   }
 
   private static List<IndexFile> listUsedFiles(TableSegment segment, List<Integer> columns) {

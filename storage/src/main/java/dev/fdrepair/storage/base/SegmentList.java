@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param stamp the commit of a load, which its file does not contain; otherwise {@link
  *     WriteStamp#NONE}
  * @param tombstones those of a base
- * @param loadChanges what the loads have changed that were merged into a list without a file
+ * @param loadChanges what the loads have changed that were merged into a list without a file, or
+ *     null if some merge did not record that
  * @param temporaryFileNames the deleted files whose mappings hold transient segments and deltas
  */
 public record SegmentList(
@@ -32,7 +33,7 @@ public record SegmentList(
     WriteStamp stamp,
     List<TableSegment> segments,
     TombstoneList tombstones,
-    List<ChangeChunk> loadChanges,
+    @Nullable List<ChangeChunk> loadChanges,
     Set<String> temporaryFileNames) {
   public static final SegmentList EMPTY = new SegmentList("", WriteStamp.NONE, List.of());
 
@@ -49,6 +50,10 @@ public record SegmentList(
   public SegmentList withSegments(List<TableSegment> newSegments) {
     return new SegmentList(
         "", WriteStamp.NONE, newSegments, tombstones, loadChanges, temporaryFileNames);
+  }
+
+  public SegmentList withoutLoadChanges() {
+    return new SegmentList("", WriteStamp.NONE, segments, tombstones, null, temporaryFileNames);
   }
 
   /** Writes and fsyncs the list of a base whose files are durable. */

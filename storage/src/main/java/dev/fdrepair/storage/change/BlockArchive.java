@@ -51,7 +51,7 @@ record BlockArchive(TableFiles files, Consumer<String> newFileListener) implemen
 
   @Override
   public long[] computeKeyHashes(ArchiveRecord record) {
-    ChangeBlock header = ChangeCodec.decodeBlock(record);
+    ChangeBlock header = ChangeCodec.decodeHeader(record.getContent());
     return header.getSource() == ChangeBlock.Source.LOAD
         ? hashOperationId(header.getOperationId())
         : new long[0];

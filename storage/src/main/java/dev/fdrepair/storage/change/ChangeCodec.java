@@ -1,7 +1,10 @@
 package dev.fdrepair.storage.change;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
@@ -11,8 +14,8 @@ import dev.fdrepair.storage.change.proto.ChangeBlock;
 import dev.fdrepair.storage.change.proto.StoredChangedCell;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.Messages;
+import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Converts the messages of {@code change.proto}. */
 final class ChangeCodec {
@@ -22,16 +25,21 @@ final class ChangeCodec {
     return StoredRowChange.newBuilder().addAllKey(Lists.transform(key, Messages::encodeValue));
   }
 
-  static StoredChangedCell encodeCell(
-      int column, @Nullable Value oldValue, @Nullable Value newValue) {
-    StoredChangedCell.Builder cell = StoredChangedCell.newBuilder().setColumn(column);
-    if (oldValue != null) {
-      cell.setOldValue(Messages.encodeValue(oldValue));
+  /** Decodes the fields before the rows. */
+  static ChangeBlock decodeHeader(ByteString content) {
+    CodedInputStream input = content.newCodedInput();
+    try {
+      int length = 0;
+      for (int tag = input.readTag();
+          tag != 0 && WireFormat.getTagFieldNumber(tag) != ChangeBlock.ROWS_FIELD_NUMBER;
+          tag = input.readTag()) {
+        input.skipField(tag);
+        length = input.getTotalBytesRead();
+      }
+      return ChangeBlock.parseFrom(content.substring(0, length));
+    } catch (IOException failure) {
+      throw new FdRepairException(ErrorCode.CORRUPT_DATA, "a change block is malformed", failure);
     }
-    if (newValue != null) {
-      cell.setNewValue(Messages.encodeValue(newValue));
-    }
-    return cell.build();
   }
 
   static ChangeBlock decodeBlock(ArchiveRecord record) {

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.change;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.change.proto.ChangeArchive;
@@ -50,13 +51,14 @@ public final class ChangeRecorder {
       TableFiles files, StoredChangeLog log, LayerStack layers, Consumer<String> newFileListener) {
     var recorder = new ChangeRecorder(files, log.getCompacted(), newFileListener);
     new PendingChanges(files, layers, log.getPendingCommitsList())
-        .forEachBlock(_ -> true, recorder::addBlock);
+        .forEachEncodedBlock(_ -> true, recorder::addBlock);
     recorder.writeBuffer();
     recorder.removeExpiredBlocks();
     return recorder.result.build();
   }
 
-  private void addBlock(ChangeBlock block) {
+  private void addBlock(ByteString content) {
+    ChangeBlock block = ChangeCodec.decodeHeader(content);
     lastId = Math.max(lastId + 1, block.getPosition() * BlockArchive.IDS_PER_POSITION);
     checkState(
         lastId / BlockArchive.IDS_PER_POSITION == block.getPosition(),
@@ -64,8 +66,8 @@ public final class ChangeRecorder {
         block.getPosition(),
         lastId);
     latestTime = Math.max(latestTime, block.getTime());
-    buffer.add(ArchiveRecord.newBuilder().setId(lastId).setContent(block.toByteString()).build());
-    bufferBytes += block.getSerializedSize();
+    buffer.add(ArchiveRecord.newBuilder().setId(lastId).setContent(content).build());
+    bufferBytes += content.size();
     if (bufferBytes >= maxBufferBytes) {
       writeBuffer();
     }

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.change;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.base.ChangeChunk;
@@ -11,6 +12,7 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.CommittedPatch;
 import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.LayerSweep;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.Memtable;
 import dev.fdrepair.storage.merge.Overlay;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Derives the change blocks of the layers that no compaction has merged. A load or a patch without
@@ -29,13 +32,24 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
    * Passes on, in log order, the blocks of the overlays whose block header passes {@code filter}.
    */
   void forEachBlock(Predicate<ChangeBlock> filter, Consumer<ChangeBlock> action) {
+    forEachEncodedBlock(
+        filter,
+        content ->
+            action.accept(
+                ChangeCodec.decodeBlock(ArchiveRecord.newBuilder().setContent(content).build())));
+  }
+
+  /** Like {@link #forEachBlock}, but does not parse the rows of loads. */
+  void forEachEncodedBlock(Predicate<ChangeBlock> filter, Consumer<ByteString> action) {
     createHeader(ChangeBlock.Source.LOAD, layers.base().stamp())
         .filter(filter)
-        .ifPresent(header -> addBaseLoad(header, action));
+        .ifPresent(header -> addBaseLoad(header, block -> action.accept(block.toByteString())));
+    Supplier<List<ChangeChunk>> loadChanges =
+        Suppliers.memoize(() -> LayerSweep.findLoadChanges(files, layers));
     for (int index = 0; index < layers.merges().size(); index++) {
       Optional<ChangeBlock> header = createHeader(layers.overlays().get(index)).filter(filter);
       if (header.isPresent()) {
-        addOverlay(index, header.get(), action);
+        addOverlay(index, header.get(), loadChanges, action);
       }
     }
   }
@@ -57,8 +71,12 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
     output.flush();
   }
 
-  private void addOverlay(int index, ChangeBlock header, Consumer<ChangeBlock> action) {
-    var output = new BlockBuilder(header.toBuilder(), action);
+  private void addOverlay(
+      int index,
+      ChangeBlock header,
+      Supplier<List<ChangeChunk>> loadChanges,
+      Consumer<ByteString> action) {
+    var output = new BlockBuilder(header.toBuilder(), block -> action.accept(block.toByteString()));
     switch (layers.overlays().get(index)) {
       case Memtable memtable ->
           memtable.forEachLastPosition((key, position) ->
@@ -68,12 +86,10 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
       case CommittedPatch patch ->
           patch.forEachKey(key -> output.addRow(ChangeCodec.encodeKey(key.values())));
       case Load load -> {
-        for (ChangeChunk chunk : layers.mergeLayers(files).loadChanges()) {
+        for (ChangeChunk chunk : loadChanges.get()) {
           if (chunk.position() == load.stamp().position()) {
             // Concatenated messages parse as one.
-            ByteString content = header.toByteString().concat(chunk.readBytes());
-            action.accept(
-                ChangeCodec.decodeBlock(ArchiveRecord.newBuilder().setContent(content).build()));
+            action.accept(header.toByteString().concat(chunk.readBytes()));
           }
         }
       }

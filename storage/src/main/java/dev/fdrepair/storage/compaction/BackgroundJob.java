@@ -7,6 +7,7 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class BackgroundJob {
   /** Whether a step is running, or a retry is waiting for its timer. */
   private boolean isBusy;
 
+  private boolean isAwaitingRetry;
   private boolean isClosed;
 
   public BackgroundJob(String name, TableFiles files, StoreHost host, TableState state, Step step) {
@@ -64,6 +66,11 @@ public final class BackgroundJob {
     return isBusy;
   }
 
+  /** Like {@link #isBusy}, but false between a failure and its retry. */
+  public boolean isRunning() {
+    return isBusy && !isAwaitingRetry;
+  }
+
   /** Prevents further steps. The caller holds the lock. */
   public void close() {
     isClosed = true;
@@ -75,7 +82,7 @@ public final class BackgroundJob {
         return;
       }
     }
-    List<String> newFileNames = new ArrayList<>();
+    List<String> newFileNames = Collections.synchronizedList(new ArrayList<>());
     try (var _ = files.openLease()) {
       step.runStep(newFileNames);
     } finally {
@@ -89,6 +96,7 @@ public final class BackgroundJob {
         resumeSteps();
         return;
       }
+      isAwaitingRetry = true;
     }
     LOGGER.warn(
         "The {} failed and will be retried in {} s", name, RETRY_DELAY.toSeconds(), failure);
@@ -99,6 +107,7 @@ public final class BackgroundJob {
   private void resumeSteps() {
     synchronized (state) {
       isBusy = false;
+      isAwaitingRetry = false;
       startIfDue();
     }
   }

@@ -6,8 +6,10 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.directory.HelperTasks;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -18,6 +20,7 @@ import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.tombstone.TombstoneWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,8 +32,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Writes the files that make a merged layer stack durable. An instance performs one compaction, on
- * one thread.
+ * Writes the files that make a merged layer stack durable. An instance performs one compaction, in
+ * which idle cores take some of the segments.
  */
 final class Compactor {
   private static final int MAX_SMALL_SEGMENT_COUNT = 8;
@@ -46,9 +49,15 @@ final class Compactor {
 
   private static final double MIN_LARGE_PATCH_ENTRIES_PER_ROW = 0.0025;
 
+  private static final int MIN_ROW_COUNT_PER_HELPER = 1 << 16;
+
+  /** A helper task is worth starting for deltas of this size. */
+  private static final long DELTA_BYTES_PER_HELPER = 2 << 20;
+
   private final TableFiles files;
   private final List<String> newFileNames;
-  private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
+  private final Map<BaseSegment, TableSegment> segments =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
   private Compactor(TableFiles files, SegmentList merged, List<String> newFileNames) {
     this.files = files;
@@ -59,7 +68,8 @@ final class Compactor {
   /**
    * Returns fsynced segments, deltas and tombstones with the content of {@code layers}.
    *
-   * @param newFileNames receives the name of each file written, even if the compaction fails
+   * @param newFileNames a thread-safe list that receives the name of each file written, even if the
+   *     compaction fails
    * @param hasWriteBacklog whether later writes wait for the next compaction
    */
   static SegmentList compactLayers(
@@ -114,18 +124,37 @@ final class Compactor {
                 > MAX_SMALL_SEGMENT_COUNT;
     // Segments age at the same rate, so rewriting all that are due would stall writes.
     int remainingRowCount = maxRowCount;
+    List<TableSegment> earlySegments = new ArrayList<>();
     for (TableSegment segment :
         Iterables.filter(smallestFirst, segment -> segment.base().isDurable())) {
       if (joinsAnySize ? writer.hasCapacityFor(segment) : writer.shouldJoin(segment)) {
         rewriteSegment(segment, writer);
-      } else if (rewritesEarly.getAsBoolean()
-          ? computeObsolescence(segment) > MAX_OBSOLESCENCE_AFTER_PATCH
-          : remainingRowCount > 0 && computeObsolescence(segment) > MAX_OBSOLESCENCE) {
+      } else if (remainingRowCount > 0 && computeObsolescence(segment) > MAX_OBSOLESCENCE) {
         remainingRowCount -= segment.getLiveRowCount();
         rewriteSegment(segment, writer);
+      } else if (rewritesEarly.getAsBoolean()
+          && computeObsolescence(segment) > MAX_OBSOLESCENCE_AFTER_PATCH) {
+        earlySegments.add(segment);
       }
     }
-    writer.finish();
+    long earlyRowCount = earlySegments.stream().mapToLong(TableSegment::getLiveRowCount).sum();
+    Thread owner = Thread.currentThread();
+    HelperTasks.runBuilders(
+        files,
+        (int) (earlyRowCount / Math.max(maxRowCount, MIN_ROW_COUNT_PER_HELPER)),
+        earlySegments,
+        queue -> {
+          MergedRowWriter ownWriter =
+              Thread.currentThread().equals(owner)
+                  ? writer
+                  : new MergedRowWriter(files, this::writeSegment, this::putSegment);
+          for (TableSegment segment = queue.poll();
+              segment != null && rewritesEarly.getAsBoolean();
+              segment = queue.poll()) {
+            rewriteSegment(segment, ownWriter);
+          }
+          ownWriter.finish();
+        });
   }
 
   /** Returns 1 if half of the rows are deleted, or the deltas are half of the file or a builder. */
@@ -166,22 +195,35 @@ final class Compactor {
     record Replacement(TableSegment segment, int keptCount, DeltaReference reference) {}
     List<Replacement> replacements = new ArrayList<>();
     String fileName = files.createName(FileKind.DELTA);
-    var builder = new DeltaBuilder();
+    long transientBytes =
+        targets.stream()
+            .flatMap(segment -> segment.deltas().stream())
+            .mapToLong(delta -> canStay.test(delta) ? 0 : delta.getByteCount())
+            .sum();
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.DELTA)) {
-      for (TableSegment segment : targets) {
-        List<SegmentDelta> deltas = segment.deltas();
-        int keptCount =
-            DeltaBuilder.countKeptDeltas(deltas, (int) deltas.stream().takeWhile(canStay).count());
-        builder.addDeltas(deltas.subList(keptCount, deltas.size()));
-        DeltaBuilder.EncodedDelta delta = builder.encodeDelta();
-        writer.appendSection(delta.section());
-        DeltaReference reference =
-            delta.reference().toBuilder()
-                .setFileName(fileName)
-                .setSection(replacements.size())
-                .build();
-        replacements.add(new Replacement(segment, keptCount, reference));
-      }
+      HelperTasks.runBuilders(
+          files,
+          (int) (transientBytes / DELTA_BYTES_PER_HELPER),
+          targets,
+          queue -> {
+            var builder = new DeltaBuilder();
+            for (TableSegment segment = queue.poll(); segment != null; segment = queue.poll()) {
+              List<SegmentDelta> deltas = segment.deltas();
+              int keptCount =
+                  DeltaBuilder.countKeptDeltas(
+                      deltas, (int) deltas.stream().takeWhile(canStay).count());
+              builder.addDeltas(deltas.subList(keptCount, deltas.size()));
+              DeltaBuilder.EncodedDelta delta = builder.encodeDelta(Compression.SYMBOL_TABLE);
+              DeltaReference.Builder reference =
+                  delta.reference().toBuilder().setFileName(fileName);
+              synchronized (replacements) {
+                writer.appendSection(delta.section());
+                replacements.add(
+                    new Replacement(
+                        segment, keptCount, reference.setSection(replacements.size()).build()));
+              }
+            }
+          });
       newFileNames.add(writer.finishDurably(Empty.getDefaultInstance()));
       FramedFile file = files.openFile(fileName, FileKind.DELTA);
       for (Replacement replacement : replacements) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class DeltaBuilder {
   private static final int SIZE_RATIO = 4;
 
+  /** Training a symbol table takes milliseconds, which a smaller column does not repay. */
+  private static final int MIN_COMPRESSED_COLUMN_BYTES = 128 << 10;
+
   private final Int2ObjectMap<Cells> cellsByColumn = new Int2ObjectOpenHashMap<>();
   private final CodedColumn codedColumn = new CodedColumn();
   private final SectionBuffer buffer = new SectionBuffer();
@@ -73,6 +76,11 @@ public final class DeltaBuilder {
 
   /** Empties the builder and returns the delta, whose section is valid until the next call. */
   public EncodedDelta encodeDelta() {
+    return encodeDelta(Compression.NONE);
+  }
+
+  /** Like {@link #encodeDelta()}, with {@code compression} for the large columns. */
+  public EncodedDelta encodeDelta(Compression compression) {
     buffer.clear();
     int[] columns =
         cellsByColumn
@@ -87,7 +95,11 @@ public final class DeltaBuilder {
       buffer.appendInt(cells.rows().size());
       cells.rows().forEach(buffer::appendInt);
       codedColumn.codeCells(cells.values());
-      codedColumn.writeColumn(Compression.NONE, buffer);
+      codedColumn.writeColumn(
+          cells.values().getByteCount() < MIN_COMPRESSED_COLUMN_BYTES
+              ? Compression.NONE
+              : compression,
+          buffer);
       cells.rows().clear();
       cells.values().clear();
     }
@@ -116,24 +128,23 @@ public final class DeltaBuilder {
   }
 
   private void addLatestCells(List<ChangedCells> sources, Cells target) {
-    int[] cursors = new int[sources.size()];
+    CellCursor[] cursors = sources.stream().map(CellCursor::new).toArray(CellCursor[]::new);
     while (true) {
-      int row = Integer.MAX_VALUE;
-      int latest = 0;
-      for (int i = 0; i < cursors.length; i++) {
-        int nextRow = sources.get(i).getRow(cursors[i]);
-        if (nextRow <= row) {
-          row = nextRow;
-          latest = i;
+      CellCursor latest = cursors[0];
+      for (CellCursor cursor : cursors) {
+        if (cursor.getRow() <= latest.getRow()) {
+          latest = cursor;
         }
       }
+      int row = latest.getRow();
       if (row == Integer.MAX_VALUE) {
         return;
       }
-      int cell = cursors[latest]++;
       if (target.rows().isEmpty() || target.rows().topInt() != row) {
-        addCell(target, row, sources.get(latest).getValues().getValue(cell));
+        target.rows().add(row);
+        byteCount += (long) Long.BYTES + latest.copyValue(target.values());
       }
+      latest.advance();
     }
   }
 }

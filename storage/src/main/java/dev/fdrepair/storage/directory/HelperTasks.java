@@ -3,8 +3,12 @@ package dev.fdrepair.storage.directory;
 import com.google.common.base.Throwables;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.storage.file.ReadScope;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,26 @@ public final class HelperTasks {
           }
         };
     runLoops(scheduler, Math.min(maxHelperCount, count - 1), loop, loop);
+  }
+
+  /**
+   * Has {@code loop} drain {@code items}, on the calling task and on up to {@code maxHelperCount}
+   * helpers that get a {@link BuilderPermit} without waiting.
+   */
+  public static <T> void runBuilders(
+      TableFiles files, int maxHelperCount, List<T> items, Consumer<Queue<T>> loop) {
+    Queue<T> queue = new ConcurrentLinkedQueue<>(items);
+    runLoops(
+        files.getScheduler(),
+        Math.min(maxHelperCount, items.size() - 1),
+        () -> loop.accept(queue),
+        () -> {
+          try (var permit = new BuilderPermit(files.getLimits())) {
+            if (permit.tryAcquire()) {
+              loop.accept(queue);
+            }
+          }
+        });
   }
 
   private void runHelper() {

@@ -175,6 +175,10 @@ public final class TableFiles {
     return result;
   }
 
+  public boolean isDiskNearlyFull() {
+    return DiskReserve.isNearlyFull(environment.disk().getUsableBytes(directory));
+  }
+
   /** Writes and fsyncs a file that has only metadata, and returns its name. */
   public String writeMetadataFile(FileKind kind, MessageLite metadata) {
     try (FramedFile.Writer writer = createFile(kind)) {

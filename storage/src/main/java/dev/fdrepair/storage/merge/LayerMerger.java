@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.storage.base.BaseSegment;
@@ -88,7 +89,7 @@ final class LayerMerger {
     this.inMemoryCapacity = inMemoryCapacity;
     temporaryFileNames = new TreeSet<>(input.temporaryFileNames());
     tombstones = input.tombstones();
-    loadChanges = new ArrayList<>(input.loadChanges());
+    loadChanges = new ArrayList<>(requireNonNullElse(input.loadChanges(), List.of()));
     maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     input.segments().forEach(this::addSegment);
   }
@@ -116,7 +117,7 @@ final class LayerMerger {
         .forEach(segments::remove);
     result.segments().forEach(this::addSegment);
     forkTombstones.addAll(result.tombstones().segments());
-    loadChanges.addAll(result.loadChanges());
+    loadChanges.addAll(requireNonNull(result.loadChanges()));
     temporaryFileNames.addAll(result.temporaryFileNames());
   }
 

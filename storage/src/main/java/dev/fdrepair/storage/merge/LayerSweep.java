@@ -1,6 +1,9 @@
 package dev.fdrepair.storage.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import dev.fdrepair.storage.base.ChangeChunk;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
@@ -52,9 +55,26 @@ public final class LayerSweep {
   }
 
   /**
-   * Returns {@code input} with the changes of {@code overlays}, and with the record of the loads'.
+   * Returns {@code input} with the changes of {@code overlays}. On a nearly full disk it omits the
+   * record of the loads' changes, which would take the memory that scans need for their rows.
    */
   static SegmentList mergeOverlays(TableFiles files, SegmentList input, List<Overlay> overlays) {
+    return input.loadChanges() == null
+            || (Iterables.any(overlays, Load.class::isInstance) && files.isDiskNearlyFull())
+        ? mergeRows(files, input, overlays, /* keyHashes= */ null)
+        : mergeWithChanges(files, input, overlays);
+  }
+
+  /** Returns what the loads of {@code layers} have changed. */
+  public static List<ChangeChunk> findLoadChanges(TableFiles files, LayerStack layers) {
+    List<ChangeChunk> changes = layers.mergeLayers(files).loadChanges();
+    return changes != null
+        ? changes
+        : requireNonNull(mergeWithChanges(files, layers.base(), layers.overlays()).loadChanges());
+  }
+
+  private static SegmentList mergeWithChanges(
+      TableFiles files, SegmentList input, List<Overlay> overlays) {
     return mergeParts(files, input, listParts(overlays, null), /* recordsChanges= */ true);
   }
 
@@ -65,7 +85,8 @@ public final class LayerSweep {
    */
   public static SegmentList mergeRows(
       TableFiles files, SegmentList input, List<Overlay> overlays, long @Nullable [] keyHashes) {
-    return mergeParts(files, input, listParts(overlays, keyHashes), /* recordsChanges= */ false);
+    return mergeParts(files, input, listParts(overlays, keyHashes), /* recordsChanges= */ false)
+        .withoutLoadChanges();
   }
 
   private static List<OverlayPart> listParts(List<Overlay> overlays, long @Nullable [] keyHashes) {

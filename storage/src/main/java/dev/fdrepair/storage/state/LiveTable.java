@@ -42,6 +42,9 @@ public final class LiveTable {
   /** Loads that wait for their sweep take the disk space of up to this share of the rows. */
   private static final double MAX_DEFERRED_ROW_SHARE = 0.25;
 
+  /** A sweep costs in proportion to the table too, so smaller loads wait briefly for others. */
+  private static final double MIN_SWEPT_ROW_SHARE = 0.02;
+
   /** More writes than this between two scans are merged together with the earlier ones. */
   private static final int MAX_UNSCANNED_KEY_COUNT = 2_048;
 
@@ -226,9 +229,16 @@ public final class LiveTable {
     return expectedLoadCount > 0
         && Iterables.any(layers.overlays(), Load.class::isInstance)
         && layers.overlays().size() < MAX_DEFERRED_OVERLAY_COUNT
-        && overlayKeyCount
-            < MAX_DEFERRED_ROW_SHARE
-                * layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
+        && overlayKeyCount < MAX_DEFERRED_ROW_SHARE * countBaseRows();
+  }
+
+  public boolean hasSmallLoadBacklog() {
+    return Iterables.any(layers.overlays(), Load.class::isInstance)
+        && overlayKeyCount < MIN_SWEPT_ROW_SHARE * countBaseRows();
+  }
+
+  private long countBaseRows() {
+    return layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
   }
 
   public boolean hasExpectedLoads() {

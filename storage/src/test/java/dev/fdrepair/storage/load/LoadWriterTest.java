@@ -198,7 +198,9 @@ class LoadWriterTest {
       List<LoadWriter> writers = List.of(writer, writer.createSibling(), writer.createSibling());
       for (int tag = 0; tag < 200; tag++) {
         StoreFixture.addRow(
-            writers.get(tag % 3), List.of(Integer.toString(tag % 50), "zip", "city" + tag / 50), tag);
+            writers.get(tag % 3),
+            List.of(Integer.toString(tag % 50), "zip", "city" + tag / 50),
+            tag);
       }
       writers.forEach(LoadWriter::flushSegment);
 

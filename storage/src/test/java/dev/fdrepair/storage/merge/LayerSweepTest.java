@@ -32,6 +32,9 @@ class LayerSweepTest {
   private static final int KEY_COUNT = 120;
   private static final int SEQUENCE_COLUMN = 1;
 
+  /** Merges then omit the record of changes, and loads still fit. */
+  private static final long NEARLY_FULL_BYTES = 100 << 20;
+
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void sweepEqualsOneMergePerOverlay(int seed) {
@@ -65,6 +68,9 @@ class LayerSweepTest {
     var fixture = new StoreFixture(StoreFixture.SCHEMA, seed % 4 == 0 ? 1 << 11 : 1 << 20);
     fixture.scheduler.runsHelpersAtOnce = seed % 2 == 1 && !mergesEachStep;
     fixture.loadRows(createRows(0, KEY_COUNT / 2, "first"));
+    if (seed == 5 && mergesEachStep) {
+      fixture.disk.usableBytes = NEARLY_FULL_BYTES;
+    }
     List<Object> results = new ArrayList<>();
     List<Long> loadIds = new ArrayList<>();
     for (int step = 0; step < 80; step++) {
