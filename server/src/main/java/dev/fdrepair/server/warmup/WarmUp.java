@@ -51,6 +51,12 @@ public final class WarmUp {
   /** A feed has one row in so many, which leaves the table's index worth using. */
   private static final int ROWS_PER_FEED_ROW = 25;
 
+  /**
+   * The compiler optimizes a method after some thousand calls, and only for the branches that those
+   * took. So the feeds together need about as many dirty rows as a real night has.
+   */
+  private static final String FEED_ERROR_RATE = "0.8";
+
   /** A feed inserts one row, and is followed by one edit, for so many rows of the table. */
   private static final int ROWS_PER_INSERT = 1000;
 
@@ -102,13 +108,14 @@ public final class WarmUp {
   }
 
   /**
-   * Runs {@code passCount} first passes and twice as many after feeds, and counts their rewrites.
+   * Runs {@code passCount} first passes, and as many after each of twice as many feeds. Returns the
+   * number of their rewrites.
    */
   long runPasses(int rowCount, int passCount) {
     int feedCount = 2 * passCount;
     int insertCount = rowCount / ROWS_PER_INSERT;
     Workload initialRows = createWorkload(rowCount + feedCount * insertCount, "0.02");
-    Workload feedRows = createWorkload(rowCount + feedCount * insertCount, "0.3");
+    Workload feedRows = createWorkload(rowCount + feedCount * insertCount, FEED_ERROR_RATE);
     awaitIdleNode();
     try (var table = new WarmUpTable(environment, directory, initialRows.getSchema())) {
       table.loadRows(IntStream.range(0, rowCount), initialRows);
@@ -133,14 +140,17 @@ public final class WarmUp {
             IntStream.concat(
                 IntStream.iterate(feed, id -> id < rowCount, id -> id + ROWS_PER_FEED_ROW),
                 IntStream.range(firstInsertedId, firstInsertedId + insertCount)),
-            feedRows);
+            new WarmUpFeed(feedRows, feed));
         if (feed % 2 == 1) {
           table.compactRows();
         }
         for (int id = feedCount + feed; id < rowCount; id += ROWS_PER_INSERT) {
           table.editRow(feedRows, id);
         }
-        rewriteCount += runPass(table, feedRows, indexes::get, feed);
+        for (int repeat = 0; repeat < passCount; repeat++) {
+          rewriteCount += runPass(table, feedRows, indexes::get, feed);
+        }
+
         table.commitPatches();
       }
       return rewriteCount;
