@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count;
 
+import java.util.Collections;
+import org.jspecify.annotations.Nullable;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import java.util.Collection;
 import java.util.List;
@@ -8,7 +10,7 @@ import java.util.Optional;
 /**
  * Counts values by key over the working tables of all workers.
  *
- * <p>Every method but {@link #getDeterminants} is collective: all workers call it in the same
+ * <p>Every method is collective unless it says otherwise: all workers call it in the same
  * order, each from its pass task, also those that have no rows or keys. A call sees every rewrite
  * made before it on any worker. Results never depend on worker count, placement or options.
  *
@@ -16,7 +18,7 @@ import java.util.Optional;
  * previous call and to the size of their result.
  */
 public interface GroupCounter {
-  /** Returns {@link Determinant#listDeterminants} of the table's rules. */
+  /** Returns {@link Determinant#listDeterminants} of the table's rules. Not collective. */
   List<Determinant> getDeterminants();
 
   /** Does the work that the first call would otherwise do, so that it can be timed separately. */
@@ -59,6 +61,22 @@ public interface GroupCounter {
 
   /** Like {@link #lookUpGroups}, but empty on all workers if none of them has a key. */
   Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys);
+
+  /**
+   * Answers {@link #lookUpGroupsDirectly} of any worker until the next round. Every worker calls
+   * it, after a call that has counted all rewrites, and changes no row before that round. It does
+   * not communicate.
+   */
+  default void serveLookups() {}
+
+  /**
+   * Like {@link #lookUpGroups}, but waits only for the workers that own or hold the groups. It is
+   * not collective, and follows {@link #serveLookups}. A summary is null if it needs rounds: a
+   * broadcast, a very large message, or the first use of a route or a projection.
+   */
+  default List<@Nullable GroupSummary> lookUpGroupsDirectly(List<GroupKey> keys) {
+    return Collections.nCopies(keys.size(), null);
+  }
 
   /**
    * Throws ABORTED on every worker unless the patched rows satisfy every exact rule. It does not

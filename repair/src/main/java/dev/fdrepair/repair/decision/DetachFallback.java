@@ -170,7 +170,7 @@ final class DetachFallback {
       }
     }
     upstreamGroups.removeIf(Group::isKnown);
-    var _ = new SearchRunner(context).lookUpGroups(List.copyOf(upstreamGroups));
+    var _ = new SearchRunner(context).lookUpInRounds(List.copyOf(upstreamGroups));
     for (ViolatingRow row : violations.getRows()) {
       List<ChangedCell> cells =
           listLostCells(

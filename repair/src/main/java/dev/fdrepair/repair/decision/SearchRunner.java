@@ -1,31 +1,39 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.Lists;
-import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.decision.model.Group;
 import java.util.ArrayList;
-import java.util.List;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.Group;
 import java.util.Optional;
+import java.util.List;
+import dev.fdrepair.repair.count.GroupSummary;
+import com.google.common.collect.Lists;
 import java.util.function.Consumer;
-
-/** Runs the searches of one batch of rows, and looks up the groups that they request. */
+import com.google.common.collect.Iterables;
+import org.jspecify.annotations.Nullable;
+/**
+ * Runs the searches of one batch of rows, and looks up the groups that they request. A worker
+ * advances at its own pace, by direct lookups. It enters a round only with the lookups that those
+ * cannot serve, or when it has finished, and answers the others' lookups meanwhile.
+ */
 record SearchRunner(EngineContext context) {
+  /** Lets other workers look up groups here, until the next round. */
+  void serveLookups() {
+    context.counter().serveLookups();
+  }
+
   /**
    * Alternates between lookups and searches until all workers' searches are complete. Collective.
    *
    * @param waiting each is complete, or has made its requests. It is emptied, so that the objects
    *     of a row become garbage once its search is complete.
-   * @param maxBatchCount the batches of lookups that a search can still request; equal on all
-   *     workers
    * @param consumer receives each search that completes, on any thread
    */
-  void completeSearches(
-      List<RowEvaluation> waiting, int maxBatchCount, Consumer<RowEvaluation> consumer) {
+  void completeSearches(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
     waiting.removeIf(RowEvaluation::isComplete);
-    for (int batch = 0; batch < maxBatchCount && lookUpGroups(listRequests(waiting)); batch++) {
-      advanceSearches(waiting, consumer);
-      waiting.removeIf(RowEvaluation::isComplete);
-    }
+    do {
+      serveLookups();
+      advanceWithoutRounds(waiting, consumer);
+    } while (lookUpInRounds(listRequests(waiting)));
   }
 
   /** Advances each incomplete search with the groups that it knows. */
@@ -43,19 +51,62 @@ record SearchRunner(EngineContext context) {
         });
   }
 
+  /** Returns the requested groups that are still unknown. */
   static List<Group> listRequests(List<RowEvaluation> evaluations) {
     List<Group> groups = new ArrayList<>();
     evaluations.forEach(evaluation -> groups.addAll(evaluation.getRequests()));
+    groups.removeIf(Group::isKnown);
     return groups;
   }
 
+  /**
+   * Sets the summary of each group. It may enter rounds, which the other workers join from this
+   * method or from {@link #completeSearches}. All workers must call that one next.
+   */
+  void lookUpGroups(List<Group> groups) {
+    serveLookups();
+    lookUpDirectly(groups);
+    List<Group> unknownGroups = groups.stream().filter(group -> !group.isKnown()).toList();
+    if (!unknownGroups.isEmpty()) {
+      var _ = lookUpInRounds(unknownGroups);
+      serveLookups();
+    }
+  }
+
   /** Sets the summary of each group, and returns whether any worker had one. Collective. */
-  boolean lookUpGroups(List<Group> groups) {
+  boolean lookUpInRounds(List<Group> groups) {
     Optional<List<GroupSummary>> summaries =
         context.counter().lookUpGroupsIfAny(Lists.transform(groups, Group::getKey));
     for (int i = 0; i < groups.size(); i++) {
       groups.get(i).setSummary(summaries.orElseThrow().get(i));
     }
     return summaries.isPresent();
+  }
+
+  /** Leaves in {@code waiting} the searches that need a round. */
+  private void advanceWithoutRounds(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
+    List<RowEvaluation> ready = new ArrayList<>(waiting);
+    waiting.clear();
+    while (!ready.isEmpty()) {
+      lookUpDirectly(listRequests(ready));
+      ready.removeIf(evaluation ->
+          !Iterables.all(evaluation.getRequests(), Group::isKnown) && waiting.add(evaluation));
+      advanceSearches(ready, consumer);
+      ready.removeIf(RowEvaluation::isComplete);
+    }
+  }
+
+  private void lookUpDirectly(List<Group> groups) {
+    int callCount = Math.min(groups.size(), context.exchange().getWorkerCount());
+    if (callCount <= context.parameters().get(Parameter.MAX_DIRECT_CALL_COUNT)) {
+      List<@Nullable GroupSummary> summaries =
+          context.counter().lookUpGroupsDirectly(Lists.transform(groups, Group::getKey));
+      for (int i = 0; i < groups.size(); i++) {
+        GroupSummary summary = summaries.get(i);
+        if (summary != null) {
+          groups.get(i).setSummary(summary);
+        }
+      }
+    }
   }
 }

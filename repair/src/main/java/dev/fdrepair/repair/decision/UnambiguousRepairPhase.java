@@ -91,6 +91,7 @@ record UnambiguousRepairPhase(
 
   /** Returns the outcome of each position from {@code start} to before {@code end}. Collective. */
   private @Nullable Outcome[] evaluateRows(int start, int end) {
+    context.counter().serveLookups();
     var outcomes = new @Nullable Outcome[end - start];
     List<RowEvaluation> waiting = new ArrayList<>();
     List<Integer> taskStarts =
@@ -104,7 +105,6 @@ record UnambiguousRepairPhase(
     new SearchRunner(context)
         .completeSearches(
             waiting,
-            context.getMaxLookupBatchCount(),
             evaluation -> {
               int position = findPosition(cells::getRow, evaluation.getRow().getIndex());
               outcomes[position - start] = createOutcome(evaluation, position);

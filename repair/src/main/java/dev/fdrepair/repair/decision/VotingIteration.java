@@ -195,10 +195,11 @@ final class VotingIteration implements AutoCloseable {
                 ? onlyBatch
                 : searchRows(violations, status, row -> isVoter(row) && hasLost(row, verdicts));
         if (status.hasNonVoter) {
+          searches.serveLookups();
           List<RowEvaluation> losers =
               selectRows(evaluated.evaluations, row -> !isVoter(row) && hasLost(row, verdicts));
           searches.advanceSearches(losers, _ -> {});
-          searches.completeSearches(losers, context.getMaxLookupBatchCount(), _ -> {});
+          searches.completeSearches(losers, _ -> {});
         }
         for (Violation violation : violations.getViolations()) {
           violation.setVerdict(verdicts[violation.getIndex()]);
@@ -292,6 +293,7 @@ final class VotingIteration implements AutoCloseable {
    */
   private EvaluatedBatch searchRows(
       ViolationSet violations, Status status, Predicate<ViolatingRow> filter) {
+    searches.serveLookups();
     if (iteration >= PROPAGATING_ITERATION_COUNT) {
       violations.getRows().forEach(ViolatingRow::stopPropagation);
     }
@@ -311,13 +313,11 @@ final class VotingIteration implements AutoCloseable {
                     context.getMaxLookupBatchCount()));
     List<RowEvaluation> waiting = selectRows(evaluations, filter);
     searches.advanceSearches(waiting, _ -> {});
-    int remainingBatchCount = context.getMaxLookupBatchCount();
     if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
       List<Group> groups = SearchRunner.listRequests(waiting);
       groups.addAll(sharedValues.listLookups(violationList, status.rulesWithNewValues));
-      var _ = searches.lookUpGroups(groups);
-      remainingBatchCount--;
+      searches.lookUpGroups(groups);
       sharedValues.markNewValues();
       context.runInParallel(
           violationList.size(),
@@ -325,7 +325,7 @@ final class VotingIteration implements AutoCloseable {
       context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
       searches.advanceSearches(waiting, _ -> {});
     }
-    searches.completeSearches(waiting, remainingBatchCount, _ -> {});
+    searches.completeSearches(waiting, _ -> {});
     return new EvaluatedBatch(violations, evaluations);
   }
 

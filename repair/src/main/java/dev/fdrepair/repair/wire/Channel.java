@@ -95,6 +95,31 @@ public final class Channel {
     }
   }
 
+  /** Makes a channel outside the rounds reserve its messages in {@code account}. */
+  public void setJobMemory(MemoryAccount account) {
+    jobMemory = account;
+  }
+
+  /** Delivers a message outside the rounds. */
+  public void addReceivedMessage(int sender, ByteSlice message) {
+    receivedMessages.add(new ReceivedMessage(sender, message));
+  }
+
+  /**
+   * Removes the queued messages, and passes each with its destination to {@code visitor}, instead
+   * of a round. The broadcasts go to {@code broadcastDestination} alone.
+   */
+  public void drainMessages(int broadcastDestination, ObjIntConsumer<ByteSlice> visitor) {
+    writers.forEach((destination, message) -> visitor.accept(message.asSlice(), destination));
+    if (broadcastWriter.getSize() > 0) {
+      visitor.accept(broadcastWriter.asSlice(), broadcastDestination);
+      broadcastWriter.releaseBuffer();
+    }
+    clearWriters();
+    releaseMemory();
+    needsNextRound = false;
+  }
+
   /** Moves the next round's messages into those of {@code carrier}, each after {@code label}. */
   public void moveMessagesTo(Channel carrier, byte[] label) {
     writers.forEach(
@@ -132,10 +157,7 @@ public final class Channel {
       Exchange exchange, List<Channel> channels, UnaryOperator<byte[][]> round) {
     byte[][] incoming = round.apply(drainPayloads(channels, exchange.getWorkerCount()));
     for (Channel channel : channels) {
-      if (channel.memory != null) {
-        channel.memory.close();
-        channel.memory = null;
-      }
+      channel.releaseMemory();
       channel.jobMemory = exchange.getMemory();
     }
     boolean isRoundRequested = false;
@@ -154,6 +176,13 @@ public final class Channel {
       }
     }
     return isRoundRequested;
+  }
+
+  private void releaseMemory() {
+    if (memory != null) {
+      memory.close();
+      memory = null;
+    }
   }
 
   private void clearWriters() {

@@ -158,6 +158,30 @@ final class CounterComparison {
             .isEqualTo(selectShare(part, expected)));
   }
 
+  /** Looks up {@code keys} before and after the rounds that prepare their groupings. */
+  void lookUpGroupsDirectly(List<GroupKey> keys) {
+    List<GroupSummary> expected = reference.lookUpGroups(keys);
+    steps.add(part -> {
+      GroupCounter counter = part.counter();
+      List<GroupKey> share = selectShare(part, keys);
+      List<GroupSummary> expectedShare = selectShare(part, expected);
+      var _ = counter.lookUpGroups(List.of());
+      for (int attempt = 0; attempt < 2; attempt++) {
+        counter.serveLookups();
+        List<GroupSummary> summaries = counter.lookUpGroupsDirectly(share);
+        List<GroupKey> unansweredKeys = new ArrayList<>();
+        for (int index = 0; index < share.size(); index++) {
+          if (summaries.get(index) == null) {
+            unansweredKeys.add(share.get(index));
+          } else {
+            assertThat(summaries.get(index)).isEqualTo(expectedShare.get(index));
+          }
+        }
+        var _ = counter.lookUpGroups(unansweredKeys);
+      }
+    });
+  }
+
   /**
    * Expects the recheck to confirm the counts, and to fail exactly if an exact rule is violated.
    */

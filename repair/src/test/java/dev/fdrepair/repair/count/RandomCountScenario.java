@@ -100,7 +100,9 @@ final class RandomCountScenario {
                       RowSelection.ALL)));
       case 1 -> {
         List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
-        comparison.lookUpGroups(drawList(40, () -> drawKey(drawElement(groupings))));
+        List<GroupKey> keys = drawList(40, () -> drawKey(drawElement(groupings)));
+        comparison.lookUpGroups(keys.subList(0, keys.size() / 2));
+        comparison.lookUpGroupsDirectly(keys);
       }
       case 2 ->
           comparison.findViolations(

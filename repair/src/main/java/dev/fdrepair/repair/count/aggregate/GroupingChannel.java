@@ -78,6 +78,10 @@ final class GroupingChannel {
 
   /** Returns the size above which a sender keeps its remaining messages for a later round. */
   long getMaxRoundBytes() {
+    return getMaxRoundBytes(context);
+  }
+
+  static long getMaxRoundBytes(CountContext context) {
     return Math.max(MIN_ROUND_BYTES, context.options().memoryBudgetBytes() / ROUNDS_PER_BUDGET);
   }
 

@@ -50,6 +50,15 @@ final class ProjectedCounter implements LookupCounter {
         && listCellColumns(sourceGrouping).containsAll(columns);
   }
 
+  Grouping getGrouping() {
+    return channel.getGrouping();
+  }
+
+  /** Returns an endpoint for {@link DirectLookups}. A call must have completed the projection. */
+  LookupEndpoint createEndpoint() {
+    return new ResolverEndpoint(new GroupingChannel(channel.getContext(), getGrouping()), resolver);
+  }
+
   @Override
   public Channel getChannel() {
     return channel.getChannel();

@@ -95,6 +95,10 @@ final class Route {
     newColumns.andNot(trackedColumns);
   }
 
+  boolean tracksColumns(BitSet columns) {
+    return columns.stream().allMatch(trackedColumns::get);
+  }
+
   /** Whether the next round brings the changes of newly tracked columns. */
   boolean isUpdating() {
     return isUpdating;

@@ -141,6 +141,13 @@ final class RoutedCounter implements LookupCounter {
     return summaries;
   }
 
+  /** Makes an owner reject a key again, after a rejection that reached only one requester. */
+  void forgetRejectedKeys() {
+    if (rejectedKeys.getSize() > 0) {
+      rejectedKeys.clear();
+    }
+  }
+
   @Override
   public int getRejectedKeyCount() {
     return rejectedKeys.getSize();
