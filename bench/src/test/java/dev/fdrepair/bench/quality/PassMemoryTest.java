@@ -148,7 +148,7 @@ class PassMemoryTest {
 
     @Override
     public int getRoundCount() {
-      return roundCount;
+      return delegate.getRoundCount();
     }
 
     @Override

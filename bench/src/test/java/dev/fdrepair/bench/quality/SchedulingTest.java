@@ -1,22 +1,28 @@
 package dev.fdrepair.bench.quality;
 
-import dev.fdrepair.bench.local.WorkloadTable;
-import dev.fdrepair.repair.RepairOptions;
-import dev.fdrepair.workload.Workload;
-import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.repair.decision.model.Parameter;
-import dev.fdrepair.repair.pass.RepairPass;
-import java.util.Map;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
-import dev.fdrepair.core.table.Rewrite;
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.repair.RepairPolicy;
-import dev.fdrepair.workload.registry.Workloads;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import dev.fdrepair.bench.local.WorkloadTable;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.pass.RepairPass;
+import dev.fdrepair.workload.Workload;
+import dev.fdrepair.workload.registry.Workloads;
+import java.lang.reflect.InvocationHandler;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the searches are scheduled changes the rounds of a pass, but no rewrite. */
@@ -28,7 +34,7 @@ class SchedulingTest {
   @ParameterizedTest
   @ValueSource(strings = {"insurer", "claims", "random"})
   void directLookupsSaveRoundsAndChangeNoRewrite(String name) {
-    Workload workload = Workloads.createWorkload(name, 20_000, 3, Map.of("error-rate", "0.05"));
+    Workload workload = Workloads.createWorkload(name, 10_000, 3, Map.of("error-rate", "0.05"));
     var table = new WorkloadTable(workload, WORKER_COUNT, scheduler);
 
     var inRounds = runPass(table, 0);
@@ -40,13 +46,73 @@ class SchedulingTest {
     assertThat(mixed.roundCount()).isLessThan(inRounds.roundCount());
   }
 
+  /** With 0 direct calls, a thief returns its results after several rounds. */
+  @ParameterizedTest
+  @CsvSource({"insurer, 64", "claims, 0", "logistics, 64", "random, 0"})
+  void stolenTasksChangeNoRewrite(String name, int maxDirectCallCount) {
+    Workload workload = Workloads.createWorkload(name, 12_000, 3, Map.of("error-rate", "0.3"));
+    var table = new WorkloadTable(workload, 2, scheduler);
+    var theft = new CompletableFuture<Boolean>().orTimeout(30, TimeUnit.SECONDS);
+
+    var outcome =
+        table.runJob(context ->
+            runPass(
+                context.exchange().getWorkerIndex() == 0 ? delayTasks(context, theft) : context,
+                maxDirectCallCount));
+
+    assertThat(theft).isCompletedWithValue(true);
+    assertThat(outcome.results()).isEqualTo(runPass(table, maxDirectCallCount).results());
+  }
+
+  /**
+   * Returns a context with one core, whose tasks wait for {@code theft}. That completes when
+   * another thread than the worker's encodes tasks.
+   */
+  private WorkerContext delayTasks(WorkerContext context, CompletableFuture<Boolean> theft) {
+    Thread workerThread = Thread.currentThread();
+    Scheduler delaying =
+        Reflection.newProxy(
+            Scheduler.class,
+            (proxy, method, arguments) -> {
+              switch (method.getName()) {
+                case "getParallelism" -> {
+                  return 1;
+                }
+                case "yieldTask" -> scheduler.await(theft);
+                case "mapInParallel" -> {
+                  if (!Thread.currentThread().equals(workerThread)
+                      && !((List<?>) arguments[0]).isEmpty()) {
+                    theft.complete(true);
+                  }
+                }
+                default -> {}
+              }
+              return method.isDefault()
+                  ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                  : method.invoke(scheduler, arguments);
+            });
+    return new WorkerContext(
+        context.schema(),
+        context.rules(),
+        context.batches(),
+        context.exchange(),
+        delaying,
+        context.memoryBudgetBytes(),
+        context.scratchSpace(),
+        context.phaseListener());
+  }
+
   private static WorkloadTable.JobOutcome<List<List<Rewrite>>> runPass(
       WorkloadTable table, int maxDirectCallCount) {
+    return table.runJob(context -> runPass(context, maxDirectCallCount));
+  }
+
+  private static List<List<Rewrite>> runPass(WorkerContext context, int maxDirectCallCount) {
     RepairOptions options =
         new RepairOptions(RepairPolicy.GUARDED, 1, 1)
             .withParameters(
                 InferenceParameters.DEFAULT.withValue(
                     Parameter.MAX_DIRECT_CALL_COUNT, maxDirectCallCount));
-    return table.runJob(context -> RepairPass.runFullPass(context, options).rewritesByBatch());
+    return RepairPass.runFullPass(context, options).rewritesByBatch();
   }
 }

@@ -65,6 +65,9 @@ public interface Scheduler extends AutoCloseable {
     return SpeedProbe.measureSpeed(this, duration);
   }
 
+  /** Marks the start of a long computation. Only a simulated slow process takes time for it. */
+  default void yieldTask() {}
+
   /** Stops the timers and executors, and interrupts the tasks. */
   @Override
   void close();

@@ -1,18 +1,18 @@
 package dev.fdrepair.repair.count;
 
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts values by key over the working tables of all workers.
  *
- * <p>Every method is collective unless it says otherwise: all workers call it in the same
- * order, each from its pass task, also those that have no rows or keys. A call sees every rewrite
- * made before it on any worker. Results never depend on worker count, placement or options.
+ * <p>Every method is collective unless it says otherwise: all workers call it in the same order,
+ * each from its pass task, also those that have no rows or keys. A call sees every rewrite made
+ * before it on any worker. Results never depend on worker count, placement or options.
  *
  * <p>The first call screens the snapshot. Later calls cost in proportion to the rewrites since the
  * previous call and to the size of their result.

@@ -7,6 +7,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,17 @@ public final class GroupSummary {
     var writer = new SummaryWriter(format, _ -> {});
     columns.forEach(writer::addColumn);
     return new GroupSummary(format, valueColumns, writer.finishSummary(rowCount, weight));
+  }
+
+  /** Appends a byte string for {@link SummaryFormat#wrapSummary}. It must have all columns. */
+  public void writeTo(MessageWriter writer) {
+    var reader = new MessageReader(encoding);
+    reader.skipBytes(flagsOffset + format.getFlagsLength());
+    reader.skipValues(format.getColumns().size());
+    var summary = new MessageWriter();
+    format.writeCounts(summary, rowCount, weight);
+    summary.writeRawBytes(encoding, flagsOffset, reader.getPosition() - flagsOffset);
+    writer.writeByteString(summary);
   }
 
   /** Returns the same counts, restricted to {@code columns}. */

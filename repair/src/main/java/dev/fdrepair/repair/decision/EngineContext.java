@@ -46,6 +46,21 @@ record EngineContext(
     return rules.getMaxChainLength() + EXTRA_LOOKUP_BATCH_COUNT;
   }
 
+  /** Returns the context for the rows of the table of {@code otherRules}. */
+  EngineContext withRules(RuleIndex otherRules) {
+    return new EngineContext(
+        otherRules,
+        parameters,
+        rewrites,
+        counter,
+        exchange,
+        scheduler,
+        memory,
+        slabs,
+        memoryBudgetBytes,
+        timer);
+  }
+
   WorkingTable getTable() {
     return rules.getTable();
   }

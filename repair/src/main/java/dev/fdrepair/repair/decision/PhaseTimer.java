@@ -34,6 +34,7 @@ final class PhaseTimer {
   private final Exchange exchange;
   private final Map<String, Usage> usagesByPhase = new LinkedHashMap<>();
   private Usage phaseStart;
+  private long stolenRowCount;
 
   PhaseTimer(Scheduler scheduler, Exchange exchange) {
     this.scheduler = scheduler;
@@ -46,6 +47,10 @@ final class PhaseTimer {
     Usage total = getTotalUsage();
     usagesByPhase.merge(name, total.minus(phaseStart), Usage::plus);
     phaseStart = total;
+  }
+
+  void countStolenRows(int rowCount) {
+    stolenRowCount += rowCount;
   }
 
   void logPhases() {
@@ -62,7 +67,10 @@ final class PhaseTimer {
                 + usage.roundCount));
     LOGGER
         .atLevel(nanos < MIN_REPORTED_DURATION.toNanos() ? Level.DEBUG : Level.INFO)
-        .log("Inference phases (ms/ms waiting/rounds): {}", text);
+        .log(
+            "Inference phases (ms/ms waiting/rounds): {}; rows of other nodes: {}",
+            text,
+            stolenRowCount);
   }
 
   private Usage getTotalUsage() {

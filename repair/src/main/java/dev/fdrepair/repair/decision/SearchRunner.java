@@ -1,15 +1,16 @@
 package dev.fdrepair.repair.decision;
 
-import java.util.ArrayList;
-import dev.fdrepair.repair.decision.model.Parameter;
-import dev.fdrepair.repair.decision.model.Group;
-import java.util.Optional;
-import java.util.List;
-import dev.fdrepair.repair.count.GroupSummary;
-import com.google.common.collect.Lists;
-import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.Parameter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the searches of one batch of rows, and looks up the groups that they request. A worker
  * advances at its own pace, by direct lookups. It enters a round only with the lookups that those
@@ -29,10 +30,17 @@ record SearchRunner(EngineContext context) {
    * @param consumer receives each search that completes, on any thread
    */
   void completeSearches(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
+    completeSearches(waiting, consumer, () -> {});
+  }
+
+  /** Also runs {@code beforeRounds} each time before this worker enters rounds. */
+  void completeSearches(
+      List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer, Runnable beforeRounds) {
     waiting.removeIf(RowEvaluation::isComplete);
     do {
       serveLookups();
       advanceWithoutRounds(waiting, consumer);
+      beforeRounds.run();
     } while (lookUpInRounds(listRequests(waiting)));
   }
 
@@ -83,8 +91,8 @@ record SearchRunner(EngineContext context) {
     return summaries.isPresent();
   }
 
-  /** Leaves in {@code waiting} the searches that need a round. */
-  private void advanceWithoutRounds(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
+  /** Advances incomplete searches, and leaves in {@code waiting} those that need a round. */
+  void advanceWithoutRounds(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
     List<RowEvaluation> ready = new ArrayList<>(waiting);
     waiting.clear();
     while (!ready.isEmpty()) {

@@ -39,6 +39,7 @@ public final class SimulatedScheduler implements Scheduler {
   private int taskCount;
   private int peakTaskCount;
   private OptionalDouble speed = OptionalDouble.empty();
+  private Duration taskDuration = Duration.ZERO;
   private boolean isPaused;
   private boolean areSerialExecutorsBlocked;
   private boolean isClosed;
@@ -76,6 +77,18 @@ public final class SimulatedScheduler implements Scheduler {
   public double measureSpeed(Duration duration) {
     sleep(duration);
     return speed.orElseGet(() -> random.nextDouble(MIN_RANDOM_SPEED, 1));
+  }
+
+  /** Makes each later {@link #yieldTask} take {@code duration}. */
+  public void setTaskDuration(Duration duration) {
+    taskDuration = duration;
+  }
+
+  @Override
+  public void yieldTask() {
+    if (taskDuration.isPositive()) {
+      sleep(taskDuration);
+    }
   }
 
   /** Returns the greatest number of concurrent tasks, each of which is a thread in a real node. */

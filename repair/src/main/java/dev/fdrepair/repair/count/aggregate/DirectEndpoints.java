@@ -1,10 +1,11 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.repair.count.index.CountContext;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.index.CountContext;
 import java.util.List;
 import java.util.Optional;
-import com.google.common.collect.Iterables;
+
 /**
  * Which groupings need no round for a lookup. That changes only in rounds, and is equal on all
  * workers. Thread-safe between two rounds.

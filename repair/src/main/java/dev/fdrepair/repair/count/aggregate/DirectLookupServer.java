@@ -1,17 +1,18 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import java.util.Map;
-import java.util.ArrayList;
-import dev.fdrepair.repair.count.index.CountContext;
-import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.codec.GroupingCodec;
-import dev.fdrepair.repair.wire.Channel;
-import java.util.List;
-import java.util.Optional;
+import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.wire.ByteSlice;
-import java.util.HashMap;
+import dev.fdrepair.repair.wire.Channel;
+import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
 /**
  * Answers the requests of {@link DirectLookups}, which specifies their format. One thread at a time
  * uses it.

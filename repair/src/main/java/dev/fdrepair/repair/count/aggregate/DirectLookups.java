@@ -1,32 +1,33 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.wire.MessageWriter;
-import dev.fdrepair.repair.count.GroupKey;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.fdrepair.repair.count.index.CountContext;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import dev.fdrepair.repair.wire.MessageReader;
-import java.util.Optional;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.codec.GroupingCodec;
-import dev.fdrepair.core.exchange.PeerRequests;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import dev.fdrepair.repair.count.Grouping;
-import java.util.List;
-import java.util.SortedMap;
-import dev.fdrepair.repair.count.GroupSummary;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.PeerRequests;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.GroupingCodec;
+import dev.fdrepair.repair.count.index.CountContext;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Looks up groups without a round. The requester calls the owners of its keys, and passes the
  * messages that they return on to the holders. So no worker waits on behalf of another, and a call
@@ -63,7 +64,8 @@ final class DirectLookups {
     }
 
     void addMessage(int sender, int destination, ByteSlice message) {
-      MessageWriter writer = messagesByWorker.computeIfAbsent(destination, _ -> new MessageWriter());
+      MessageWriter writer =
+          messagesByWorker.computeIfAbsent(destination, _ -> new MessageWriter());
       writer.writeVarint(sender);
       writer.writeByteString(message);
     }
@@ -104,7 +106,8 @@ final class DirectLookups {
         keys.size(),
         requester -> {
           requester.isRefused = false;
-          requester.endpoint.sendLookups(requester.keyIndexes.intStream().mapToObj(keys::get).toList());
+          requester.endpoint.sendLookups(
+              requester.keyIndexes.intStream().mapToObj(keys::get).toList());
           requester
               .endpoint
               .getChannel()
@@ -136,8 +139,7 @@ final class DirectLookups {
   }
 
   /** Returns the requesters that have received a key, by label. */
-  private Map<Value, Requester> assignKeys(
-      DirectEndpoints available, List<GroupKey> keys) {
+  private Map<Value, Requester> assignKeys(DirectEndpoints available, List<GroupKey> keys) {
     Map<Value, Requester> active = new LinkedHashMap<>();
     Map<Grouping, Optional<Requester>> requestersByKeyGrouping = new HashMap<>();
     for (int index = 0; index < keys.size(); index++) {

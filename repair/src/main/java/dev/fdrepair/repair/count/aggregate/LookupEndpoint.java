@@ -1,10 +1,11 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import java.util.List;
-import dev.fdrepair.repair.wire.Channel;
-import dev.fdrepair.repair.count.GroupSummary;
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.wire.Channel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One worker's end of the lookups under one grouping: as a requester, an owner or a holder. One
  * thread at a time uses an instance.

@@ -1,15 +1,17 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.count.GroupKey;
-import java.util.BitSet;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.Channel;
-import dev.fdrepair.repair.count.index.KeyIndex;
-import java.util.List;
-import dev.fdrepair.repair.count.GroupSummary;
 import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.index.KeyIndex;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.Channel;
+import dev.fdrepair.repair.wire.MessageReader;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The {@link DirectLookups} of a counter with resolvers. It changes no count. Instead of loading a
  * uniform group, the owner makes its holder send the tuple in the next round.
@@ -52,7 +54,8 @@ final class ResolverEndpoint implements LookupEndpoint {
 
   @Override
   public void sendLookups(List<GroupKey> keys) {
-    lookups.sendRequests(keys, (_, keyHash) -> index == null || !index.splitGroups.isSplit(keyHash));
+    lookups.sendRequests(
+        keys, (_, keyHash) -> index == null || !index.splitGroups.isSplit(keyHash));
   }
 
   @Override

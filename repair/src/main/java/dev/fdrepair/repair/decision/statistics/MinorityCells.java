@@ -90,6 +90,15 @@ public final class MinorityCells {
                 IntStream.range(task * ROWS_PER_TASK, rows.size()).limit(ROWS_PER_TASK).toArray()));
   }
 
+  public RuleIndex getRules() {
+    return rules;
+  }
+
+  /** Returns the position of a row of the working table, which is negative if it has no entry. */
+  public int findPosition(int row) {
+    return Arrays.binarySearch(rows.elements(), 0, rows.size(), row);
+  }
+
   public int getRowCount() {
     return rows.size();
   }
@@ -141,7 +150,7 @@ public final class MinorityCells {
 
   /** Returns the minority columns of any row of the working table. */
   public BitSet findColumns(int row) {
-    int position = Arrays.binarySearch(rows.elements(), 0, rows.size(), row);
+    int position = findPosition(row);
     return position < 0 ? new BitSet() : getColumns(position);
   }
 

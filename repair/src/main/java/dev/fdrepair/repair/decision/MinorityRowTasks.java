@@ -1,0 +1,152 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.decision.statistics.MinorityCells;
+import dev.fdrepair.repair.task.TaskQueue;
+import dev.fdrepair.repair.wire.ByteSlice;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Schedules one batch of the {@link UnambiguousRepairPhase} on one worker: its own tasks, their
+ * lookups, and then the tasks that it can steal. The pass task owns an instance.
+ */
+final class MinorityRowTasks implements TaskQueue.Tasks {
+  private static final int ROWS_PER_TASK = 256;
+
+  private final EngineContext context;
+  private final DecisionModel model;
+  private final MinorityCells cells;
+  private final int start;
+  private final int end;
+  private final MinorityRowBatch ownBatch;
+  private final MinorityRowCodec codec;
+
+  /** By own task, its searches that wait for their first lookups. */
+  private final List<List<RowEvaluation>> waitingByTask;
+
+  private final List<StolenBatch> stolenBatches = new ArrayList<>();
+  private final IdentityHashMap<RowEvaluation, MinorityRowBatch> stolenBatchesBySearch =
+      new IdentityHashMap<>();
+
+  private record StolenBatch(
+      TaskQueue.StolenTask task,
+      MemoryAccount memory,
+      MinorityCells cells,
+      MinorityRowBatch batch,
+      List<RowEvaluation> waiting) {}
+
+  /** Takes the positions {@code [start, end)} of {@code cells}. */
+  MinorityRowTasks(
+      EngineContext context, DecisionModel model, MinorityCells cells, int start, int end) {
+    this.context = context;
+    this.model = model;
+    this.cells = cells;
+    this.start = start;
+    this.end = end;
+    ownBatch = new MinorityRowBatch(context, model, cells, start, end);
+    codec = new MinorityRowCodec(context, model.costs().getErrorModel().getSources().column());
+    waitingByTask =
+        new ArrayList<>(Collections.nCopies(Math.ceilDiv(end - start, ROWS_PER_TASK), List.of()));
+  }
+
+  /**
+   * Returns the outcomes of this worker's rows. Those that another worker has computed have only
+   * rewrites. Collective.
+   *
+   * @param maxRowCount an upper bound of any worker's rows
+   * @param stolenOutcomes receives the outcomes of the rows that this worker has stolen
+   */
+  MinorityRowBatch runTasks(long maxRowCount, Consumer<MinorityRowBatch.Outcome> stolenOutcomes) {
+    var searches = new SearchRunner(context);
+    searches.serveLookups();
+    var queue =
+        new TaskQueue(
+            context.exchange(),
+            context.scheduler(),
+            waitingByTask.size(),
+            Math.ceilDiv(maxRowCount, ROWS_PER_TASK),
+            this);
+    queue.runOwnTasks();
+    context.timer().endPhase("tasks");
+    List<RowEvaluation> waiting = Lists.newArrayList(Iterables.concat(waitingByTask));
+    waitingByTask.clear();
+    searches.advanceWithoutRounds(waiting, ownBatch::finishSearch);
+    while (stealTasks(queue, waiting)) {
+      returnResults(queue, stolenOutcomes);
+    }
+    searches.completeSearches(
+        waiting,
+        search -> stolenBatchesBySearch.getOrDefault(search, ownBatch).finishSearch(search),
+        () -> {
+          returnResults(queue, stolenOutcomes);
+          queue.prepareRound();
+        });
+    return ownBatch;
+  }
+
+  @Override
+  public void runTask(int task) {
+    waitingByTask.set(task, ownBatch.startSearches(getStart(task), getStart(task + 1)));
+  }
+
+  @Override
+  public long estimateBytes(int task) {
+    return codec.estimateBytes(cells, getStart(task), getStart(task + 1));
+  }
+
+  @Override
+  public byte[] encodeInput(int task) {
+    return codec.encodeRows(cells, getStart(task), getStart(task + 1));
+  }
+
+  @Override
+  public void addResult(int task, ByteSlice result) {
+    codec.decodeResult(result, ownBatch, cells, getStart(task));
+  }
+
+  /** Adds the stolen searches that need lookups to {@code waiting}. Returns whether it stole. */
+  private boolean stealTasks(TaskQueue queue, List<RowEvaluation> waiting) {
+    List<TaskQueue.StolenTask> tasks = queue.stealTasks(context.getBatchBytes() / 2);
+    for (StolenBatch stolen : context.scheduler().mapInParallel(tasks, this::startStolenTask)) {
+      stolenBatches.add(stolen);
+      waiting.addAll(stolen.waiting);
+      stolen.waiting.forEach(search -> stolenBatchesBySearch.put(search, stolen.batch));
+      context.timer().countStolenRows(stolen.cells.getRowCount());
+    }
+    return !tasks.isEmpty();
+  }
+
+  private StolenBatch startStolenTask(TaskQueue.StolenTask task) {
+    MemoryAccount memory = context.memory().openChild();
+    memory.reserveBytes(task.byteCount());
+    MinorityCells stolenCells = codec.decodeRows(task.input(), memory);
+    int rowCount = stolenCells.getRowCount();
+    var batch = new MinorityRowBatch(context, model, stolenCells, 0, rowCount);
+    return new StolenBatch(task, memory, stolenCells, batch, batch.startSearches(0, rowCount));
+  }
+
+  /** Queues the results of the stolen tasks that are complete, and frees those. */
+  private void returnResults(TaskQueue queue, Consumer<MinorityRowBatch.Outcome> stolenOutcomes) {
+    for (Iterator<StolenBatch> batches = stolenBatches.iterator(); batches.hasNext(); ) {
+      StolenBatch stolen = batches.next();
+      if (Iterables.all(stolen.waiting, RowEvaluation::isComplete)) {
+        stolen.batch.forEachOutcome(stolenOutcomes);
+        queue.addResult(stolen.task, codec.encodeResult(stolen.batch, stolen.cells));
+        stolen.waiting.forEach(stolenBatchesBySearch::remove);
+        stolen.memory.close();
+        batches.remove();
+      }
+    }
+  }
+
+  private int getStart(int task) {
+    return Math.min(end, start + task * ROWS_PER_TASK);
+  }
+}

@@ -1,0 +1,246 @@
+package dev.fdrepair.repair.task;
+
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.PeerRequests;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One worker's tasks of one phase, which are numbered from 0. The worker runs them from the front,
+ * and idle workers <em>steal</em> them from the back. Each task runs exactly once, however often a
+ * request is repeated. A thief asks only a few fixed workers, so nobody schedules the whole job.
+ *
+ * <p>A request to steal has the thief's index, the number of its request and the bytes that it has
+ * room for. The response is a list of task numbers with their inputs. Results travel as such a list
+ * too. The pass task owns an instance.
+ */
+public final class TaskQueue {
+  /** So many thieves take three quarters of a worker's tasks. */
+  private static final int THIEF_COUNT = 3;
+
+  /** A worker with fewer tasks finishes them about as soon as a thief would. */
+  private static final int MIN_REMAINING_TASK_COUNT = 3;
+
+  private static final int MAX_STOLEN_TASK_COUNT = 8;
+
+  /** The tasks' inputs are at most half as large, and so fit into one message. */
+  private static final long MAX_STOLEN_BYTES = 96 << 20;
+
+  private static final int MAX_QUEUED_RESULT_BYTES = 4 << 20;
+
+  /** The tasks of one worker. Any thread may call these methods. */
+  public interface Tasks {
+    void runTask(int task);
+
+    /** Returns an upper bound of the heap that the task takes, and of twice its input's size. */
+    long estimateBytes(int task);
+
+    /** Returns everything that another worker needs to run the task. */
+    byte[] encodeInput(int task);
+
+    /** Receives the result of a stolen task, at least once. */
+    void addResult(int task, ByteSlice result);
+  }
+
+  /** A task of the worker {@code victim}, which takes up to {@code byteCount} bytes. */
+  public record StolenTask(int victim, int task, long byteCount, ByteSlice input) {}
+
+  private record Response(int requestNumber, ByteSlice message) {}
+
+  private final Exchange exchange;
+  private final Scheduler scheduler;
+  private final Tasks tasks;
+
+  // The state as a victim. Only the handler uses the responses.
+  private final Map<Integer, Response> lastResponsesByThief = new HashMap<>();
+  private int servedRoundCount = -1;
+
+  @GuardedBy("this")
+  private int firstTask;
+
+  @GuardedBy("this")
+  private int taskLimit;
+
+  /** Encoding takes less time than running, so this worker's own tasks wait for it. */
+  private volatile CompletableFuture<?> encoding = CompletableFuture.allOf();
+
+  // The state as a thief.
+  private final List<Integer> victims = new ArrayList<>();
+  private final SortedMap<Integer, MessageWriter> resultsByVictim = new TreeMap<>();
+  private int requestCount;
+
+  /**
+   * Every worker creates its queue in the same interval, and offers its tasks from then on.
+   *
+   * @param maxTaskCount an upper bound of any worker's tasks, which spares a small job the requests
+   */
+  public TaskQueue(
+      Exchange exchange, Scheduler scheduler, int taskCount, long maxTaskCount, Tasks tasks) {
+    this.exchange = exchange;
+    this.scheduler = scheduler;
+    this.tasks = tasks;
+    taskLimit = taskCount;
+    int workerCount = exchange.getWorkerCount();
+    int victimCount =
+        maxTaskCount < MIN_REMAINING_TASK_COUNT ? 0 : Math.min(THIEF_COUNT, workerCount - 1);
+    for (int distance = 1; distance <= victimCount; distance++) {
+      victims.add((exchange.getWorkerIndex() + distance) % workerCount);
+    }
+    serveRequests();
+  }
+
+  /** Runs, on all cores, each task that no thief takes first. */
+  public void runOwnTasks() {
+    scheduler.runInParallel(
+        countRemainingTasks(),
+        _ -> {
+          if (!encoding.isDone()) {
+            scheduler.await(encoding);
+          }
+          takeFirstTask()
+              .ifPresent(task -> {
+                scheduler.yieldTask();
+                tasks.runTask(task);
+              });
+        });
+  }
+
+  /**
+   * Returns tasks of other workers that take at most {@code maxBytes} together. It returns none
+   * once there is nothing to steal. No round may have followed the creation of the queue.
+   */
+  public List<StolenTask> stealTasks(long maxBytes) {
+    var request = new MessageWriter();
+    request.writeBoolean(true);
+    request.writeVarint(exchange.getWorkerIndex());
+    request.writeVarint(++requestCount);
+    request.writeVarint(Math.clamp(maxBytes / THIEF_COUNT, 0, MAX_STOLEN_BYTES));
+    List<StolenTask> stolenTasks = new ArrayList<>();
+    callWorkers(Maps.toMap(victims, _ -> request.toByteArray()))
+        .forEach((victim, response) -> {
+          if (response.length == 0) {
+            victims.remove(/* element */ victim);
+          }
+          for (var reader = new MessageReader(response); reader.hasRemaining(); ) {
+            stolenTasks.add(
+                new StolenTask(victim, reader.readInt(), reader.readVarint(), reader.readSlice()));
+          }
+        });
+    return stolenTasks;
+  }
+
+  /** Queues the result of a task for {@link #prepareRound}. */
+  public void addResult(StolenTask task, byte[] result) {
+    MessageWriter writer = resultsByVictim.computeIfAbsent(task.victim, _ -> new MessageWriter());
+    if (writer.getSize() == 0) {
+      writer.writeBoolean(false);
+    }
+    writer.writeVarint(task.task);
+    writer.writeByteString(result);
+    if (writer.getSize() > MAX_QUEUED_RESULT_BYTES) {
+      prepareRound();
+    }
+  }
+
+  /**
+   * Returns the queued results to their workers, and accepts those of others. Every worker calls it
+   * before each round of the phase, so each has all of its results after the last one.
+   */
+  public void prepareRound() {
+    serveRequests();
+    var _ = callWorkers(Maps.transformValues(resultsByVictim, MessageWriter::toByteArray));
+    resultsByVictim.clear();
+  }
+
+  private Map<Integer, byte[]> callWorkers(Map<Integer, byte[]> requests) {
+    return requests.isEmpty()
+        ? Map.of()
+        : exchange.getRequests().callWorkers(PeerRequests.Service.TASKS, requests);
+  }
+
+  private void serveRequests() {
+    if (servedRoundCount != exchange.getRoundCount()) {
+      servedRoundCount = exchange.getRoundCount();
+      exchange.getRequests().serveRequests(PeerRequests.Service.TASKS, this::answerRequest);
+    }
+  }
+
+  private byte[] answerRequest(byte[] request) {
+    var reader = new MessageReader(request);
+    if (!reader.readBoolean()) {
+      while (reader.hasRemaining()) {
+        tasks.addResult(reader.readInt(), reader.readSlice());
+      }
+      return ByteArrays.EMPTY_ARRAY;
+    }
+    int thief = reader.readInt();
+    int requestNumber = reader.readInt();
+    // Nobody awaits the response to an earlier request than the last.
+    Response response = lastResponsesByThief.get(thief);
+    if (response == null || response.requestNumber < requestNumber) {
+      response = new Response(requestNumber, ByteSlice.of(giveTasks(reader.readVarint())));
+      lastResponsesByThief.put(thief, response);
+    }
+    return response.message.array();
+  }
+
+  private byte[] giveTasks(long maxBytes) {
+    var end = new CompletableFuture<Boolean>();
+    encoding = end;
+    try {
+      SortedMap<Integer, Long> bytesByTask = takeLastTasks(maxBytes);
+      Iterator<byte[]> inputs =
+          scheduler.mapInParallel(List.copyOf(bytesByTask.keySet()), tasks::encodeInput).iterator();
+      var writer = new MessageWriter();
+      bytesByTask.forEach((task, byteCount) -> {
+        writer.writeVarint(task);
+        writer.writeVarint(byteCount);
+        writer.writeByteString(inputs.next());
+      });
+      return writer.toByteArray();
+    } finally {
+      end.complete(true);
+    }
+  }
+
+  private synchronized int countRemainingTasks() {
+    return taskLimit - firstTask;
+  }
+
+  private synchronized OptionalInt takeFirstTask() {
+    return firstTask < taskLimit ? OptionalInt.of(firstTask++) : OptionalInt.empty();
+  }
+
+  /** Takes an equal share for each thief and this worker, as far as it fits in {@code maxBytes}. */
+  private synchronized SortedMap<Integer, Long> takeLastTasks(long maxBytes) {
+    int remainingCount = countRemainingTasks();
+    int count =
+        remainingCount < MIN_REMAINING_TASK_COUNT
+            ? 0
+            : Math.clamp(remainingCount / (THIEF_COUNT + 1), 1, MAX_STOLEN_TASK_COUNT);
+    SortedMap<Integer, Long> bytesByTask = new TreeMap<>();
+    for (long freeBytes = maxBytes; bytesByTask.size() < count; ) {
+      long byteCount = tasks.estimateBytes(taskLimit - 1);
+      freeBytes -= byteCount;
+      if (freeBytes < 0) {
+        break;
+      }
+      bytesByTask.put(--taskLimit, byteCount);
+    }
+    return bytesByTask;
+  }
+}
