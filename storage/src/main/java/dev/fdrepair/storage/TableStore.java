@@ -129,6 +129,18 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns a store with the same state and {@code schema}, which appends columns, or removes trailing
+   * ones that are NULL in every row. It rewrites no file. The caller closes this store.
+   */
+  public TableStore reopenWithSchema(Schema schema) {
+    TableFiles newFiles = files.withSchema(schema);
+    synchronized (state) {
+      state.live.sealMemtable();
+      return new TableStore(newFiles, host, ManifestReader.copyState(newFiles, state));
+    }
+  }
+
   public TableFiles getFiles() {
     return files;
   }

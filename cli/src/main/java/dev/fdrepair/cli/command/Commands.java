@@ -31,6 +31,7 @@ public final class Commands {
         AbortCommand.class,
         VerifyCommand.class,
         ExportCommand.class,
+        ChangesCommand.class,
         LogCommand.class,
         DecisionsCommand.class,
         ExplainCommand.class,

@@ -83,7 +83,7 @@ public final class NodeExportService {
     var exporter =
         new Exporter(
             scheduler,
-            ShardedRows.ofView(table, table.openView(request.getView())),
+            SelectedRows.selectRows(table, table.openView(request.getView()), request.getSelection()),
             format,
             _ -> {});
     return new RunningExport(

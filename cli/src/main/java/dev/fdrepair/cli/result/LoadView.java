@@ -62,8 +62,9 @@ public final class LoadView {
       @Nullable String loadId,
       List<String> files,
       int fileCount,
-      @JsonUnwrapped CountsJson counts,
-      long version) {}
+      @JsonUnwrapped CountsJson counts, long version, List<UndoJson> undos) {}
+
+ record UndoJson(int pass, @Nullable String file) {}
 
   public static Object toJson(LoadResult result, double seconds) {
     return new ResultJson(
@@ -97,7 +98,7 @@ public final class LoadView {
                     load.getFilesList(),
                     load.getFileCount(),
                     new CountsJson(load.getCounts()),
-                    load.getTableVersion()))
+                    load.getTableVersion(), load.getUndosList().stream().map(undo -> new UndoJson(undo.getPass(), Strings.emptyToNull(undo.getFile()))).toList()))
             .toList());
   }
 
@@ -148,7 +149,7 @@ public final class LoadView {
   public static String formatHistory(LoadHistory history) {
     var text =
         new TextTable(
-            "LOAD", "TIME", "INSERTED", "UPDATED", "DELETED", "SKIPPED", "REJECTED", "ID", "FILES");
+            "LOAD", "TIME", "INSERTED", "UPDATED", "DELETED", "SKIPPED", "REJECTED", "ID", "FILES", "UNDONE BY");
     for (LoadRecord load : history.getLoadsList()) {
       LoadCounts counts = load.getCounts();
       text.addRow(
@@ -162,7 +163,7 @@ public final class LoadView {
           load.getLoadId(),
           load.getFilesCount() == 1
               ? load.getFiles(0)
-              : TerminalText.formatCount(load.getFileCount(), "file"));
+              : TerminalText.formatCount(load.getFileCount(), "file"), load.getUndosList().stream().map(undo -> "pass " + undo.getPass() + (undo.getFile().isEmpty() ? "" : " (one file)")).collect(joining(", ")));
     }
     return history.getLoadsCount() == 0 ? "No loads." : text.toString();
   }

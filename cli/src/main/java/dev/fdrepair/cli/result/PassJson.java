@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.result;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.CommitCounts;
@@ -10,6 +11,7 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.load.proto.LoadUndoCounts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,17 @@ public final class PassJson {
       json.put("cells_restored", counts.rewrites());
       json.put("cells_skipped", counts.cellsSkipped());
       json.put("schedule_disabled", pass.getScheduleDisabled());
+    }
+    if (pass.hasLoadUndo()) {
+      LoadUndoCounts rows = pass.getStatistics().getLoadUndo();
+      json.put("undone_load", pass.getLoadUndo().getLoad());
+      json.put("undone_file", Strings.emptyToNull(pass.getLoadUndo().getFile()));
+      ImmutableMap.of(
+              "rewrites_reverted", rows.getRevertedRewrites(),
+              "rows_deleted", rows.getDeletedRows(),
+              "rows_restored", rows.getRestoredRows(),
+              "rows_skipped", rows.getSkippedRows())
+          .forEach((name, count) -> json.put(name, pass.getCountsPending() ? null : count));
     }
     addRewrites(json, pass.getStatistics(), counts);
     addCosts(json, pass.getStatistics());

@@ -7,11 +7,13 @@ import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;
 import dev.fdrepair.client.admin.CommitCounts;
+import dev.fdrepair.client.admin.Loads;
 import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.load.proto.LoadUndoCounts;
 import dev.fdrepair.core.rules.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,8 +50,8 @@ public final class PassText {
           switch (PassKind.of(pass)) {
             case REPAIR -> describeRepair(pass);
             case UNDO -> List.of(describeRestoration(pass, "undid"));
-            case REJECT ->
-                List.of(
+            case UNDO_LOAD -> List.of(describeLoadUndo(pass));
+ case REJECT -> List.of(
                     describeRestoration(
                         pass,
                         "rejected "
@@ -90,7 +92,7 @@ public final class PassText {
     boolean isDryRun = pass.getState() == Pass.State.DRY_RUN;
     boolean needsReview =
         pass.getState() == Pass.State.COMMITTED && !describeRisks(pass.getStatistics()).isEmpty();
-    if (!isDryRun && !needsReview) {
+    if (pass.hasLoadUndo() || (!isDryRun && !needsReview)) {
       return "";
     }
     List<String> lines =
@@ -138,7 +140,8 @@ public final class PassText {
     return switch (PassKind.of(pass)) {
       case REPAIR -> pass.getStatistics().getIncremental() ? "incremental repair" : "repair";
       case UNDO -> "undo of pass " + pass.getUndonePass();
-      case REJECT -> "reject from pass " + pass.getUndonePass();
+      case UNDO_LOAD -> "undo of " + describeUndoneLoad(pass);
+ case REJECT -> "reject from pass " + pass.getUndonePass();
       case DELETE_EXCEPTIONS -> "deletion of exceptions";
     };
   }
@@ -152,6 +155,32 @@ public final class PassText {
                 "", "These values look like placeholders. If they are, add to the rules file:"),
             suggestions.stream().map(line -> "  " + line))
         .toList();
+  }
+
+  private static String describeUndoneLoad(Pass pass) {
+    return Loads.describeLoad(pass.getLoadUndo().getLoad(), pass.getLoadUndo().getFile());
+  }
+
+  private static String describeLoadUndo(Pass pass) {
+    LoadUndoCounts rows = pass.getStatistics().getLoadUndo();
+    String counts =
+        pass.getCountsPending()
+            ? "the counts are " + UNKNOWN_COUNT
+            : "%s restored, of which passes had rewritten %s; %s deleted and %s restored; %s and %s skipped because of later writes"
+                .formatted(
+                    formatCount(pass.getStatistics().getRewrites(), "cell"),
+                    formatCount(rows.getRevertedRewrites()),
+                    formatCount(rows.getDeletedRows(), "row"),
+                    formatCount(rows.getRestoredRows()),
+                    formatCount(pass.getStatistics().getCellsSkipped(), "cell"),
+                    formatCount(rows.getSkippedRows(), "row"));
+    return "Pass %d %s %s in %s: %s."
+        .formatted(
+            pass.getNumber(),
+            pass.getState() == Pass.State.DRY_RUN ? "changed nothing as a dry run. It would undo" : "undid",
+            describeUndoneLoad(pass),
+            formatSeconds(pass.getSeconds()),
+            counts);
   }
 
   private static String describeRestoration(Pass pass, String action) {

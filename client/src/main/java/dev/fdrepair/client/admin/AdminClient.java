@@ -21,6 +21,8 @@ import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadHistoryRequest;
 import dev.fdrepair.client.load.proto.LoadPolicyRequest;
+import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.UnicodeText;
@@ -31,6 +33,7 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.CertificateErrors;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -157,12 +160,43 @@ public final class AdminClient {
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
   public LoadOperation beginLoad(String table) {
+    return beginLoad(table, List.of());
+  }
+
+  /**
+   * Like {@link #beginLoad(String)}, but the commit also appends those of {@code addedColumns} that the
+   * table lacks. That needs the admin role.
+   */
+  public LoadOperation beginLoad(String table, List<String> addedColumns) {
+    addedColumns.forEach(name -> UnicodeText.checkEncodable(name, "a column name"));
     BeginLoadRequest request =
         createLoadRequest(table)
             .setTableId(calls.fetchTableId(table))
             .setRequiredVersion(calls.expectedTable().version())
+            .addAllAddedColumns(addedColumns)
             .build();
-    return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, request);
+    return LoadOperation.begin(calls, addedColumns.isEmpty() ? AdminMethods.BEGIN_LOAD : AdminMethods.BEGIN_FIRST_LOAD, request);
+  }
+
+  /**
+   * Appends {@code columns}, which are NULL in all rows, without rewriting the table. Throws
+   * INVALID_INPUT if the table has one of the names, in any letter case. Handles that were opened
+   * earlier do not have the columns.
+   */
+  @CanIgnoreReturnValue
+  public TableDescriptor addColumns(String table, List<String> columns) {
+    List<String> names = new ArrayList<>(getTable(table).getSchema().getColumnNamesList());
+    for (String column : columns) {
+      if (column.isBlank() || !new ColumnMatcher(names).findMatches(column).isEmpty()) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            column.isBlank() ? "a new column needs a name" : "the table already has the column \"" + column + "\"");
+      }
+      names.add(column);
+    }
+    try (LoadOperation operation = beginLoad(table, columns)) {
+      return operation.commit();
+    }
   }
 
   /**

@@ -78,20 +78,18 @@ public final class LoadOperation implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public TableDescriptor commit() {
-    return commit(LoadRecord.getDefaultInstance());
+    return commit(CommitLoadRequest.newBuilder());
   }
 
   /** Like {@link #commit()}, with the {@code record} for the table's load history. */
   @CanIgnoreReturnValue
   public TableDescriptor commit(LoadRecord record) {
+    return commit(CommitLoadRequest.newBuilder().setRecord(record));
+  }
+
+  private TableDescriptor commit(CommitLoadRequest.Builder request) {
     isOpen = false;
-    calls.changeState(
-        AdminMethods.COMMIT_LOAD,
-        CommitLoadRequest.newBuilder()
-            .setOperationId(id.getId())
-            .setLoadToken(handle.getLoadToken())
-            .setRecord(record)
-            .build());
+    calls.changeState(AdminMethods.COMMIT_LOAD, request.setOperationId(id.getId()).setLoadToken(handle.getLoadToken()).build());
     return calls.awaitCommit(id);
   }
 

@@ -16,6 +16,7 @@ import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.client.routing.ChangeOutcomes;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.ErrorCode;
@@ -60,6 +61,17 @@ public final class PassClient {
   /** Starts to undo pass number {@code pass}, and returns the undo's own pass number. */
   public int startUndo(String table, int pass) {
     return startPass(table, StartPassRequest.newBuilder().setUndoPass(pass));
+  }
+
+  /**
+   * Starts to undo load number {@code load}, and returns the undo's own pass number.
+   *
+   * @param file if not empty, the only file to undo: its path, or the last elements of that
+   * @param isDryRun whether to compute the counts and the log without changing the table
+   */
+  public int startLoadUndo(String table, int load, String file, boolean isDryRun) {
+    var undo = LoadUndo.newBuilder().setLoad(load).setFile(file).setDryRun(isDryRun);
+    return startPass(table, StartPassRequest.newBuilder().setReview(Review.newBuilder().setLoadUndo(undo)));
   }
 
   /**

@@ -8,7 +8,8 @@ public enum PassKind {
   REPAIR,
   UNDO,
   REJECT,
-  DELETE_EXCEPTIONS;
+  DELETE_EXCEPTIONS,
+ UNDO_LOAD;
 
   /** Reports a dry run whose last apply was aborted as an aborted pass. */
   public static Pass resolveAbortedApply(Pass pass) {
@@ -30,7 +31,10 @@ public enum PassKind {
     if (pass.getKind() != OperationKind.UNDO) {
       return REPAIR;
     }
-    if (pass.getReviewedDecisionIdsCount() == 0) {
+    if (pass.hasLoadUndo()) {
+ return UNDO_LOAD;
+}
+ if (pass.getReviewedDecisionIdsCount() == 0) {
       return UNDO;
     }
     return pass.getUndonePass() == 0 ? DELETE_EXCEPTIONS : REJECT;

@@ -115,9 +115,11 @@ public final class BulkLoader {
             ? expectedTable.tableId()
             : found.map(TableDescriptor::getTableId).orElse(0L);
     InputLayout layout = input.describeInput();
-    var stager = new ShardStager(calls, controller, input, layout, progressListener);
+    List<String> addedColumns = found.map(table -> new LoadPlanner(request).listAddedColumns(table, layout)).orElse(List.of());
+ var stager = new ShardStager(calls, controller, input, layout, progressListener);
     try (var lease = new UploadLease(calls, controller)) {
-      if (found.isPresent() && found.get().getTableId() == tableId) {
+      // The shards accept new columns only under the lock.
+ if (found.isPresent() && found.get().getTableId() == tableId && addedColumns.isEmpty()) {
         LoadHistory history = readHistory(found.get(), request);
         Optional<LoadResult> repeated = LoadResult.findRepeated(found.get(), history);
         if (repeated.isPresent()) {
@@ -129,7 +131,7 @@ public final class BulkLoader {
       }
       try (LoadOperation operation =
           tableId != 0
-              ? lockTable(request.table(), tableId)
+              ? lockTable(request.table(), tableId, addedColumns)
               : admin.beginFirstLoad(
                   request.table(), request.createSchema(layout.getColumnNames()))) {
         TableDescriptor table = operation.getTable();
@@ -153,14 +155,14 @@ public final class BulkLoader {
   }
 
   /** Waits behind any number of other loads. */
-  private LoadOperation lockTable(String table, long tableId) {
+  private LoadOperation lockTable(String table, long tableId, List<String> addedColumns) {
     AdminClient tableAdmin =
         admin.withExpectedTable(new ExpectedTable(tableId, expectedTable.version()));
     long version = 0;
     long commitNanos = calls.scheduler().getNanoTime();
     while (true) {
       try {
-        return tableAdmin.beginLoad(table);
+        return tableAdmin.beginLoad(table, addedColumns);
       } catch (FdRepairException failure) {
         if (failure.getCode() != ErrorCode.TABLE_LOCKED) {
           throw failure;

@@ -1,6 +1,7 @@
 package dev.fdrepair.client.load;
 
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.proto.FeedSettings;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.core.ColumnMatcher;
@@ -40,6 +41,16 @@ record LoadPlanner(LoadRequest request) {
         .filter(index -> !skippedIndexes.contains(index))
         .mapToObj(sourceNames::get)
         .toList();
+  }
+
+  /** Returns the columns that the load appends to {@code table}. */
+  List<String> listAddedColumns(TableDescriptor table, InputLayout input) {
+    List<String> tableNames = table.getSchema().getColumnNamesList();
+    if (!request.settings().getAddsColumns()) {
+      return List.of();
+    }
+    List<String> names = ColumnNames.appendMissingNames(tableNames, selectColumns(input.getColumnNames(), tableNames));
+    return names.subList(tableNames.size(), names.size());
   }
 
   LoadPlan.Builder createPlan(Schema schema, InputLayout input) {
@@ -86,7 +97,7 @@ record LoadPlanner(LoadRequest request) {
       if (matcher.findMatches(name).isEmpty()) {
         throw new FdRepairException(
             ErrorCode.UNKNOWN_COLUMN,
-            "%s: unknown column \"%s\"; the nearest name is \"%s\"; to load the other columns, pass --ignore-columns"
+            "%s: unknown column \"%s\"; the nearest name is \"%s\"; if it is a new column, pass --add-columns or --ignore-columns"
                 .formatted(input.describeHeader(name), name, matcher.findNearestName(name)));
       }
     }

@@ -96,6 +96,11 @@ public record LoadRequest(
     return withSettings(settings.toBuilder().addAllIgnoredColumns(columns));
   }
 
+  /** Appends the input's columns that the table lacks, with the commit. That needs the admin role. */
+  public LoadRequest withAddedColumns() {
+    return withSettings(settings.toBuilder().setAddsColumns(true));
+  }
+
   /** Skips the rows whose key the table lacks. */
   public LoadRequest withUpdateOnly() {
     return withSettings(settings.toBuilder().setUpdateOnly(true));

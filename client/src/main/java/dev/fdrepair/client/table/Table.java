@@ -171,6 +171,11 @@ public final class Table {
     return readPinnedVersion(view -> view.countAsync(filter));
   }
 
+  /** Returns a cursor for {@link TableView#scanChanges} that follows every acknowledged change. */
+  public ChangeCursor fetchCursor() {
+    return ChangeCursor.fetchCursor(table);
+  }
+
   /** Pins the current version, which stays readable until the view is closed. */
   public TableView pinVersion() {
     CompletableFuture<TableView> view = pinVersionAsync();

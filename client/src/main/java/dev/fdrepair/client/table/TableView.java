@@ -91,6 +91,22 @@ public final class TableView implements AutoCloseable {
         List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())), scan);
   }
 
+  /**
+   * Streams the rows that have changed since {@code cursor}, as this pinned version has them. A copy
+   * that applies them can continue from a cursor that was fetched before the version was pinned.
+   * Reading fails with VERSION_EXPIRED if those changes are no longer retained.
+   */
+  public ChangeScan scanChanges(ChangeCursor cursor) {
+    checkIsPinnedVersion();
+    return new ChangeScan(table, selector, cursor, selectShards(Filter.ALL));
+  }
+
+  /** Like {@link #scanChanges}, for one shard. */
+  public ChangeScan scanShardChanges(int shard, ChangeCursor cursor) {
+    checkIsPinnedVersion();
+    return new ChangeScan(table, selector, cursor, List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())));
+  }
+
   /** Returns the number of matching rows. The shards count in parallel. */
   public long count(Filter filter) {
     return table.await(countAsync(filter));

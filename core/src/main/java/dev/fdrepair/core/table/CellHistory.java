@@ -177,6 +177,22 @@ public record CellHistory(
         : new CellHistory(insertOrigin, insertTime, rewritten.changes, isNew, null, restoredDigest);
   }
 
+  /**
+   * Returns the history after the undo of a load has replaced {@code currentValue} with {@code
+   * restoredValue}. It lacks the load's change and the later ones, unless that has been forgotten.
+   */
+  public CellHistory withLoadUndo(@Nullable Value currentValue, @Nullable Value restoredValue, long time) {
+    for (int i = 0; i < changes.size() && changes.get(i).origin() != CellOrigin.EDIT; i++) {
+      List<CellChange> older = changes.subList(i + 1, changes.size());
+      if (changes.get(i).origin() == CellOrigin.LOAD
+          && Objects.equals(changes.get(i).oldValue(), restoredValue)
+          && (older.isEmpty() || Objects.equals(older.getFirst().newValue(), restoredValue))) {
+        return new CellHistory(insertOrigin, insertTime, older, isNew, null);
+      }
+    }
+    return withChange(new CellChange(CellOrigin.LOAD, time, currentValue, restoredValue));
+  }
+
   /** Returns the history after a client or a load changed {@code column} of the same row. */
   public CellHistory withChangedDeterminant(int column) {
     if (exception == null) {

@@ -12,8 +12,19 @@ public enum RewriteReason {
   PLACEHOLDER,
   /** The row's dependents contradicted this determinant cell. */
   KEY_RECOVERY,
-  /** An undo restored the cell. */
-  UNDO;
+  /** An undo restored a cell that a pass had rewritten. */
+  UNDO,
+  /** The undo of a load restored a cell that the load had changed. */
+  UNDO_UPDATE,
+  /** The undo of a load deleted the row, which the load had inserted. The cell is one of its key. */
+  UNDO_INSERT,
+  /** The undo of a load inserted the row again, with this cell. */
+  UNDO_DELETE;
+
+  /** Whether a repair, and not an undo, has this reason. */
+  public boolean isRepair() {
+    return compareTo(UNDO) < 0;
+  }
 
   /** Returns the name that the rewrite log and the JSON output use. */
   public String getLabel() {

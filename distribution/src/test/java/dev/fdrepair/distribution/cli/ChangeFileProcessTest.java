@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -159,8 +160,51 @@ class ChangeFileProcessTest {
     assertThat(exportRows()).hasSize(4).contains("1,Quincy,one,11", "5,Avon,,11");
   }
 
-  @Test
-  void errorListsTheFirstTwentyBadRows() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void addsColumnsAndUndoesOneFile(String option) throws IOException {
+    writeFile("night/east.csv", "op,id,city\nu,1,Quincy\nd,3,\nc,8,Ware\nc,9,Hull\n");
+    writeFile("night/west.csv", "id,tier\n1,gold\n2,gold\n8,gold\n");
+    CLUSTER.runJson(formatLoad("night --delete-if op=d --add-columns" + option));
+    assertThat(exportRows()).containsExactlyInAnyOrder("1,Quincy,one,10,gold", "2,Salem,two,10,gold", "8,Ware,,,gold", "9,Hull,,,");
+
+    JsonNode undo = CLUSTER.runJson("undo " + table + " --load 2 --file east.csv");
+
+    assertThat(exportRows()).containsExactlyInAnyOrder("1,Boston,one,10,gold", "2,Salem,two,10,gold", "3,Lynn,three,10,", "8,,,,gold");
+    assertThat(Stream.of("cells_restored", "rows_deleted", "rows_restored")).map(name -> undo.get(name).asInt()).containsExactly(2, 1, 1);
+    assertThat(CLUSTER.readOutput("log " + table + " --pass 1")).anyMatch(line -> line.matches("1,city,Quincy,Boston,.*undo_update.*"));
+    CLUSTER.runJson("undo " + table + " --load 2");
+    assertThat(exportRows()).containsExactlyInAnyOrder("1,Boston,one,10,", "2,Salem,two,10,", "3,Lynn,three,10,");
+    assertThat(CLUSTER.runJson("loads " + table).get("loads").get(1).get("undos")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void changesHasEachChangedRowOnce(String option) throws IOException {
+    String output = " --output DIR/" + table;
+    String cursor = CLUSTER.runJson("export " + table + output + "/all.csv").get("cursor").asText();
+    CLUSTER.runJson("put " + table + " id=1 city=Edited");
+    writeFile("night.csv", "op,id,note\nu,1,uno\nd,2,\nu,3,three\n");
+    CLUSTER.runJson(formatLoad("night.csv --delete-if op=d"));
+
+    JsonNode changes = CLUSTER.runJson("changes " + table + " --since " + cursor + output + "/changes" + option);
+
+    List<String> lines = new ArrayList<>();
+    try (Stream<Path> parts = Files.list(CLUSTER.resolvePath(table + "/changes"))) {
+      for (Path part : parts.toList()) {
+        lines.addAll(Files.readAllLines(part));
+      }
+    }
+    assertThat(lines).containsOnly("operation,id,city,note,lsn", "upsert,1,Edited,uno,10", "delete,2,,,");
+    assertThat(changes.get("rows").asInt()).isEqualTo(2);
+    String next = "changes " + table + " --since " + changes.get("cursor").asText() + output + "/none.csv";
+    assertThat(CLUSTER.runJson(next).get("rows").asInt()).isZero();
+    CLUSTER.runJson("drop " + table + " --yes");
+    createTable();
+    assertThat(CLUSTER.runCommand(2, next).stderr()).contains("start again from an export");
+  }
+
+  @Test void errorListsTheFirstTwentyBadRows() throws IOException {
     writeFile("short.csv", "id,city\n" + "1\n".repeat(1000));
 
     assertThat(CLUSTER.runCommand(2, formatLoad("short.csv")).stderr())

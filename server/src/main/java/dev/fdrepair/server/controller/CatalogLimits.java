@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Transport;
@@ -45,6 +46,13 @@ final class CatalogLimits {
    */
   static void checkGrowth(Catalog before, Catalog after, CatalogCommand command) {
     GrowthLimits limits = command.getGrowthLimits();
+    BeginLoadRequest load = command.getBeginLoad();
+    if (load.getAddedColumnsCount() > 0) {
+      TableRecord.Builder table = after.state().getTablesOrThrow(load.getTable()).toBuilder();
+      table.getTableBuilder().getSchemaBuilder().addAllColumnNames(load.getAddedColumnsList());
+      checkGrowth(
+          before.withoutTable(load.getTable()), after.withTable(table.build()), command.toBuilder().clearBeginLoad().build());
+    }
     after
         .state()
         .getTablesMap()

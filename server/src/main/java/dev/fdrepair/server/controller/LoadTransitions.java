@@ -1,11 +1,18 @@
 package dev.fdrepair.server.controller;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.client.admin.Loads;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.client.admin.proto.StartPassRequest;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.load.proto.CommitLoadRequest;
 import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadHistoryRequest;
 import dev.fdrepair.client.load.proto.LoadPolicyRequest;
 import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.ArrayList;
@@ -32,6 +39,9 @@ final class LoadTransitions {
     if (operation.hasDecision()) {
       return catalog;
     }
+    if (!request.hasRecord()) {
+      return OperationTransitions.requestCommit(catalog, operation.getId());
+    }
     LoadRecord.Builder record = request.getRecord().toBuilder();
     if (request.getRecord().getSerializedSize()
         > Math.min(MAX_RECORD_BYTES, getShareBytes(catalog) / MIN_LOAD_COUNT)) {
@@ -48,7 +58,7 @@ final class LoadTransitions {
     loads.add(
         operation.getLoad().toBuilder()
             .setNumber(number)
-            .setOperationId(operation.getId())
+            .setOperationId(operation.getId()).setRulesVersion(operation.getTable().getRulesVersion()).clearUndos()
             .setTimeMillis(operation.getDecision().getTimeMillis())
             .setTableVersion(operation.getDecision().getTableVersion())
             .build());
@@ -58,6 +68,51 @@ final class LoadTransitions {
       byteCount -= loads.removeFirst().getSerializedSize();
     }
     return history.toBuilder().clearLoads().addAllLoads(loads).setLastNumber(number).build();
+  }
+
+  static Catalog startUndo(Catalog catalog, TableRecord table, StartPassRequest request) {
+    LoadUndo.Builder undo = request.getReview().getLoadUndo().toBuilder().clearFileIndex().clearUndoneLoadIds().clearEarlierUndoIds();
+    LoadRecord load = Loads.getLoad(table.getTable().getName(), table.getLoadHistory(), undo.getLoad());
+    if (!undo.getFile().isEmpty()) {
+      int file = Loads.findFile(load, undo.getFile());
+      if (load.getFileCount() == 1) {
+        undo.clearFile();
+      } else {
+        undo.setFileIndex(file).setFile(load.getFiles(file));
+      }
+    }
+    for (LoadRecord.Undo earlier : load.getUndosList()) {
+      PassTransitions.checkPrecondition(
+          !earlier.getFile().isEmpty() && !earlier.getFile().equals(undo.getFile()),
+          "pass %d has already undone %s".formatted(earlier.getPass(), Loads.describeLoad(load.getNumber(), earlier.getFile())));
+    }
+    for (LoadRecord later : table.getLoadHistory().getLoadsList()) {
+      if (later.getNumber() > load.getNumber() && later.getUndosCount() > 0) {
+        undo.addUndoneLoadIds(later.getOperationId());
+        later.getUndosList().forEach(earlier -> undo.addEarlierUndoIds(earlier.getOperationId()));
+      }
+    }
+    Pass.Builder pass =
+        Pass.newBuilder()
+            .setOptions(PassTransitions.resolveOptions(PassOptions.getDefaultInstance()))
+            .setLoadUndo(LoadUndo.newBuilder().setLoad(undo.getLoad()).setFile(undo.getFile()).setDryRun(undo.getDryRun()));
+    return PassTransitions.openNewPass(
+        catalog,
+        table,
+        pass,
+        PassTransitions.createOperation(OperationKind.UNDO, request)
+            .setReview(Review.newBuilder().setLoadUndo(undo))
+            .setSourceOperationId(load.getOperationId()));
+  }
+
+  /** Marks the load that the committed {@code operation} has undone. */
+  static void recordUndo(LoadHistory.Builder history, OperationRecord operation) {
+    LoadUndo undo = operation.getReview().getLoadUndo();
+    for (LoadRecord.Builder load : history.getLoadsBuilderList()) {
+      if (load.getNumber() == undo.getLoad()) {
+        load.addUndosBuilder().setPass(operation.getPassNumber()).setOperationId(operation.getId()).setFile(undo.getFile());
+      }
+    }
   }
 
   static Catalog setPolicy(Catalog catalog, LoadPolicyRequest request) {

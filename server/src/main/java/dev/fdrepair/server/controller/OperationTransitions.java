@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ErrorCode;
@@ -135,6 +136,12 @@ final class OperationTransitions {
     table.getTableBuilder().setVersion(version);
     if (isCommitted && OperationHandler.of(operation).startsVersion()) {
       table.setVersionStartTimeMillis(operation.getStartTimeMillis());
+      if (operation.getKind() == OperationKind.LOAD) {
+        table.getTableBuilder().setSchema(operation.getTable().getSchema());
+      }
+      if (operation.getReview().hasLoadUndo()) {
+        LoadTransitions.recordUndo(table.getLoadHistoryBuilder(), operation);
+      }
       if (operation.hasLoad()) {
         table.setLoadHistory(
             LoadTransitions.recordLoad(catalog, table.getLoadHistory(), operation));

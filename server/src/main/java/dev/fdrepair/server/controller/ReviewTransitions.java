@@ -22,6 +22,9 @@ final class ReviewTransitions {
 
   static Catalog startReview(Catalog catalog, TableRecord table, StartPassRequest request) {
     Review review = request.getReview();
+    if (review.hasLoadUndo()) {
+      return LoadTransitions.startUndo(catalog, table, request);
+    }
     OperationRecord.Builder operation =
         PassTransitions.createOperation(OperationKind.UNDO, request).setReview(review);
     if (review.getPass() != 0) {

@@ -11,6 +11,7 @@ import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
+import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
@@ -21,6 +22,7 @@ import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RulesChange;
 import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -62,11 +64,21 @@ final class TableTransitions {
                 request.getRequestId(),
                 usesRandomId)
             : catalog.getTable(request.getTable(), request.getTableId());
-    return OperationTransitions.openOperation(
-        catalog,
-        checkVersion(table, request.getRequiredVersion()),
-        createOperation(OperationKind.LOAD, request.getRequestId())
-            .setLoadToken(request.getLoadToken()));
+    Catalog opened =
+        OperationTransitions.openOperation(
+            catalog,
+            checkVersion(table, request.getRequiredVersion()),
+            createOperation(OperationKind.LOAD, request.getRequestId())
+                .setLoadToken(request.getLoadToken()));
+    if (request.getAddedColumnsCount() == 0) {
+      return opened;
+    }
+    // Until the commit, only the operation has the new schema.
+    OperationRecord.Builder operation = opened.getOperation(catalog.state().getPosition()).toBuilder();
+    TableSchema.Builder schema = operation.getTableBuilder().getSchemaBuilder();
+    List<String> names = ColumnNames.appendMissingNames(List.copyOf(schema.getColumnNamesList()), request.getAddedColumnsList());
+    var _ = validateSchema(schema.clearColumnNames().addAllColumnNames(names).build());
+    return opened.withOperation(operation.build());
   }
 
   /** The shards must be prepared, or they would acknowledge writes after the commit. */

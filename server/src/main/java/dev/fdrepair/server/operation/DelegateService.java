@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.client.load.proto.LoadUndoCounts;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Dispatcher;
@@ -28,8 +29,19 @@ public final class DelegateService {
   }
 
   static OperationCounts sumCounts(List<OperationCounts> counts) {
-    return OperationCounts.newBuilder()
-        .setSupersededRewrites(
+    OperationCounts.Builder sum = OperationCounts.newBuilder();
+    for (OperationCounts shard : counts) {
+      if (shard.hasLoadUndo()) {
+        LoadUndoCounts rows = shard.getLoadUndo();
+        LoadUndoCounts.Builder total = sum.getLoadUndoBuilder();
+        total
+            .setRevertedRewrites(total.getRevertedRewrites() + rows.getRevertedRewrites())
+            .setDeletedRows(total.getDeletedRows() + rows.getDeletedRows())
+            .setRestoredRows(total.getRestoredRows() + rows.getRestoredRows())
+            .setSkippedRows(total.getSkippedRows() + rows.getSkippedRows());
+      }
+    }
+    return sum.setSupersededRewrites(
             counts.stream().mapToLong(OperationCounts::getSupersededRewrites).sum())
         .setRestoredCells(counts.stream().mapToLong(OperationCounts::getRestoredCells).sum())
         .setSkippedCells(counts.stream().mapToLong(OperationCounts::getSkippedCells).sum())

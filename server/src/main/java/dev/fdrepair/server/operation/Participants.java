@@ -94,8 +94,11 @@ public final class Participants {
     var finish =
         FinishStep.newBuilder().setDecision(operation.getDecision()).setRetention(retention);
     OperationCounts counts = appendStep(createStep(operation).setFinish(finish), cancellation);
-    return PassStatistics.newBuilder()
-        .setRewritesSuperseded(counts.getSupersededRewrites())
+    PassStatistics.Builder statistics = PassStatistics.newBuilder();
+    if (counts.hasLoadUndo()) {
+      statistics.setLoadUndo(counts.getLoadUndo());
+    }
+    return statistics.setRewritesSuperseded(counts.getSupersededRewrites())
         .setRewrites(counts.getRestoredCells())
         .setCellsSkipped(counts.getSkippedCells())
         .build();

@@ -4,8 +4,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.Loads;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
@@ -21,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Validates a reject or a deletion of exceptions against the shards, and completes its {@link
@@ -43,6 +49,9 @@ final class ReviewPlanner {
 
   /** Blocks. Throws NOT_FOUND if an id is unknown. */
   Review planReview(String tableName, Review requested) {
+    if (requested.hasLoadUndo()) {
+      return Review.newBuilder().setLoadUndo(planLoadUndo(tableName, requested.getLoadUndo())).build();
+    }
     Set<Long> ids = new LinkedHashSet<>(requested.getDecisionIdsList());
     if (ids.isEmpty()) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected at least one decision id");
@@ -65,6 +74,22 @@ final class ReviewPlanner {
       review.setRemovedStatistics(counts.toStatistics());
     }
     return review.putAllDeterminants(ReviewMessages.encodeDeterminants(log.rules())).build();
+  }
+
+  /** Adds the columns of the rules under which passes may have spread the load's values. */
+  private LoadUndo.Builder planLoadUndo(String tableName, LoadUndo requested) {
+    AdminClient admin = client.getAdminClient();
+    TableDescriptor table = admin.getTable(tableName);
+    LoadRecord load = Loads.getLoad(tableName, admin.getLoadHistory(tableName), requested.getLoad());
+    return requested.toBuilder()
+        .clearDependencies()
+        .addAllDependencies(
+            IntStream.rangeClosed(Math.max(1, load.getRulesVersion()), table.getRulesVersion())
+                .mapToObj(version -> admin.readRules(table, version))
+                .flatMap(List::stream)
+                .map(rule -> LoadUndo.Dependency.newBuilder().addAllDeterminant(rule.determinant()).setDependent(rule.dependent()).build())
+                .distinct()
+                .toList());
   }
 
   private static List<DecisionRecord> findRejectableDecisions(PassLog log, Set<Long> ids) {

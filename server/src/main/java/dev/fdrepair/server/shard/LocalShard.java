@@ -20,7 +20,9 @@ import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -137,11 +139,11 @@ public final class LocalShard {
   }
 
   /** Computes and stages the patch that reverts the source of {@code undo} at the undo's marker. */
-  CompletableFuture<Void> stageUndo(OperationAttempt undo) {
+  CompletableFuture<Void> stageUndo(OperationAttempt undo, Function<ShardTable, Callable<StagedFile.Builder>> taskFactory) {
     return replica
         .readInTask(
             ShardReplica.selectLiveTable(undo.getTableId()),
-            table -> UndoTasks.createTask(table, undo))
+            taskFactory)
         .thenCompose(staged ->
             stageFile(
                 undo,

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard;
 
 import com.google.protobuf.Empty;
+import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -32,13 +33,16 @@ final class ParticipantService {
 
   private final Scheduler scheduler;
   private final IntFunction<ShardReplica> replicas;
+ private final LoadUndoService loadUndos;
 
-  ParticipantService(Scheduler scheduler, IntFunction<ShardReplica> replicas) {
+  ParticipantService(Scheduler scheduler, IntFunction<ShardReplica> replicas, ControllerClient controller) {
+ this.loadUndos = new LoadUndoService(scheduler, replicas, controller);
     this.scheduler = scheduler;
     this.replicas = replicas;
   }
 
   void registerHandlers(Dispatcher dispatcher) {
+ loadUndos.registerHandlers(dispatcher);
     dispatcher.register(
         ShardOperations.APPEND_COMMAND, new SharedRequests<>(this::appendCommand)::handleRequest);
     dispatcher.register(
@@ -68,8 +72,11 @@ final class ParticipantService {
   }
 
   private CompletableFuture<Empty> stageUndo(StageUndoRequest request) {
+    OperationAttempt undo = request.getOperation();
     return new LocalShard(replicas.apply(request.getShard()))
-        .stageUndo(request.getOperation())
+        .stageUndo(
+            undo,
+            table -> undo.getReview().hasLoadUndo() ? loadUndos.createTask(table, undo) : UndoTasks.createTask(table, undo))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
@@ -78,7 +85,7 @@ final class ParticipantService {
     CompletableFuture<CommandResult> applied =
         replica.proposeCommand(request.getCommand().toBuilder(), List.of());
     OperationCommand step = request.getCommand().getOperation();
-    if (!isPatchCommit(step)) {
+    if (!hasCounts(step)) {
       return applied.thenApply(_ -> OperationCounts.getDefaultInstance());
     }
     OperationAttempt operation = step.getOperation();
@@ -88,9 +95,11 @@ final class ParticipantService {
             table -> createCountTask(table, operation)));
   }
 
-  private static boolean isPatchCommit(OperationCommand step) {
-    return step.getFinish().getDecision().getOutcome() == Outcome.COMMITTED
-        && OperationHandler.of(step.getOperation()).commitsPatch();
+  private static boolean hasCounts(OperationCommand step) {
+    Outcome outcome = step.getFinish().getDecision().getOutcome();
+    return outcome == Outcome.COMMITTED
+        ? OperationHandler.of(step.getOperation()).commitsPatch()
+        : outcome == Outcome.DRY_RUN && step.getOperation().getReview().hasLoadUndo();
   }
 
   private static Callable<OperationCounts> createCountTask(
@@ -105,8 +114,11 @@ final class ParticipantService {
         table
             .store()
             .findRewriteLog(OperationHandler.of(operation).getStagingOperationId(operation));
-    return () ->
-        OperationCounts.newBuilder()
+    OperationCounts.Builder counts = OperationCounts.newBuilder();
+    if (latest.getStagedFile().hasLoadUndo()) {
+      counts.setLoadUndo(latest.getStagedFile().getLoadUndo());
+    }
+    return () -> counts
             .setSupersededRewrites(log.map(RewriteLog::getSupersededCount).orElse(0))
             .setRestoredCells(latest.getStagedFile().getRestoredCells())
             .setSkippedCells(latest.getStagedFile().getSkippedCells())

@@ -43,7 +43,7 @@ final class UndoTasks {
     };
   }
 
-  private static StagedFile.Builder describePatch(UndoPatch patch) {
+  static StagedFile.Builder describePatch(UndoPatch patch) {
     return StagedFile.newBuilder()
         .setName(patch.fileName())
         .setRestoredCells(patch.restoredCellCount())

@@ -75,6 +75,11 @@ public final class RowActions {
     return files.getFile(row);
   }
 
+  /** Whether the rows combine several input rows. */
+  public boolean hasCellFiles() {
+    return !filesByColumn.isEmpty();
+  }
+
   /** Differs from the row's file only if the row combines several input rows. */
   public int getFile(int row, int column) {
     return filesByColumn.getOrDefault(column, files).getFile(row);

@@ -67,14 +67,14 @@ final class ChangeCodec {
                   ErrorCode.CORRUPT_DATA, "a row change has the type " + row.getTypeValue());
         },
         block.getPosition(),
-        row.getCellsList().stream().map(ChangeCodec::decodeCell).toList(),
+        row.getCellsList().stream().map(cell -> decodeCell(cell, row.getFileNumber())).toList(),
         row.getFileNumber());
   }
 
-  private static ChangedCell decodeCell(StoredChangedCell cell) {
+  private static ChangedCell decodeCell(StoredChangedCell cell, int rowFileNumber) {
     return new ChangedCell(
         cell.getColumn(),
         cell.hasOldValue() ? Messages.decodeValue(cell.getOldValue()) : null,
-        cell.hasNewValue() ? Messages.decodeValue(cell.getNewValue()) : null);
+        cell.hasNewValue() ? Messages.decodeValue(cell.getNewValue()) : null, cell.hasFileNumber() ? cell.getFileNumber() : rowFileNumber);
   }
 }

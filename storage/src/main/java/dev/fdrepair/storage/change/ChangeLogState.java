@@ -7,13 +7,17 @@ import dev.fdrepair.storage.change.proto.StoredCommit;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.Overlay;
 import dev.fdrepair.storage.proto.SegmentListMetadata;
 import java.util.List;
 
 /** The replicated state of a table's record of changes. Guarded by the store's lock. */
 public final class ChangeLogState {
-  private StoredChangeLog stored = StoredChangeLog.getDefaultInstance();
+  /** As many as the controller lists. */
+ private static final int MAX_LOAD_COUNT = 1000;
+
+ private StoredChangeLog stored = StoredChangeLog.getDefaultInstance();
 
   public StoredChangeLog toMessage() {
     return stored;
@@ -29,17 +33,21 @@ public final class ChangeLogState {
 
   /** Notes that the operation has added the load or patch {@code overlay} at {@code commit}. */
   public void addCommit(long operationId, WriteStamp commit, Overlay overlay) {
+    StoredCommit message =
+        StoredCommit.newBuilder()
+            .setOperationId(operationId)
+            .setPosition(commit.position())
+            .setTime(commit.time())
+            .setOverlayPosition(overlay.stamp().position())
+            .build();
+    StoredChangeLog.Builder next = stored.toBuilder();
     if (overlay.estimateKeyCount() > 0) {
-      stored =
-          stored.toBuilder()
-              .addPendingCommits(
-                  StoredCommit.newBuilder()
-                      .setOperationId(operationId)
-                      .setPosition(commit.position())
-                      .setTime(commit.time())
-                      .setOverlayPosition(overlay.stamp().position()))
-              .build();
+      next.addPendingCommits(message);
     }
+    if (overlay instanceof Load && next.addLoads(message).getLoadsCount() > MAX_LOAD_COUNT) {
+      next.removeLoads(0);
+    }
+    stored = next.build();
   }
 
   /**
@@ -53,7 +61,7 @@ public final class ChangeLogState {
             : files
                 .openFile(baseFileName, FileKind.SEGMENT_LIST)
                 .parseMetadata(SegmentListMetadata.parser());
-    StoredChangeLog.Builder next = StoredChangeLog.newBuilder();
+    StoredChangeLog.Builder next = StoredChangeLog.newBuilder().addAllLoads(stored.getLoadsList());
     ChangeArchive.Builder expired = stored.getCompacted().toBuilder();
     for (StoredCommit commit : stored.getPendingCommitsList()) {
       if (commit.getPosition() > beginPosition) {

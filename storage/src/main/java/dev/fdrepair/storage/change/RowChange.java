@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the log position of the load's commit
  * @param cells for an update, the cells whose value changed; for a delete, all that were not NULL;
- *     for an insert, none
+ *     for an insert, none, unless the row combines the rows of several files
  * @param fileNumber the load's input file that had the row, or {@link #UNKNOWN_FILE}
  */
 public record RowChange(
@@ -25,5 +25,5 @@ public record RowChange(
   }
 
   /** One cell before and after the change. */
-  public record ChangedCell(int column, @Nullable Value oldValue, @Nullable Value newValue) {}
+  public record ChangedCell(int column, @Nullable Value oldValue, @Nullable Value newValue, int fileNumber) {}
 }

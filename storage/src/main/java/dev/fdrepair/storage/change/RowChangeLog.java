@@ -7,11 +7,16 @@ import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.change.proto.ChangeArchive;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
 import dev.fdrepair.storage.change.proto.StoredChangeLog;
+import dev.fdrepair.storage.change.proto.StoredCommit;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,10 +30,12 @@ public final class RowChangeLog {
   private final ChangeArchive compacted;
   private final BlockArchive blocks;
   private final PendingChanges pending;
+ private final List<StoredCommit> loads;
 
   public RowChangeLog(TableFiles files, LayerStack layers, StoredChangeLog stored) {
     this.files = files;
     this.layers = layers;
+ this.loads = stored.getLoadsList();
     this.compacted = stored.getCompacted();
     this.blocks = new BlockArchive(files, _ -> {});
     this.pending = new PendingChanges(files, layers, stored.getPendingCommitsList());
@@ -45,7 +52,7 @@ public final class RowChangeLog {
    */
   public void forEachChangedKey(long position, Consumer<List<Value>> action) {
     checkRetained(
-        position >= compacted.getExpiredPosition(), "the changes after position " + position);
+        position >= compacted.getExpiredPosition(), "the changes since the cursor");
     Consumer<ChangeBlock> reader =
         block -> {
           forEachInitialRow(block, action);
@@ -85,6 +92,29 @@ public final class RowChangeLog {
         header ->
             header.getSource() == ChangeBlock.Source.LOAD && header.getOperationId() == operationId,
         reader);
+  }
+
+  /** Returns the commit of the load {@code operationId}. */
+  public WriteStamp getLoadCommit(long operationId) {
+    Optional<StoredCommit> commit = loads.stream().filter(load -> load.getOperationId() == operationId).findAny();
+    checkRetained(commit.isPresent() && operationId > compacted.getExpiredOperationId(), "the changes of the load");
+    return new WriteStamp(commit.orElseThrow().getPosition(), commit.orElseThrow().getTime());
+  }
+
+  /** Returns, in order, the operations whose patches have committed after {@code position}. */
+  public List<Long> listPatchesAfter(long position) {
+    Set<Long> operationIds = new LinkedHashSet<>();
+    blocks
+        .readBlocksAfter(compacted.getArchive(), position)
+        .forEachRemaining(block -> {
+          if (block.getSource() == ChangeBlock.Source.PATCH) {
+            operationIds.add(block.getOperationId());
+          }
+        });
+    pending.forEachBlock(
+        header -> header.getSource() == ChangeBlock.Source.PATCH && header.getPosition() > position,
+        block -> operationIds.add(block.getOperationId()));
+    return List.copyOf(operationIds);
   }
 
   private void forEachInitialRow(ChangeBlock block, Consumer<List<Value>> action) {

@@ -75,6 +75,11 @@ public final class TableFiles {
     return new TableFiles(environment, directory, schema, limits, seed, reclaimer);
   }
 
+  /** Returns a copy that reads and writes the same files with other trailing columns. */
+  public TableFiles withSchema(Schema newSchema) {
+    return new TableFiles(environment, directory, newSchema, limits, rowHashSeed, reclaimer);
+  }
+
   /** Returns a copy whose unused files {@code newReclaimer} unmaps. Otherwise they stay mapped. */
   public TableFiles withReclaimer(MappingReclaimer newReclaimer) {
     return new TableFiles(environment, directory, schema, limits, rowHashSeed, newReclaimer);

@@ -16,7 +16,7 @@ public enum FileKind {
   SUPERSEDED(5, "superseded"),
   /** The source tags of one segment's rows, which exist only while a load is written. */
   SOURCE_TAGS(6, "tags"),
-  /** The sorted hashes of one segment's keys, which exist only while a load is checked. */
+  /** Sorted hashes, which exist only while a load is undone. */
   KEY_HASHES(7, "hashes"),
   /** Compressed, indexed records: old rewrite logs, or old passes. */
   ARCHIVE(10, "archive"),

@@ -145,7 +145,8 @@ public final class HistoryRecord {
     return findWritePosition(column) > position;
   }
 
-  private long findWritePosition(int column) {
+  /** Returns the position at which a client or a load last wrote the cell, or inserted the row. */
+ public long findWritePosition(int column) {
     for (Write write : writes) {
       if (write.columns().get(column)) {
         return write.position();
@@ -234,6 +235,16 @@ public final class HistoryRecord {
     CellRecord cell = decodeCell(column, value);
     cell.undoRewrite(value, restoredValue, stamp);
     storeCell(column, cell, stamp.position());
+  }
+
+  /** Like {@link #recordUndo}, for the undo of a load. */
+  public void recordLoadUndo(int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
+    CellRecord cell = decodeCell(column, value);
+    cell.history = cell.history.withLoadUndo(value, restoredValue, stamp.time());
+    cell.rewritePosition = 0;
+    cell.valuePositions = ValuePositions.ofWrite(stamp.position());
+    storeCell(column, cell, stamp.position());
+    endExceptions(column, stamp.position());
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.merge;
 
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.KeyJoin;
 import dev.fdrepair.storage.base.RowPairs;
@@ -9,10 +10,12 @@ import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.patch.Patch;
 import dev.fdrepair.storage.patch.PatchFormat;
+import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.CellEffect;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A patch as an overlay. It is ordered at its marker: it changes a cell only if the row exists and
- * the cell's last write precedes the marker, whatever the cell's value.
+ * the cell's last write precedes the marker, whatever the cell's value. The undo of a load
+ * also deletes and inserts rows, unless they have been written or deleted since the marker.
  *
  * @param stamp the position of the marker and the time of the commit
  */
@@ -63,13 +67,11 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   @Override
   public @Nullable MergedRow applyChanges(
       PrimaryKey key, @Nullable MergedRow row, TombstoneSlot tombstone) {
-    if (row != null) {
-
-      for (Patch.Entry entry : patch.findEntries(key)) {
-        applyEntry(row, entry.segment(), entry.row());
-      }
+    MergedRow result = row;
+    for (Patch.Entry entry : patch.findEntries(key)) {
+      result = applyEntry(result, tombstone, entry.segment(), entry.row());
     }
-    return row;
+    return result;
   }
 
   /** Returns the numbers of the rewrites that have no effect on top of {@code layers}. */
@@ -100,13 +102,47 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
     return entries;
   }
 
-  void applyEntry(MergedRow row, Segment entries, int entryRow) {
-    row.setFormatVersion(formatVersion);
+  /** Like {@link #applyChanges}, for one entry. The first entry of a restored row applies all. */
+  @Nullable MergedRow applyEntry(@Nullable MergedRow row, TombstoneSlot tombstone, Segment entries, int entryRow) {
     CellEffect effect = PatchFormat.readEffect(entries, entryRow);
+    if (effect.reason() == RewriteReason.UNDO_DELETE) {
+      return row == null && isLastDeletion(effect, tombstone) ? restoreRow(entries.getKey(entryRow)) : row;
+    }
+    if (row == null) {
+      return null;
+    }
+    if (effect.reason() == RewriteReason.UNDO_INSERT) {
+      return isWrittenAfterMarker(row) ? row : null;
+    }
+    row.setFormatVersion(formatVersion);
     boolean marksWrittenRow =
-        effect.exception() != null && row.getHistory().getWritePosition() > stamp.position();
+        effect.exception() != null && isWrittenAfterMarker(row);
     row.rewriteCell(
         effect, stamp, marksWrittenRow ? listRestorations(entries.getKey(entryRow)) : List.of());
+    return row;
+  }
+
+  /** Whether the entry can apply to a key without a row. */
+  static boolean insertsRow(Segment entries, int entryRow) {
+    return PatchFormat.decodeReason(PatchFormat.readCause(entries, entryRow)) == RewriteReason.UNDO_DELETE;
+  }
+
+  private boolean isWrittenAfterMarker(MergedRow row) {
+    return row.getHistory().getWritePosition() > stamp.position();
+  }
+
+  private static boolean isLastDeletion(CellEffect effect, TombstoneSlot slot) {
+    Tombstone tombstone = slot.findTombstone();
+    return tombstone == null || tombstone.stored().getTime() == effect.spreadEditTime();
+  }
+
+  private MergedRow restoreRow(PrimaryKey key) {
+    var row = new MergedRow(patch.tableColumnCount(), stamp);
+    for (Patch.Entry entry : patch.findEntries(key)) {
+      CellEffect effect = PatchFormat.readEffect(entry.segment(), entry.row());
+      row.setCell(new Cell(effect.column(), effect.newValue()));
+    }
+    return row;
   }
 
   private List<CellEffect> listRestorations(PrimaryKey key) {
@@ -150,8 +186,15 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   }
 
   private boolean isSuperseded(Patch.Entry entry, LayerStack layers) {
-    MergedRow row = layers.findRow(entry.segment().getKey(entry.row()));
-    int column = PatchFormat.readCause(entry.segment(), entry.row()).getColumn();
-    return row == null || row.isWrittenAfter(column, stamp.position());
+    PrimaryKey key = entry.segment().getKey(entry.row());
+    MergedRow row = layers.findRow(key);
+    CellEffect effect = PatchFormat.readEffect(entry.segment(), entry.row());
+    if (effect.reason() == RewriteReason.UNDO_DELETE) {
+      return row != null || layers.withOverlay(this).findRow(key) == null;
+    }
+    return row == null
+        || (effect.reason() == RewriteReason.UNDO_INSERT
+            ? isWrittenAfterMarker(row)
+            : row.isWrittenAfter(effect.column(), stamp.position()));
   }
 }

@@ -54,10 +54,10 @@ public record Load(
     return getActions(loaded.segment()).getFile(loaded.row());
   }
 
-  /** Whether every row whose key the table lacks is inserted. */
+  /** Whether every row whose key the table lacks is inserted, each from one file. */
   boolean insertsAllRows() {
     return !isUpdateOnly
-        && actions.stream().allMatch(segment -> segment.getDeletingRows().isEmpty());
+        && actions.stream().allMatch(segment -> segment.getDeletingRows().isEmpty() && !segment.hasCellFiles());
   }
 
   @Override

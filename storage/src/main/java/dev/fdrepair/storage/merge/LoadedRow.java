@@ -37,6 +37,9 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
       if (load.isUpdateOnly() || !isNewerThanTombstone(tombstone)) {
         return null;
       }
+      if (changes != null && actions.hasCellFiles()) {
+        recordInsertedCells(changes);
+      }
       recordRow(StoredRowChange.Type.INSERT, changes);
       return MergedRow.forRead(location);
     }
@@ -111,6 +114,17 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
     }
     recordRow(StoredRowChange.Type.DELETE, changes);
     return null;
+  }
+
+  /** The undo of one file needs the file of each cell of a row that combines several. */
+  private void recordInsertedCells(ChangeWriter changes) {
+    load.columns().stream()
+        .forEach(column -> {
+          Value value = location.getValue(column);
+          if (value != null) {
+            changes.addCell(column, null, value, actions.getFile(location.row(), column), actions.getFile(location.row()));
+          }
+        });
   }
 
   private void recordRow(StoredRowChange.Type type, @Nullable ChangeWriter changes) {

@@ -144,6 +144,16 @@ public final class Memtable implements Overlay {
     return copy;
   }
 
+  /** Returns a copy with the schema of {@code files}, and a file of its own. */
+  public Memtable copyTo(TableFiles files) {
+    var copy = new Memtable(files.getSchema(), files.createName(FileKind.MEMTABLE));
+    copy.getWrites().putAll(getWrites());
+    copy.keyCount = keyCount;
+    copy.heapBytes = heapBytes;
+    copy.formatVersion = formatVersion;
+    return copy;
+  }
+
   public boolean isEmpty() {
     return keyCount == 0;
   }

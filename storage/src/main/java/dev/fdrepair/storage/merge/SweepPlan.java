@@ -83,6 +83,11 @@ final class SweepPlan {
         }
       });
     }
+    if (part instanceof OverlayPart.PatchPart) {
+      rows.stream()
+          .filter(row -> CommittedPatch.insertsRow(part.segment(), row))
+          .forEach(row -> addNewKey(part.getKey(row), partIndex, row));
+    }
     if (part instanceof OverlayPart.LoadPart loadPart && !rows.isEmpty()) {
       var otherRows = (BitSet) rows.clone();
       otherRows.flip(0, part.segment().getRowCount());
@@ -98,12 +103,14 @@ final class SweepPlan {
       PrimaryKey key = keys.get(row);
       if (!tryAddChange(storedSegments, key, partIndex, row)
           && !tryAddChange(loadedSegments, key, partIndex, row)) {
-        changesByNewKey
-            .computeIfAbsent(key, _ -> new ArrayList<>(1))
-            .add(new PartRow(partIndex, row));
-        newKeyHashes.add(key.hash());
+        addNewKey(key, partIndex, row);
       }
     }
+  }
+
+  private void addNewKey(PrimaryKey key, int partIndex, int partRow) {
+    changesByNewKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new PartRow(partIndex, partRow));
+    newKeyHashes.add(key.hash());
   }
 
   private static boolean tryAddChange(

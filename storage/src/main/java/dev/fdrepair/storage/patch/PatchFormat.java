@@ -159,7 +159,7 @@ public final class PatchFormat {
     return new CellEffect(
         cause.getColumn(),
         readNewValue(segment, row),
-        decodeReason(cause) == RewriteReason.UNDO,
+        decodeReason(cause),
         ids.spreadEditTime(),
         decodeException(cause, ids),
         cause.getClearsException());
@@ -173,7 +173,7 @@ public final class PatchFormat {
     return segment.getColumn(NEW_VALUE_COLUMN).getValue(row);
   }
 
-  static RewriteReason decodeReason(StoredRewriteCause cause) {
+  public static RewriteReason decodeReason(StoredRewriteCause cause) {
     return REASONS.get(cause.getReason());
   }
 

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.row;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.RewriteReason;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,12 @@ import org.jspecify.annotations.Nullable;
 public record CellEffect(
     int column,
     @Nullable Value newValue,
-    boolean isUndo,
+    RewriteReason reason,
     long spreadEditTime,
     @Nullable ExceptionMark exception,
-    boolean clearsException) {}
+    boolean clearsException) {
+  /** Whether the entry reverts a pass's rewrite. */
+  public boolean isUndo() {
+    return reason == RewriteReason.UNDO;
+  }
+}

@@ -10,6 +10,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.history.HistoryRecord;
@@ -60,6 +61,14 @@ public final class MergedRow {
     for (int i = 0; i < key.values().size(); i++) {
       setCell(new Cell(schema.keyColumns().get(i), key.values().get(i)));
     }
+  }
+
+  /** Creates a row that the undo of a load restores, with only NULL cells so far. */
+  public MergedRow(int columnCount, WriteStamp stamp) {
+    source = null;
+    this.columnCount = columnCount;
+    recordsChanges = true;
+    history = new HistoryRecord(CellOrigin.LOAD, stamp);
   }
 
   public static MergedRow forRead(RowLocation source) {
@@ -218,6 +227,11 @@ public final class MergedRow {
     var cell = new Cell(column, effect.newValue());
     if (effect.isUndo()) {
       restoreCell(cell, stamp);
+    } else if (effect.reason() == RewriteReason.UNDO_UPDATE) {
+      if (recordsChanges) {
+        getHistory().recordLoadUndo(column, getValue(column), cell.value(), stamp);
+      }
+      setCell(cell);
     } else if (effect.spreadEditTime() != 0) {
       writeCell(
           cell, CellOrigin.SPREAD_EDIT, new WriteStamp(stamp.position(), effect.spreadEditTime()));

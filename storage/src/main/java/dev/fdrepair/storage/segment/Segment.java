@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.segment;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.fdrepair.core.Hashes;
@@ -7,16 +8,23 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.storage.column.CodedColumn;
+import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.column.ColumnCache;
+import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.column.InMemorySection;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +75,9 @@ public final class Segment {
   public static List<Segment> readSegments(FramedFile file, SegmentLayout layout) {
     SegmentFileMetadata metadata = file.parseMetadata(SegmentFileMetadata.parser());
     List<Integer> rowCounts = metadata.getRowCountsList();
+    if (layout.rowHashes() != null && rowCounts.size() == 1 && file.getDataSectionCount() != layout.getSectionCount()) {
+      return List.of(readOtherColumnCount(file, layout, rowCounts.getFirst()));
+    }
     file.checkFormat(
         file.getDataSectionCount() - metadata.getTrailingSectionCount()
             == (long) rowCounts.size() * layout.getSectionCount(),
@@ -78,6 +89,40 @@ public final class Segment {
       segments.add(new Segment(layout, rowCount, index -> file.openSection(firstSection + index)));
     }
     return segments;
+  }
+
+  /**
+   * Opens a table's segment that was written before a column was added, or before an aborted addition
+   * was reverted. Such columns are NULL, which does not change the row hashes.
+   */
+  private static Segment readOtherColumnCount(FramedFile file, SegmentLayout layout, int rowCount) {
+    int historyColumn = layout.columnCount() - 1;
+    int missingCount = layout.getSectionCount() - file.getDataSectionCount();
+    file.checkFormat(
+        rowCount > 0 && rowCount <= KeyIndex.MAX_ROW_COUNT && historyColumn - missingCount > Collections.max(layout.keyColumns()),
+        "its row count or its section count is invalid");
+    Supplier<InMemorySection> nullColumn = Suppliers.memoize(() -> encodeNullColumn(rowCount));
+    return new Segment(
+        layout,
+        rowCount,
+        index -> {
+          if (index >= historyColumn) {
+            return file.openSection(index - missingCount);
+          }
+          return index < historyColumn - missingCount ? file.openSection(index) : nullColumn.get().openReader();
+        });
+  }
+
+  private static InMemorySection encodeNullColumn(int rowCount) {
+    var cells = new ColumnBuilder();
+    for (int row = 0; row < rowCount; row++) {
+      cells.addNull();
+    }
+    var column = new CodedColumn();
+    column.codeCells(cells);
+    var section = new SectionBuffer();
+    column.writeColumn(Compression.NONE, section);
+    return InMemorySection.copyOf(section.getContent());
   }
 
   public int getRowCount() {

@@ -40,8 +40,21 @@ public final class ManifestReader {
   }
 
   public static TableState readState(TableFiles files, ByteString bytes) {
-    StoredManifest manifest = parseManifest(bytes);
+    return readState(files, bytes, new ManifestReader(files));
+  }
+
+  /** Opens {@code state}, whose memtables are sealed but need not be flushed, with {@code files}. */
+  public static TableState copyState(TableFiles files, TableState state) {
     var reader = new ManifestReader(files);
+    state.getLayerStacks().stream()
+        .flatMap(LayerStack::streamMemtables)
+        .filter(memtable -> !memtable.isFlushed())
+        .forEach(memtable -> reader.layersByName.computeIfAbsent(memtable.fileName(), _ -> memtable.copyTo(files)));
+    return readState(files, ManifestWriter.encodeState(state), reader);
+  }
+
+  private static TableState readState(TableFiles files, ByteString bytes, ManifestReader reader) {
+    StoredManifest manifest = parseManifest(bytes);
     var live =
         new LiveTable(files, reader.readLayers(manifest.getLive()), manifest.getCompaction());
     reader.hasReadLiveLayers = true;

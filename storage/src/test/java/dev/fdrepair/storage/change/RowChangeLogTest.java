@@ -141,7 +141,7 @@ class RowChangeLogTest {
         .filter(column -> !Objects.equals(oldRow.get(column), newRow.get(column)))
         .mapToObj(column ->
             new ChangedCell(
-                column, Value.ofNullable(oldRow.get(column)), Value.ofNullable(newRow.get(column))))
+                column, Value.ofNullable(oldRow.get(column)), Value.ofNullable(newRow.get(column)), 0))
         .toList();
   }
 

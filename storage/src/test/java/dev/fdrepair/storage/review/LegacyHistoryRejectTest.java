@@ -265,7 +265,7 @@ class LegacyHistoryRejectTest {
             patch.fileName(),
             patch.segments(),
             patch.decisionBlocks(),
-            FormatVersion.STORAGE_FILE.getNumber(ClusterVersion.V4)),
+            FormatVersion.STORAGE_FILE.getNumber(ClusterVersion.V4), patch.tableColumnCount()),
         log.getMarkerPosition(),
         log::getSupersededEntries);
   }

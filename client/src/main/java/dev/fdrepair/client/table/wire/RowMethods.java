@@ -1,11 +1,13 @@
 package dev.fdrepair.client.table.wire;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
 import dev.fdrepair.client.table.proto.LookupRequest;
 import dev.fdrepair.client.table.proto.LookupResponse;
 import dev.fdrepair.client.table.proto.PageToken;
+import dev.fdrepair.client.table.proto.PositionRequest;
 import dev.fdrepair.client.table.proto.RewriteLogRequest;
 import dev.fdrepair.client.table.proto.RewritePage;
 import dev.fdrepair.client.table.proto.RowRewritesRequest;
@@ -45,6 +47,10 @@ public final class RowMethods {
   public static final Method<RowRewritesRequest, RewritePage> FIND_ROW_REWRITES =
       Method.of(
           "rows.findRowRewrites", Role.READER, RowRewritesRequest.parser(), RewritePage.parser());
+
+  /** Returns a log position after which all later changes of the table are. */
+  public static final Method<PositionRequest, Int64Value> GET_POSITION =
+      Method.of("rows.getPosition", Role.READER, PositionRequest.parser(), Int64Value.parser());
 
   private RowMethods() {}
 }

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.scan;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.fdrepair.client.filter.ColumnIndexes;
 import dev.fdrepair.client.filter.RowFilter;
 import dev.fdrepair.client.table.proto.PageToken;
@@ -18,6 +19,8 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.shard.state.RequestMemory;
 import dev.fdrepair.server.shard.state.ShardReplica;
+import dev.fdrepair.storage.change.ChangedRows;
+import dev.fdrepair.storage.change.RowChangeLog;
 import dev.fdrepair.storage.file.FileCache;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.time.Duration;
@@ -78,7 +81,9 @@ public final class ScanService {
         memory.wrapPageHandler(
             token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
     dispatcher.register(
-        RowMethods.CLOSE_SCAN,
+        RowMethods.GET_POSITION,
+        request -> replicas.apply(request.getShard()).readPosition(request.getTableId()).thenApply(Int64Value::of));
+    dispatcher.register( RowMethods.CLOSE_SCAN,
         token -> {
           removeCursor(token.getCursorId());
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
@@ -94,10 +99,19 @@ public final class ScanService {
           boolean isImmutable =
               request.getView().hasBeforeOperationId() || request.getView().hasAfterOperationId();
           long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
-          return () -> {
-            Schema schema = table.getSchema();
+          RowChangeLog changes = request.hasChangedKeys() ? table.store().openChangeLog() : null;
+ return () -> { Schema schema = table.getSchema();
             ColumnIndexes.checkColumns(schema, request.getColumnsList());
             RowFilter filter = RowFilter.compile(request.getFilter(), schema);
+            if (changes != null) {
+              long position = request.getChangedKeys().getPosition();
+              List<RowBatch> rows =
+                  request.getChangedKeys().getDeleted()
+                      ? ChangedRows.findDeletedKeys(table.files(), changes, position, snapshot)
+                      : ChangedRows.findLiveRows(changes, position, snapshot);
+              return readFirstPage(
+                  new Cursor(replica, new SnapshotScanner(rows, filter, request), writeCount), snapshot::pinFiles, request);
+            }
             Optional<List<RowBatch>> unmergedRows =
                 SnapshotScanner.findUnmergedRows(filter, snapshot, request.getColumnsList());
             var scanner =

@@ -170,6 +170,11 @@ public final class ShardReplica {
         backup.getTableId(), _ -> stateMachine.getState().getBackupCuts().getCut(backup));
   }
 
+  /** Yields a log position that covers every acknowledged change of the table. */
+  public CompletableFuture<Long> readPosition(long tableId) {
+    return readLiveTable(tableId, _ -> stateMachine.getAppliedPosition());
+  }
+
   /** Validates, replicates and executes a write. */
   public CompletableFuture<WriteResponse> writeRows(WriteRequest request, long timeMillis) {
     long tableId = request.getTableId();

@@ -2,6 +2,7 @@ package dev.fdrepair.server.shard.state;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -10,6 +11,7 @@ import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.handler.OperationHandler;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
@@ -88,7 +90,7 @@ final class ShardState implements AutoCloseable {
   }
 
   CommandResult applyCommand(long raftPosition, ShardCommand command) {
-    long position = raftPosition + positionOffset;
+    long position = toShardPosition(raftPosition);
     FormatVersion.SHARD_STATE.checkReadable(command.getFormatVersion(), "a shard's log entry");
     latestTime =
         Longs.max(
@@ -106,6 +108,11 @@ final class ShardState implements AutoCloseable {
       case RETAIN -> applyRetention(command.getRetain());
       case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
     };
+  }
+
+  /** Returns the position that the tables record for the command at {@code raftPosition}. */
+  long toShardPosition(long raftPosition) {
+    return raftPosition + positionOffset;
   }
 
   /** Returns the table, or throws TABLE_NOT_FOUND. */
@@ -279,6 +286,9 @@ final class ShardState implements AutoCloseable {
     }
     boolean wasOpen = table.participant().isCurrent(command.getOperation());
     CommandResult result = table.participant().applyStep(command, position);
+    if (command.hasBegin() && !wasOpen && !(result instanceof Rejected)) {
+      adoptSchema(tableId, table, Schemas.fromMessage(command.getBegin()));
+    }
     if (wasOpen && !(result instanceof Rejected)) {
       if (command.hasRestore() && table.store().getVersion() == 0) {
         restoreTable(tableId, table, command.getRestore(), position);
@@ -288,6 +298,17 @@ final class ShardState implements AutoCloseable {
       }
     }
     return result;
+  }
+
+  /**
+   * A load that adds columns begins with them. Clients learn of them only from its commit, so after an
+   * abort they are NULL, and the next operation removes them again.
+   */
+  private void adoptSchema(long tableId, ShardTable table, Schema schema) {
+    if (!schema.equals(table.getSchema())) {
+      tables.put(tableId, table.reopenWithSchema(schema));
+      table.store().close();
+    }
   }
 
   /** Replaces {@code emptyTable}, which a RESTORE has begun, with {@code cut}. */

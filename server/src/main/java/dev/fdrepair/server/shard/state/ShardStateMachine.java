@@ -60,7 +60,9 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   private Checkpoint durableCheckpoint = Checkpoint.EMPTY;
   private @Nullable StartedCheckpoint startedCheckpoint;
 
-  public ShardStateMachine(
+  private long appliedPosition;
+
+ public ShardStateMachine(
       Environment environment,
       MappingReclaimer mappings,
       long rowHashSecret,
@@ -77,12 +79,18 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     this.state = new ShardState(this::openTable, ShardState.EMPTY_MANIFEST);
   }
 
+  /** Only the shard's Raft executor may call this. */
+  long getAppliedPosition() {
+    return state.toShardPosition(appliedPosition);
+  }
+
   ShardState getState() {
     return state;
   }
 
   @Override
   public CommandResult apply(long position, ByteString entry) {
+ appliedPosition = position;
     recordEntrySize(entry.size());
     if (entry.size() < MIN_LARGE_ENTRY_BYTES) {
       return applyEntry(position, entry);
@@ -134,7 +142,8 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   @Override
   public void restore(Checkpoint checkpoint) {
     state.close();
-    durableCheckpoint = checkpoint;
+    appliedPosition = checkpoint.position();
+ durableCheckpoint = checkpoint;
     startedCheckpoint = null;
     ShardManifest manifest =
         checkpoint.manifest().isEmpty()

@@ -47,6 +47,17 @@ public record ShardTable(
         new AtomicLong(stored.getMultiRowWriteCount()));
   }
 
+  /** See {@link TableStore#reopenWithSchema}. */
+  ShardTable reopenWithSchema(Schema schema) {
+    TableStore reopened = store.reopenWithSchema(schema);
+    return new ShardTable(
+        files.withSchema(schema),
+        schemaSeed,
+        reopened,
+        new OperationParticipant(reopened, participant.getLatest(), participant.getRetained().toMessage()),
+        multiRowWriteCount);
+  }
+
   public Schema getSchema() {
     return files.getSchema();
   }

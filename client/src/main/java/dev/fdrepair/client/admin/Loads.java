@@ -1,0 +1,42 @@
+package dev.fdrepair.client.admin;
+
+import dev.fdrepair.client.load.proto.LoadHistory;
+import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.stream.IntStream;
+
+/** Finds the loads and the files that a user names. */
+public final class Loads {
+  private Loads() {}
+
+  /** Returns the load with {@code number}, or throws NOT_FOUND. */
+  public static LoadRecord getLoad(String table, LoadHistory history, int number) {
+    return history.getLoadsList().stream()
+        .filter(load -> load.getNumber() == number)
+        .findAny()
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.NOT_FOUND, "the history of table \"%s\" has no load %d; `loads` lists it".formatted(table, number)));
+  }
+
+  /** Returns the index of the one file whose path is {@code name} or ends with its elements. */
+  public static int findFile(LoadRecord load, String name) {
+    int exactIndex = load.getFilesList().indexOf(name);
+    int[] indexes =
+        exactIndex >= 0
+            ? new int[] {exactIndex}
+            : IntStream.range(0, load.getFilesCount()).filter(index -> load.getFiles(index).endsWith("/" + name) || name.endsWith("/" + load.getFiles(index))).toArray();
+    if (indexes.length != 1) {
+      throw new FdRepairException(
+          indexes.length == 0 ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_INPUT,
+          "load %d has %d recorded files named '%s'; `loads --json` lists their paths".formatted(load.getNumber(), indexes.length, name));
+    }
+    return indexes[0];
+  }
+
+  /** Names a load, or one of its files unless {@code file} is empty. */
+  public static String describeLoad(int number, String file) {
+    return (file.isEmpty() ? "" : file + " of ") + "load " + number;
+  }
+}

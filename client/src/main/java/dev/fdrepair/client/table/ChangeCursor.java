@@ -1,0 +1,61 @@
+package dev.fdrepair.client.table;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.client.table.proto.ChangePositions;
+import dev.fdrepair.client.table.proto.PositionRequest;
+import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A point in the sequence of a table's changes: one log position per shard. Its text is opaque. */
+public record ChangeCursor(ChangePositions positions) {
+  /** Keeps a command line from reading the text as an option. */
+  private static final String PREFIX = "c";
+
+  /** Parses the result of {@link #toString}, or throws INVALID_INPUT. */
+  public static ChangeCursor parseText(String text) {
+    try {
+      checkArgument(text.startsWith(PREFIX));
+      return new ChangeCursor(ChangePositions.parseFrom(Base64.getUrlDecoder().decode(text.substring(PREFIX.length()))));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected the cursor that `export` or `changes` has returned", failure);
+    }
+  }
+
+  static ChangeCursor fetchCursor(TableContext table) {
+    List<CompletableFuture<Int64Value>> positions = new ArrayList<>();
+    for (int shard = 0; shard < table.partitioner().getShardCount(); shard++) {
+      var request = PositionRequest.newBuilder().setShard(shard).setTableId(table.getTableId());
+      positions.add(table.getRouter().callLeader(shard, RowMethods.GET_POSITION, request.build(), table.timeout()));
+    }
+    return new ChangeCursor(
+        ChangePositions.newBuilder()
+            .setTableId(table.getTableId())
+            .addAllPositions(Lists.transform(table.await(Futures.collectResults(positions)), Int64Value::getValue))
+            .build());
+  }
+
+  void checkTable(TableContext table) {
+    if (positions.getTableId() != table.getTableId() || positions.getPositionsCount() != table.partitioner().getShardCount()) {
+      throw new FdRepairException(
+          ErrorCode.VERSION_EXPIRED,
+          "the cursor is of another table, or precedes a drop or a restore of \"%s\"; start again from an export"
+              .formatted(table.descriptor().getName()));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(positions.toByteArray());
+  }
+}
