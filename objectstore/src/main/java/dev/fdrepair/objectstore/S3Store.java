@@ -127,7 +127,22 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public void deleteObject(String key) throws IOException {
+  public List<String> listKeys(String directory) throws IOException {
+    String directoryPrefix = resolveKey(directory) + "/";
+    return callStore(
+        directory,
+        () ->
+            client
+                .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(directoryPrefix))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .filter(key -> !key.endsWith("/"))
+                .sorted()
+                .toList());
+  }
+
+  @Override public void deleteObject(String key) throws IOException {
     String name = resolveKey(key);
     var _ = callStore(key, () -> client.deleteObject(request -> request.bucket(bucket).key(name)));
   }

@@ -34,7 +34,7 @@ final class ChangesCommand extends TableCommand {
     ChangeCursor next = rows.fetchCursor();
     try (TableView view = rows.pinVersion()) {
       long rowCount = output.writeRows(client, rows, view, selection.build(), terminal);
-      var json = new ChangesJson(output.path.toString(), rowCount, next.toString(), (System.nanoTime() - startNanos) / 1e9);
+      var json = new ChangesJson(output.describePath(), rowCount, next.toString(), (System.nanoTime() - startNanos) / 1e9);
       terminal.printResult(
           json,
           "Wrote %s to %s in %s.\nNext cursor: %s"

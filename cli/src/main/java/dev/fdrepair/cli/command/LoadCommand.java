@@ -1,12 +1,15 @@
 package dev.fdrepair.cli.command;
 
 import com.google.common.collect.Lists;
+import dev.fdrepair.cli.remote.DownloadedInput;
+import dev.fdrepair.cli.remote.S3Location;
 import dev.fdrepair.cli.result.LoadView;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.ExpectedTable;
+import dev.fdrepair.client.load.BadRowsException;
 import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
@@ -47,7 +50,7 @@ final class LoadCommand extends TableCommand {
       index = "1..*",
       arity = "1..*",
       paramLabel = "PATH",
-      description = "A CSV or Parquet file, or a directory of them.")
+      description = "A CSV or Parquet file, or a directory of them. May be s3://BUCKET/KEY.")
   List<Path> paths;
 
   @Option(names = "--key", paramLabel = "COLUMNS", description = "The primary key of a new table.")
@@ -73,15 +76,16 @@ final class LoadCommand extends TableCommand {
   int runCommand(FdRepairClient client) {
     long startNanos = System.nanoTime();
     LoadResult result;
-    try {
-      result = loadFiles(client);
-    } catch (FdRepairException failure) {
-      throw failure.getCode() == ErrorCode.DUPLICATE_KEY
-          ? new FdRepairException(
-              failure.getCode(),
-              failure.getMessage() + "; pass --on-duplicate first or last to keep one of the rows",
-              failure)
-          : failure;
+    try (var downloads = new DownloadedInput(client.getEnvironment().scheduler())) {
+      try {
+        result = loadFiles(client, downloads);
+      } catch (BadRowsException failure) {
+        throw failure;
+      } catch (FdRepairException failure) {
+        String hint =
+            failure.getCode() == ErrorCode.DUPLICATE_KEY ? "; pass --on-duplicate first or last to keep one of the rows" : "";
+        throw new FdRepairException(failure.getCode(), downloads.restoreNames(failure.getMessage()) + hint, failure);
+      }
     }
     result.notices().forEach(terminal::printNotice);
     if (!result.isSkippedRowCountExact()) {
@@ -101,7 +105,7 @@ final class LoadCommand extends TableCommand {
     };
   }
 
-  private LoadResult loadFiles(FdRepairClient client) {
+  private LoadResult loadFiles(FdRepairClient client, DownloadedInput downloads) {
     LoadRequest request =
         feed.applyOptions(
             LoadRequest.of(
@@ -137,8 +141,9 @@ final class LoadCommand extends TableCommand {
                     .map(existing -> ExpectedTable.of(existing.getDescriptor()))
                     .orElse(ExpectedTable.ANY));
 
-    Consumer<ReadReport> reportListener = createReportListener();
+    Consumer<ReadReport> reportListener = createReportListener(downloads);
     if (isOnNodes) {
+      S3Location.checkNoneOnNodes(paths);
       NodeSource source =
           NodeFilesProvider.createSource(
               NodeListings.fetchAssignments(client, paths, options, terminal::printNotice),
@@ -148,19 +153,20 @@ final class LoadCommand extends TableCommand {
           .applyOptions(loader, paths, terminal)
           .loadRows(request, source, createProgressListener(terminal));
     }
-    InputFiles files = CsvInputOptions.openFiles(paths, options, terminal);
+    var files = new InputFiles(paths.stream().map(downloads::resolvePath).toList(), options);
+    files.getNotices().forEach(notice -> terminal.printNotice(downloads.restoreNames(notice)));
 
     return rejects
         .applyOptions(loader, Lists.transform(files.getFiles(), TableFile::getPath), terminal)
         .loadRows(
-            request, new ReportingRows(files, reportListener), createProgressListener(terminal));
+            request, downloads.restoreNames(new ReportingRows(files, reportListener)), createProgressListener(terminal));
   }
 
   /** Each attempt of the load repeats the notices. */
-  private Consumer<ReadReport> createReportListener() {
+  private Consumer<ReadReport> createReportListener(DownloadedInput downloads) {
     Set<String> printedNotices = new HashSet<>();
     return report ->
-        report.getNoticesList().stream().filter(printedNotices::add).forEach(terminal::printNotice);
+        report.getNoticesList().stream().filter(printedNotices::add).map(downloads::restoreNames).forEach(terminal::printNotice);
   }
 
   private Optional<Table> findTable(FdRepairClient client) {

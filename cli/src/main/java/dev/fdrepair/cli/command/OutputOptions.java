@@ -6,6 +6,8 @@ import dev.fdrepair.cli.export.SelectedRows;
 import dev.fdrepair.cli.export.ShardedRows;
 import dev.fdrepair.cli.export.proto.ExportShardsRequest;
 import dev.fdrepair.cli.export.proto.RowSelection;
+import dev.fdrepair.cli.remote.S3Location;
+import dev.fdrepair.cli.remote.UploadedOutput;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
@@ -16,6 +18,8 @@ import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.FileTypes;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,7 +31,7 @@ final class OutputOptions {
       paramLabel = "PATH",
       required = true,
       description =
-          "A file, or without an extension, a new or empty directory that gets one file per shard.")
+          "A file, or without an extension, a new or empty directory that gets one file per shard. May be s3://BUCKET/KEY.")
   Path path;
 
   @Option(
@@ -49,6 +53,10 @@ final class OutputOptions {
     PARQUET
   }
 
+  String describePath() {
+    return S3Location.tryParse(path).map(S3Location::toString).orElse(path.toString());
+  }
+
   /** Writes the {@code selection} of {@code view}. Returns the row count. */
   long writeRows(
       FdRepairClient client, Table table, TableView view, RowSelection selection,  Terminal terminal) {
@@ -57,6 +65,7 @@ final class OutputOptions {
     // This also validates the selection before a node writes.
     ShardedRows rows = SelectedRows.selectRows(table, view, selection);
     if (isOnNodes) {
+ S3Location.checkNoneOnNodes(List.of(path));
       var request =
           ExportShardsRequest.newBuilder()
               .setTable(table.getDescriptor())
@@ -74,11 +83,17 @@ final class OutputOptions {
             rows,
             FileFormats.chooseFormat(path, requestedFormat, options),
             progressListener);
-    if (FileFormats.isDirectoryOutput(path)) {
-      exporter.writeDirectory(path);
-    } else {
-      exporter.writeFile(path);
-    }
+    Consumer<Path> writer =
+        localPath -> {
+          if (FileFormats.isDirectoryOutput(localPath)) {
+            exporter.writeDirectory(localPath);
+          } else {
+            exporter.writeFile(localPath);
+          }
+        };
+    S3Location.tryParse(path)
+        .ifPresentOrElse(
+            location -> UploadedOutput.writeOutput(client.getEnvironment().scheduler(), location, writer), () -> writer.accept(path));
     exporter.findNotice().ifPresent(terminal::printNotice);
     return exporter.getWrittenRowCount();
   }

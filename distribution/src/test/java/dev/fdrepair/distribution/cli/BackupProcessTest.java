@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
-import dev.fdrepair.cli.Main;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,23 +128,7 @@ class BackupProcessTest {
 
   /** Runs a command in a process whose environment has the server's endpoint and credentials. */
   private static JsonNode runWithS3(String arguments) throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-    command.addAll(Splitter.on(' ').splitToList(arguments + " --json"));
-    Path errorFile = ORIGINAL.resolvePath("stderr.txt");
-    ProcessBuilder builder = new ProcessBuilder(command).redirectError(errorFile.toFile());
-    builder.environment().putAll(S3.getVariables());
-    Process process = builder.start();
-    var stdout = new String(process.getInputStream().readAllBytes(), UTF_8);
-    return new CommandResult(process.waitFor(), stdout, Files.readString(errorFile))
-        .assertExitCode(0)
-        .parseJson();
+    return CommandResult.runInProcess(arguments + " --json", S3.getVariables(), ORIGINAL.resolvePath("stderr.txt")).assertExitCode(0).parseJson();
   }
 
   private static boolean containsText(Path file, String text) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.distribution.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -12,7 +13,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /** The outcome of a command that ran in the test's JVM. Its nodes are real processes. */
 record CommandResult(int exitCode, String stdout, String stderr) {
@@ -31,8 +36,25 @@ record CommandResult(int exitCode, String stdout, String stderr) {
     return new CommandResult(exitCode, stdout.toString(), stderr.toString());
   }
 
-  @CanIgnoreReturnValue
-  CommandResult assertExitCode(int expectedExitCode) {
+  /** Runs space-separated {@code arguments} in a new process, which has further {@code variables}. */
+  static CommandResult runInProcess(String arguments, Map<String, String> variables, Path errorFile) throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(Splitter.on(' ').splitToList(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectError(errorFile.toFile());
+    builder.environment().putAll(variables);
+    Process process = builder.start();
+    var stdout = new String(process.getInputStream().readAllBytes(), UTF_8);
+    return new CommandResult(process.waitFor(), stdout, Files.readString(errorFile));
+  }
+
+  @CanIgnoreReturnValue CommandResult assertExitCode(int expectedExitCode) {
     assertThat(exitCode).as("exit code after %s%s", stdout, stderr).isEqualTo(expectedExitCode);
     return this;
   }
