@@ -98,7 +98,8 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
   }
 
   /** The entries of the undo of a load have no rule. */
- public String getRuleText(int ruleIndex) { return ruleIndex < 0 ? "" : rules.get(ruleIndex).text();
+  public String getRuleText(int ruleIndex) {
+    return ruleIndex < 0 ? "" : rules.get(ruleIndex).text();
   }
 
   /** Returns the header of the log file. */

@@ -74,13 +74,18 @@ record DirectoryStore(Path root) implements ObjectStore {
   @Override
   public List<String> listKeys(String directory) throws IOException {
     try (Stream<Path> entries = Files.walk(resolveKey(directory))) {
-      return entries.filter(Files::isRegularFile).map(entry -> root.relativize(entry).toString()).sorted().toList();
+      return entries
+          .filter(Files::isRegularFile)
+          .map(entry -> root.relativize(entry).toString())
+          .sorted()
+          .toList();
     } catch (NoSuchFileException _) {
       return List.of();
     }
   }
 
-  @Override public void deleteObject(String key) throws IOException {
+  @Override
+  public void deleteObject(String key) throws IOException {
     Files.deleteIfExists(resolveKey(key));
   }
 

@@ -48,7 +48,9 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the sorted names of the objects whose key is {@code directory/NAME}. */
   List<String> listNames(String directory) throws IOException;
 
-  /** Returns the sorted keys below {@code directory}, at any depth, also those with leading dots. */
+  /**
+   * Returns the sorted keys below {@code directory}, at any depth, also those with leading dots.
+   */
   List<String> listKeys(String directory) throws IOException;
 
   /** Deletes the object, if it exists. */

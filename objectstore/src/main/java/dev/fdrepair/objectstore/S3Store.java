@@ -142,7 +142,8 @@ final class S3Store implements ObjectStore {
                 .toList());
   }
 
-  @Override public void deleteObject(String key) throws IOException {
+  @Override
+  public void deleteObject(String key) throws IOException {
     String name = resolveKey(key);
     var _ = callStore(key, () -> client.deleteObject(request -> request.bucket(bucket).key(name)));
   }

@@ -130,8 +130,8 @@ public final class TableStore implements AutoCloseable {
   }
 
   /**
-   * Returns a store with the same state and {@code schema}, which appends columns, or removes trailing
-   * ones that are NULL in every row. It rewrites no file. The caller closes this store.
+   * Returns a store with the same state and {@code schema}, which appends columns, or removes
+   * trailing ones that are NULL in every row. It rewrites no file. The caller closes this store.
    */
   public TableStore reopenWithSchema(Schema schema) {
     TableFiles newFiles = files.withSchema(schema);

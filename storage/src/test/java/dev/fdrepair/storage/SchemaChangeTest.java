@@ -20,7 +20,9 @@ class SchemaChangeTest {
     fixture.loadRows(List.of(StoreFixture.createRow("a", "1", "x")));
     Schema schema = fixture.files.getSchema();
     List<String> names = Stream.concat(schema.columnNames().stream(), Stream.of("added")).toList();
-    TableStore wide = fixture.store.reopenWithSchema(new Schema(names, schema.keyColumns(), schema.partitionColumns()));
+    TableStore wide =
+        fixture.store.reopenWithSchema(
+            new Schema(names, schema.keyColumns(), schema.partitionColumns()));
     fixture.store.close();
     var options = new LoadOptions(fixture.allColumns, DuplicatePolicy.ERROR, OptionalInt.empty());
     try (var writer = new LoadWriter(wide.getFiles(), options, _ -> {})) {
@@ -29,9 +31,12 @@ class SchemaChangeTest {
     }
     wide.commitOperation(100, wide.getVersion() + 1, 1000, 1000);
 
-    assertThat(wide.getRow(StoreFixture.createKey("a"), List.of(2, 3))).containsExactly(Value.of("x"), null);
+    assertThat(wide.getRow(StoreFixture.createKey("a"), List.of(2, 3)))
+        .containsExactly(Value.of("x"), null);
     fixture.store = wide.reopenWithSchema(schema);
     wide.close();
-    assertThat(fixture.scanLiveRows()).containsExactlyInAnyOrder(StoreFixture.createRow("a", "1", "x"), StoreFixture.createRow("b", "2", "y"));
+    assertThat(fixture.scanLiveRows())
+        .containsExactlyInAnyOrder(
+            StoreFixture.createRow("a", "1", "x"), StoreFixture.createRow("b", "2", "y"));
   }
 }

@@ -11,9 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Changes a table's columns and settings. */
-@Command(
-    name = "alter",
-    description = "Add columns to a table, or change or show its settings.")
+@Command(name = "alter", description = "Add columns to a table, or change or show its settings.")
 final class AlterCommand extends TableCommand {
   @Option(
       names = "--near-duplicates",
@@ -22,7 +20,10 @@ final class AlterCommand extends TableCommand {
           "Whether a load may insert rows that look like stored rows whose keys are written differently. A new table refuses them.")
   @Nullable Policy nearDuplicates;
 
-  @Option(names = "--add-columns", paramLabel = "COLUMNS", description = "Append these columns, which are NULL in all rows.")
+  @Option(
+      names = "--add-columns",
+      paramLabel = "COLUMNS",
+      description = "Append these columns, which are NULL in all rows.")
   @Nullable String addedColumns;
 
   enum Policy {
@@ -36,7 +37,9 @@ final class AlterCommand extends TableCommand {
   int runCommand(FdRepairClient client) {
     AdminClient admin = client.getAdminClient();
     List<String> columns =
-        (addedColumns == null ? admin.getTable(table) : admin.addColumns(table, CsvRecords.parseColumnNames(addedColumns)))
+        (addedColumns == null
+                ? admin.getTable(table)
+                : admin.addColumns(table, CsvRecords.parseColumnNames(addedColumns)))
             .getSchema()
             .getColumnNamesList();
     if (nearDuplicates != null) {
@@ -47,7 +50,9 @@ final class AlterCommand extends TableCommand {
             admin.getLoadHistory(table).getAllowsNearDuplicates() ? Policy.ALLOW : Policy.REFUSE);
     terminal.printResult(
         new SettingsJson(table, columns, policy),
-        TerminalText.escapeControls("%s has %s, and its loads %s near duplicates.".formatted(table, TerminalText.formatCount(columns.size(), "column"), policy)));
+        TerminalText.escapeControls(
+            "%s has %s, and its loads %s near duplicates."
+                .formatted(table, TerminalText.formatCount(columns.size(), "column"), policy)));
     return ExitCodes.SUCCESS;
   }
 }

@@ -7,6 +7,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +20,11 @@ import picocli.CommandLine.Option;
       "The result has the next cursor. `export --json` has the first."
     })
 final class ChangesCommand extends TableCommand {
-  @Option(names = "--since", paramLabel = "CURSOR", required = true, description = "The cursor of an earlier `export` or `changes`.")
+  @Option(
+      names = "--since",
+      paramLabel = "CURSOR",
+      required = true,
+      description = "The cursor of an earlier `export` or `changes`.")
   String since;
 
   @Mixin OutputOptions output;
@@ -29,16 +34,26 @@ final class ChangesCommand extends TableCommand {
   @Override
   int runCommand(FdRepairClient client) {
     long startNanos = System.nanoTime();
-    var selection = RowSelection.newBuilder().setChangesSince(ChangeCursor.parseText(since).positions());
+    var selection =
+        RowSelection.newBuilder().setChangesSince(ChangeCursor.parseText(since).positions());
     Table rows = client.openTable(table);
     ChangeCursor next = rows.fetchCursor();
     try (TableView view = rows.pinVersion()) {
-      long rowCount = output.writeRows(client, rows, view, selection.build(), terminal);
-      var json = new ChangesJson(output.describePath(), rowCount, next.toString(), (System.nanoTime() - startNanos) / 1e9);
+      long rowCount = output.writeRows(client, rows, view, selection.build(), List.of(), terminal);
+      var json =
+          new ChangesJson(
+              output.describePath(),
+              rowCount,
+              next.toString(),
+              (System.nanoTime() - startNanos) / 1e9);
       terminal.printResult(
           json,
           "Wrote %s to %s in %s.\nNext cursor: %s"
-              .formatted(TerminalText.formatCount(rowCount, "changed row"), json.output(), TerminalText.formatSeconds(json.seconds()), next));
+              .formatted(
+                  TerminalText.formatCount(rowCount, "changed row"),
+                  json.output(),
+                  TerminalText.formatSeconds(json.seconds()),
+                  next));
     }
     return ExitCodes.SUCCESS;
   }

@@ -1,10 +1,7 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.export.Exporter;
-import dev.fdrepair.cli.export.NodeExporter;
-import dev.fdrepair.cli.export.ShardedRows;
 import dev.fdrepair.cli.export.UnavailableShards;
-import dev.fdrepair.cli.export.proto.ExportShardsRequest;
+import dev.fdrepair.cli.export.proto.RowSelection;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
@@ -12,11 +9,7 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.formats.FileFormats;
-import dev.fdrepair.formats.csv.CsvOptions;
-import dev.fdrepair.formats.io.FileFormat;
-import dev.fdrepair.formats.io.FileTypes;
-import java.nio.file.Path;
+import dev.fdrepair.formats.csv.CsvRecords;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,19 +24,13 @@ import picocli.CommandLine.Option;
       "Rows are in no particular order."
     })
 final class ExportCommand extends TableCommand {
-  @Option(
-      names = "--output",
-      paramLabel = "PATH",
-      required = true,
-      description =
-          "A file, or without an extension, a new or empty directory that gets one file per shard.")
-  Path output;
+  @Mixin OutputOptions output;
 
   @Option(
-      names = "--format",
-      paramLabel = "csv|parquet",
-      description = "The format, unless PATH's extension names one. Default: csv.")
-  Format format = Format.CSV;
+      names = "--select",
+      paramLabel = "COLUMNS",
+      description = "Export only these columns, in this order.")
+  @Nullable String columns;
 
   @Option(
       names = "--before-pass",
@@ -60,17 +47,9 @@ final class ExportCommand extends TableCommand {
   @Nullable Integer afterPass;
 
   @Option(
-      names = "--on-nodes",
-      description =
-          "Each node writes its shards to the directory PATH on its own machine. {node} in PATH stands for the node's id.")
-  boolean isOnNodes;
-
-  @Option(
       names = "--skip-unavailable",
       description = "Omit the rows of shards that have no leader or have lost the table's version.")
   boolean skipsUnavailable;
-
-  @Mixin CsvDialectOptions csv;
 
   @Override
   int runCommand(FdRepairClient client) {
@@ -78,24 +57,32 @@ final class ExportCommand extends TableCommand {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "pass only one of --before-pass and --after-pass");
     }
-    if (skipsUnavailable && isOnNodes) {
+    if (skipsUnavailable && output.isOnNodes) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "pass only one of --skip-unavailable and --on-nodes");
     }
     long startNanos = System.nanoTime();
     Table rows = client.openTable(table);
+    var selection = RowSelection.newBuilder().addAllColumns(CsvRecords.parseColumnNames(columns));
+    // A cursor that precedes the pin misses no change.
+    String cursor =
+        beforePass == null && afterPass == null && !skipsUnavailable
+            ? rows.fetchCursor().toString()
+            : null;
     try (TableView view = openView(rows)) {
       List<Integer> skippedShards =
           skipsUnavailable
               ? UnavailableShards.findShards(client.getEnvironment().scheduler(), rows, view)
               : List.of();
       long rowCount =
-          isOnNodes
-              ? exportOnNodes(client, rows, view)
-              : exportLocally(client, ShardedRows.ofView(rows, view).withoutShards(skippedShards));
+          output.writeRows(client, rows, view, selection.build(), skippedShards, terminal);
       var json =
           new ExportJson(
-              output.toString(), rowCount, (System.nanoTime() - startNanos) / 1e9, skippedShards);
+              output.describePath(),
+              rowCount,
+              (System.nanoTime() - startNanos) / 1e9,
+              skippedShards,
+              cursor);
       if (!skippedShards.isEmpty()) {
         terminal.printNotice(
             "the output is incomplete: it omits the unavailable shards %s of %d"
@@ -106,7 +93,7 @@ final class ExportCommand extends TableCommand {
           "Wrote %s to %s in %s."
               .formatted(
                   TerminalText.formatCount(rowCount, "row"),
-                  output,
+                  json.output(),
                   TerminalText.formatSeconds(json.seconds())));
     }
     return ExitCodes.SUCCESS;
@@ -119,45 +106,10 @@ final class ExportCommand extends TableCommand {
     return afterPass != null ? rows.openAfterPass(afterPass) : rows.pinVersion();
   }
 
-  private long exportLocally(FdRepairClient client, ShardedRows rows) {
-    CsvOptions options = csv.toCsvOptions();
-    FileFormat requestedFormat =
-        format == Format.PARQUET ? FileFormats.PARQUET : options.getOutputFormat();
-    var exporter =
-        new Exporter(
-            client.getEnvironment().scheduler(),
-            rows,
-            FileFormats.chooseFormat(output, requestedFormat, options),
-            this::printProgress);
-    if (FileFormats.isDirectoryOutput(output)) {
-      exporter.writeDirectory(output);
-    } else {
-      exporter.writeFile(output);
-    }
-    exporter.findNotice().ifPresent(terminal::printNotice);
-    return exporter.getWrittenRowCount();
-  }
-
-  private long exportOnNodes(FdRepairClient client, Table rows, TableView view) {
-    var request =
-        ExportShardsRequest.newBuilder()
-            .setTable(rows.getDescriptor())
-            .setView(view.getSelector())
-            .setDirectory(output.toAbsolutePath().toString())
-            .setParquet(format == Format.PARQUET || FileTypes.hasParquetExtension(output))
-            .putAllCsvOptions(csv.toCsvOptions().arguments());
-    return new NodeExporter(client, this::printProgress)
-        .exportShards(request.build(), terminal::printNotice);
-  }
-
-  private void printProgress(long rowCount) {
-    terminal.printProgress("export: " + TerminalText.formatCount(rowCount, "row") + " written");
-  }
-
-  enum Format {
-    CSV,
-    PARQUET
-  }
-
-  record ExportJson(String output, long rows, double seconds, List<Integer> skippedShards) {}
+  record ExportJson(
+      String output,
+      long rows,
+      double seconds,
+      List<Integer> skippedShards,
+      @Nullable String cursor) {}
 }

@@ -55,10 +55,14 @@ final class FeedOptions {
       description = "Skip these columns of the files.")
   List<String> ignoredColumns = new ArrayList<>();
 
-  @Option(names = "--add-columns", order = 16, description = "Add the columns that the table lacks. They are NULL in its other rows.")
+  @Option(
+      names = "--add-columns",
+      order = 16,
+      description = "Add the columns that the table lacks. They are NULL in its other rows.")
   boolean addsColumns;
 
-  @Option( names = "--update-only",
+  @Option(
+      names = "--update-only",
       order = 17,
       description = "Skip the rows whose key the table lacks.")
   boolean isUpdateOnly;
@@ -119,7 +123,7 @@ final class FeedOptions {
     }
     request = storesPlaceholders ? request.withStoredPlaceholders() : request;
     request = addsColumns ? request.withAddedColumns() : request;
- request = isUpdateOnly ? request.withUpdateOnly() : request;
+    request = isUpdateOnly ? request.withUpdateOnly() : request;
     request = allowsNearDuplicates ? request.withNearDuplicatesAllowed() : request;
     request = maxChangeShare == null ? request : request.withMaxChangeShare(maxChangeShare);
     request = loadId == null ? request : request.withLoadId(loadId);

@@ -83,8 +83,11 @@ final class LoadCommand extends TableCommand {
         throw failure;
       } catch (FdRepairException failure) {
         String hint =
-            failure.getCode() == ErrorCode.DUPLICATE_KEY ? "; pass --on-duplicate first or last to keep one of the rows" : "";
-        throw new FdRepairException(failure.getCode(), downloads.restoreNames(failure.getMessage()) + hint, failure);
+            failure.getCode() == ErrorCode.DUPLICATE_KEY
+                ? "; pass --on-duplicate first or last to keep one of the rows"
+                : "";
+        throw new FdRepairException(
+            failure.getCode(), downloads.restoreNames(failure.getMessage()) + hint, failure);
       }
     }
     result.notices().forEach(terminal::printNotice);
@@ -159,14 +162,19 @@ final class LoadCommand extends TableCommand {
     return rejects
         .applyOptions(loader, Lists.transform(files.getFiles(), TableFile::getPath), terminal)
         .loadRows(
-            request, downloads.restoreNames(new ReportingRows(files, reportListener)), createProgressListener(terminal));
+            request,
+            downloads.restoreNames(new ReportingRows(files, reportListener)),
+            createProgressListener(terminal));
   }
 
   /** Each attempt of the load repeats the notices. */
   private Consumer<ReadReport> createReportListener(DownloadedInput downloads) {
     Set<String> printedNotices = new HashSet<>();
     return report ->
-        report.getNoticesList().stream().filter(printedNotices::add).map(downloads::restoreNames).forEach(terminal::printNotice);
+        report.getNoticesList().stream()
+            .filter(printedNotices::add)
+            .map(downloads::restoreNames)
+            .forEach(terminal::printNotice);
   }
 
   private Optional<Table> findTable(FdRepairClient client) {

@@ -57,15 +57,24 @@ final class OutputOptions {
     return S3Location.tryParse(path).map(S3Location::toString).orElse(path.toString());
   }
 
-  /** Writes the {@code selection} of {@code view}. Returns the row count. */
+  /**
+   * Writes the {@code selection} of {@code view}, without {@code skippedShards}. Returns the row
+   * count.
+   */
   long writeRows(
-      FdRepairClient client, Table table, TableView view, RowSelection selection,  Terminal terminal) {
-    LongConsumer progressListener = rowCount -> terminal.printProgress(TerminalText.formatCount(rowCount, "row") + " written");
+      FdRepairClient client,
+      Table table,
+      TableView view,
+      RowSelection selection,
+      List<Integer> skippedShards,
+      Terminal terminal) {
+    LongConsumer progressListener =
+        rowCount -> terminal.printProgress(TerminalText.formatCount(rowCount, "row") + " written");
     CsvOptions options = csv.toCsvOptions();
     // This also validates the selection before a node writes.
     ShardedRows rows = SelectedRows.selectRows(table, view, selection);
     if (isOnNodes) {
- S3Location.checkNoneOnNodes(List.of(path));
+      S3Location.checkNoneOnNodes(List.of(path));
       var request =
           ExportShardsRequest.newBuilder()
               .setTable(table.getDescriptor())
@@ -74,13 +83,15 @@ final class OutputOptions {
               .setDirectory(path.toAbsolutePath().toString())
               .setParquet(format == Format.PARQUET || FileTypes.hasParquetExtension(path))
               .putAllCsvOptions(options.arguments());
-      return new NodeExporter(client, progressListener).exportShards(request.build(), terminal::printNotice);
+      return new NodeExporter(client, progressListener)
+          .exportShards(request.build(), terminal::printNotice);
     }
-    FileFormat requestedFormat = format == Format.PARQUET ? FileFormats.PARQUET : options.getOutputFormat();
+    FileFormat requestedFormat =
+        format == Format.PARQUET ? FileFormats.PARQUET : options.getOutputFormat();
     var exporter =
         new Exporter(
             client.getEnvironment().scheduler(),
-            rows,
+            rows.withoutShards(skippedShards),
             FileFormats.chooseFormat(path, requestedFormat, options),
             progressListener);
     Consumer<Path> writer =
@@ -93,7 +104,9 @@ final class OutputOptions {
         };
     S3Location.tryParse(path)
         .ifPresentOrElse(
-            location -> UploadedOutput.writeOutput(client.getEnvironment().scheduler(), location, writer), () -> writer.accept(path));
+            location ->
+                UploadedOutput.writeOutput(client.getEnvironment().scheduler(), location, writer),
+            () -> writer.accept(path));
     exporter.findNotice().ifPresent(terminal::printNotice);
     return exporter.getWrittenRowCount();
   }

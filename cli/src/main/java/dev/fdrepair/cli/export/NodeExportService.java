@@ -83,7 +83,8 @@ public final class NodeExportService {
     var exporter =
         new Exporter(
             scheduler,
-            SelectedRows.selectRows(table, table.openView(request.getView()), request.getSelection()),
+            SelectedRows.selectRows(
+                table, table.openView(request.getView()), request.getSelection()),
             format,
             _ -> {});
     return new RunningExport(

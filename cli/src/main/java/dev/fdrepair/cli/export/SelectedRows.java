@@ -1,11 +1,15 @@
 package dev.fdrepair.cli.export;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.cli.export.proto.RowSelection;
+import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.ChangeScan;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +25,13 @@ public final class SelectedRows {
   public static ShardedRows selectRows(Table table, TableView view, RowSelection selection) {
     return selection.hasChangesSince()
         ? selectChanges(table, view, new ChangeCursor(selection.getChangesSince()))
-        : ShardedRows.ofView(table, view);
+        : ShardedRows.ofScan(table, view, createScan(table.getSchema(), selection));
+  }
+
+  private static Scan createScan(Schema schema, RowSelection selection) {
+    List<Integer> columns =
+        ColumnNames.resolveColumns(schema.columnNames(), selection.getColumnsList(), "--select");
+    return Scan.ALL.withColumns(Lists.transform(columns, schema::getColumnName));
   }
 
   private static ShardedRows selectChanges(Table table, TableView view, ChangeCursor since) {

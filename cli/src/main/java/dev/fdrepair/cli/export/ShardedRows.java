@@ -6,7 +6,6 @@ import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
@@ -21,15 +20,24 @@ import org.jspecify.annotations.Nullable;
 /** Rows that different threads can read shard by shard. */
 public record ShardedRows(List<String> columnNames, int shardCount, ShardReader reader) {
   public static ShardedRows ofView(Table table, TableView view) {
-    Schema schema = table.getSchema();
+    return ofScan(table, view, Scan.ALL);
+  }
+
+  static ShardedRows ofScan(Table table, TableView view, Scan scan) {
+    List<String> columnNames =
+        scan.columns().isEmpty() ? table.getSchema().columnNames() : scan.columns();
+    List<Integer> keyColumns =
+        table.getSchema().getKeyNames().stream()
+            .map(columnNames::indexOf)
+            .filter(index -> index >= 0)
+            .toList();
     return new ShardedRows(
-        schema.columnNames(),
+        columnNames,
         table.getShardCount(),
         (shard, consumer) -> {
-          try (RowCursor cursor = view.scanShard(shard, Scan.ALL)) {
-            cursor.forEach(row ->
-                consumer.accept(
-                    checkCells(schema.columnNames(), schema.keyColumns(), row.values())));
+          try (RowCursor cursor = view.scanShard(shard, scan)) {
+            cursor.forEach(
+                row -> consumer.accept(checkCells(columnNames, keyColumns, row.values())));
           }
         });
   }

@@ -35,7 +35,10 @@ public final class DownloadedInput implements AutoCloseable {
     this.scheduler = scheduler;
   }
 
-  /** Returns the copy of {@code argument} if it is an {@link S3Location}, and otherwise the path itself. */
+  /**
+   * Returns the copy of {@code argument} if it is an {@link S3Location}, and otherwise the path
+   * itself.
+   */
   public Path resolvePath(Path argument) {
     return S3Location.tryParse(argument).map(this::downloadObjects).orElse(argument);
   }
@@ -85,10 +88,14 @@ public final class DownloadedInput implements AutoCloseable {
               ? List.of(location.key())
               : store.listKeys(PARTITION_SUFFIX.matcher(location.key()).replaceFirst(""));
       if (keys.stream().noneMatch(key -> isInput(location, key))) {
-        throw new FdRepairException(ErrorCode.INVALID_INPUT, location + ": no object has this key or prefix");
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT, location + ": no object has this key or prefix");
       }
       scheduler.runInParallel(
-          keys.size(), index -> FileErrors.runUnchecked(() -> copyObject(store, keys.get(index), isInput(location, keys.get(index)), root)));
+          keys.size(),
+          index ->
+              FileErrors.runUnchecked(() ->
+                  copyObject(store, keys.get(index), isInput(location, keys.get(index)), root)));
     } catch (IOException failure) {
       throw FdRepairException.from(failure);
     }
@@ -100,7 +107,8 @@ public final class DownloadedInput implements AutoCloseable {
   }
 
   /** Another object becomes an empty file, whose name can show that the input is a Delta table. */
-  private static void copyObject(ObjectStore store, String key, boolean isInput, Path root) throws IOException {
+  private static void copyObject(ObjectStore store, String key, boolean isInput, Path root)
+      throws IOException {
     Path file = root.resolve(key);
     if (!file.normalize().equals(file) || !file.startsWith(root)) {
       throw FileErrors.createError(store.describeKey(key), "the key has the element '.' or '..'");

@@ -12,21 +12,30 @@ import java.util.Optional;
 public record S3Location(String bucket, String key) {
   private static final String SCHEME = "s3://";
 
-  /** Returns the location if {@code argument} has the scheme, whose two slashes a path reduces to one. */
+  /**
+   * Returns the location if {@code argument} has the scheme, whose two slashes a path reduces to
+   * one.
+   */
   public static Optional<S3Location> tryParse(Path argument) {
     if (!argument.startsWith("s3:")) {
       return Optional.empty();
     }
     if (argument.getNameCount() < 3) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected s3://BUCKET/KEY, with a key or a prefix");
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected s3://BUCKET/KEY, with a key or a prefix");
     }
-    return Optional.of(new S3Location(argument.getName(1).toString(), argument.subpath(2, argument.getNameCount()).toString()));
+    return Optional.of(
+        new S3Location(
+            argument.getName(1).toString(),
+            argument.subpath(2, argument.getNameCount()).toString()));
   }
 
   /** Throws INVALID_INPUT if one of {@code arguments} is such a location. */
   public static void checkNoneOnNodes(List<Path> arguments) {
     if (arguments.stream().anyMatch(argument -> tryParse(argument).isPresent())) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "--on-nodes needs paths on the nodes' machines; omit it for s3://");
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "--on-nodes needs paths on the nodes' machines; omit it for s3://");
     }
   }
 

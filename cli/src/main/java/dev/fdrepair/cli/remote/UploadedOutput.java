@@ -18,8 +18,8 @@ public final class UploadedOutput {
   private UploadedOutput() {}
 
   /**
-   * Uploads the file or the directory that {@code writer} creates at its argument. An object replaces
-   * an existing one, but a prefix must have no objects.
+   * Uploads the file or the directory that {@code writer} creates at its argument. An object
+   * replaces an existing one, but a prefix must have no objects.
    */
   public static void writeOutput(Scheduler scheduler, S3Location location, Consumer<Path> writer) {
     try (var directory = new TemporaryDirectory();
@@ -38,7 +38,8 @@ public final class UploadedOutput {
           index ->
               FileErrors.runUnchecked(() -> {
                 try (InputStream content = Files.newInputStream(files.get(index))) {
-                  store.putObject(directory.getPath().relativize(files.get(index)).toString(), content);
+                  store.putObject(
+                      directory.getPath().relativize(files.get(index)).toString(), content);
                 }
               }));
     } catch (IOException failure) {

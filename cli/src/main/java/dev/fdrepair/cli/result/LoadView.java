@@ -62,9 +62,11 @@ public final class LoadView {
       @Nullable String loadId,
       List<String> files,
       int fileCount,
-      @JsonUnwrapped CountsJson counts, long version, List<UndoJson> undos) {}
+      @JsonUnwrapped CountsJson counts,
+      long version,
+      List<UndoJson> undos) {}
 
- record UndoJson(int pass, @Nullable String file) {}
+  record UndoJson(int pass, @Nullable String file) {}
 
   public static Object toJson(LoadResult result, double seconds) {
     return new ResultJson(
@@ -98,7 +100,11 @@ public final class LoadView {
                     load.getFilesList(),
                     load.getFileCount(),
                     new CountsJson(load.getCounts()),
-                    load.getTableVersion(), load.getUndosList().stream().map(undo -> new UndoJson(undo.getPass(), Strings.emptyToNull(undo.getFile()))).toList()))
+                    load.getTableVersion(),
+                    load.getUndosList().stream()
+                        .map(undo ->
+                            new UndoJson(undo.getPass(), Strings.emptyToNull(undo.getFile())))
+                        .toList()))
             .toList());
   }
 
@@ -149,7 +155,16 @@ public final class LoadView {
   public static String formatHistory(LoadHistory history) {
     var text =
         new TextTable(
-            "LOAD", "TIME", "INSERTED", "UPDATED", "DELETED", "SKIPPED", "REJECTED", "ID", "FILES", "UNDONE BY");
+            "LOAD",
+            "TIME",
+            "INSERTED",
+            "UPDATED",
+            "DELETED",
+            "SKIPPED",
+            "REJECTED",
+            "ID",
+            "FILES",
+            "UNDONE BY");
     for (LoadRecord load : history.getLoadsList()) {
       LoadCounts counts = load.getCounts();
       text.addRow(
@@ -163,7 +178,11 @@ public final class LoadView {
           load.getLoadId(),
           load.getFilesCount() == 1
               ? load.getFiles(0)
-              : TerminalText.formatCount(load.getFileCount(), "file"), load.getUndosList().stream().map(undo -> "pass " + undo.getPass() + (undo.getFile().isEmpty() ? "" : " (one file)")).collect(joining(", ")));
+              : TerminalText.formatCount(load.getFileCount(), "file"),
+          load.getUndosList().stream()
+              .map(undo ->
+                  "pass " + undo.getPass() + (undo.getFile().isEmpty() ? "" : " (one file)"))
+              .collect(joining(", ")));
     }
     return history.getLoadsCount() == 0 ? "No loads." : text.toString();
   }

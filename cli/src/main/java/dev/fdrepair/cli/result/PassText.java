@@ -51,7 +51,8 @@ public final class PassText {
             case REPAIR -> describeRepair(pass);
             case UNDO -> List.of(describeRestoration(pass, "undid"));
             case UNDO_LOAD -> List.of(describeLoadUndo(pass));
- case REJECT -> List.of(
+            case REJECT ->
+                List.of(
                     describeRestoration(
                         pass,
                         "rejected "
@@ -141,7 +142,7 @@ public final class PassText {
       case REPAIR -> pass.getStatistics().getIncremental() ? "incremental repair" : "repair";
       case UNDO -> "undo of pass " + pass.getUndonePass();
       case UNDO_LOAD -> "undo of " + describeUndoneLoad(pass);
- case REJECT -> "reject from pass " + pass.getUndonePass();
+      case REJECT -> "reject from pass " + pass.getUndonePass();
       case DELETE_EXCEPTIONS -> "deletion of exceptions";
     };
   }
@@ -177,7 +178,9 @@ public final class PassText {
     return "Pass %d %s %s in %s: %s."
         .formatted(
             pass.getNumber(),
-            pass.getState() == Pass.State.DRY_RUN ? "changed nothing as a dry run. It would undo" : "undid",
+            pass.getState() == Pass.State.DRY_RUN
+                ? "changed nothing as a dry run. It would undo"
+                : "undid",
             describeUndoneLoad(pass),
             formatSeconds(pass.getSeconds()),
             counts);

@@ -164,8 +164,8 @@ public final class AdminClient {
   }
 
   /**
-   * Like {@link #beginLoad(String)}, but the commit also appends those of {@code addedColumns} that the
-   * table lacks. That needs the admin role.
+   * Like {@link #beginLoad(String)}, but the commit also appends those of {@code addedColumns} that
+   * the table lacks. That needs the admin role.
    */
   public LoadOperation beginLoad(String table, List<String> addedColumns) {
     addedColumns.forEach(name -> UnicodeText.checkEncodable(name, "a column name"));
@@ -175,7 +175,10 @@ public final class AdminClient {
             .setRequiredVersion(calls.expectedTable().version())
             .addAllAddedColumns(addedColumns)
             .build();
-    return LoadOperation.begin(calls, addedColumns.isEmpty() ? AdminMethods.BEGIN_LOAD : AdminMethods.BEGIN_FIRST_LOAD, request);
+    return LoadOperation.begin(
+        calls,
+        addedColumns.isEmpty() ? AdminMethods.BEGIN_LOAD : AdminMethods.BEGIN_FIRST_LOAD,
+        request);
   }
 
   /**
@@ -190,7 +193,9 @@ public final class AdminClient {
       if (column.isBlank() || !new ColumnMatcher(names).findMatches(column).isEmpty()) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            column.isBlank() ? "a new column needs a name" : "the table already has the column \"" + column + "\"");
+            column.isBlank()
+                ? "a new column needs a name"
+                : "the table already has the column \"" + column + "\"");
       }
       names.add(column);
     }

@@ -89,7 +89,9 @@ public final class LoadOperation implements AutoCloseable {
 
   private TableDescriptor commit(CommitLoadRequest.Builder request) {
     isOpen = false;
-    calls.changeState(AdminMethods.COMMIT_LOAD, request.setOperationId(id.getId()).setLoadToken(handle.getLoadToken()).build());
+    calls.changeState(
+        AdminMethods.COMMIT_LOAD,
+        request.setOperationId(id.getId()).setLoadToken(handle.getLoadToken()).build());
     return calls.awaitCommit(id);
   }
 

@@ -17,7 +17,9 @@ public final class Loads {
         .findAny()
         .orElseThrow(() ->
             new FdRepairException(
-                ErrorCode.NOT_FOUND, "the history of table \"%s\" has no load %d; `loads` lists it".formatted(table, number)));
+                ErrorCode.NOT_FOUND,
+                "the history of table \"%s\" has no load %d; `loads` lists it"
+                    .formatted(table, number)));
   }
 
   /** Returns the index of the one file whose path is {@code name} or ends with its elements. */
@@ -26,11 +28,16 @@ public final class Loads {
     int[] indexes =
         exactIndex >= 0
             ? new int[] {exactIndex}
-            : IntStream.range(0, load.getFilesCount()).filter(index -> load.getFiles(index).endsWith("/" + name) || name.endsWith("/" + load.getFiles(index))).toArray();
+            : IntStream.range(0, load.getFilesCount())
+                .filter(index ->
+                    load.getFiles(index).endsWith("/" + name)
+                        || name.endsWith("/" + load.getFiles(index)))
+                .toArray();
     if (indexes.length != 1) {
       throw new FdRepairException(
           indexes.length == 0 ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_INPUT,
-          "load %d has %d recorded files named '%s'; `loads --json` lists their paths".formatted(load.getNumber(), indexes.length, name));
+          "load %d has %d recorded files named '%s'; `loads --json` lists their paths"
+              .formatted(load.getNumber(), indexes.length, name));
     }
     return indexes[0];
   }

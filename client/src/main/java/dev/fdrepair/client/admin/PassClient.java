@@ -71,7 +71,8 @@ public final class PassClient {
    */
   public int startLoadUndo(String table, int load, String file, boolean isDryRun) {
     var undo = LoadUndo.newBuilder().setLoad(load).setFile(file).setDryRun(isDryRun);
-    return startPass(table, StartPassRequest.newBuilder().setReview(Review.newBuilder().setLoadUndo(undo)));
+    return startPass(
+        table, StartPassRequest.newBuilder().setReview(Review.newBuilder().setLoadUndo(undo)));
   }
 
   /**

@@ -9,7 +9,7 @@ public enum PassKind {
   UNDO,
   REJECT,
   DELETE_EXCEPTIONS,
- UNDO_LOAD;
+  UNDO_LOAD;
 
   /** Reports a dry run whose last apply was aborted as an aborted pass. */
   public static Pass resolveAbortedApply(Pass pass) {
@@ -32,9 +32,9 @@ public enum PassKind {
       return REPAIR;
     }
     if (pass.hasLoadUndo()) {
- return UNDO_LOAD;
-}
- if (pass.getReviewedDecisionIdsCount() == 0) {
+      return UNDO_LOAD;
+    }
+    if (pass.getReviewedDecisionIdsCount() == 0) {
       return UNDO;
     }
     return pass.getUndonePass() == 0 ? DELETE_EXCEPTIONS : REJECT;

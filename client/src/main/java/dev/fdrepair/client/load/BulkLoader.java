@@ -115,11 +115,14 @@ public final class BulkLoader {
             ? expectedTable.tableId()
             : found.map(TableDescriptor::getTableId).orElse(0L);
     InputLayout layout = input.describeInput();
-    List<String> addedColumns = found.map(table -> new LoadPlanner(request).listAddedColumns(table, layout)).orElse(List.of());
- var stager = new ShardStager(calls, controller, input, layout, progressListener);
+    List<String> addedColumns =
+        found
+            .map(table -> new LoadPlanner(request).listAddedColumns(table, layout))
+            .orElse(List.of());
+    var stager = new ShardStager(calls, controller, input, layout, progressListener);
     try (var lease = new UploadLease(calls, controller)) {
       // The shards accept new columns only under the lock.
- if (found.isPresent() && found.get().getTableId() == tableId && addedColumns.isEmpty()) {
+      if (found.isPresent() && found.get().getTableId() == tableId && addedColumns.isEmpty()) {
         LoadHistory history = readHistory(found.get(), request);
         Optional<LoadResult> repeated = LoadResult.findRepeated(found.get(), history);
         if (repeated.isPresent()) {

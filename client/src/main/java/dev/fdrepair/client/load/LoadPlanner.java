@@ -49,7 +49,9 @@ record LoadPlanner(LoadRequest request) {
     if (!request.settings().getAddsColumns()) {
       return List.of();
     }
-    List<String> names = ColumnNames.appendMissingNames(tableNames, selectColumns(input.getColumnNames(), tableNames));
+    List<String> names =
+        ColumnNames.appendMissingNames(
+            tableNames, selectColumns(input.getColumnNames(), tableNames));
     return names.subList(tableNames.size(), names.size());
   }
 

@@ -96,7 +96,9 @@ public record LoadRequest(
     return withSettings(settings.toBuilder().addAllIgnoredColumns(columns));
   }
 
-  /** Appends the input's columns that the table lacks, with the commit. That needs the admin role. */
+  /**
+   * Appends the input's columns that the table lacks, with the commit. That needs the admin role.
+   */
   public LoadRequest withAddedColumns() {
     return withSettings(settings.toBuilder().setAddsColumns(true));
   }

@@ -25,10 +25,14 @@ public record ChangeCursor(ChangePositions positions) {
   public static ChangeCursor parseText(String text) {
     try {
       checkArgument(text.startsWith(PREFIX));
-      return new ChangeCursor(ChangePositions.parseFrom(Base64.getUrlDecoder().decode(text.substring(PREFIX.length()))));
+      return new ChangeCursor(
+          ChangePositions.parseFrom(
+              Base64.getUrlDecoder().decode(text.substring(PREFIX.length()))));
     } catch (IllegalArgumentException | InvalidProtocolBufferException failure) {
       throw new FdRepairException(
-          ErrorCode.INVALID_INPUT, "expected the cursor that `export` or `changes` has returned", failure);
+          ErrorCode.INVALID_INPUT,
+          "expected the cursor that `export` or `changes` has returned",
+          failure);
     }
   }
 
@@ -36,17 +40,23 @@ public record ChangeCursor(ChangePositions positions) {
     List<CompletableFuture<Int64Value>> positions = new ArrayList<>();
     for (int shard = 0; shard < table.partitioner().getShardCount(); shard++) {
       var request = PositionRequest.newBuilder().setShard(shard).setTableId(table.getTableId());
-      positions.add(table.getRouter().callLeader(shard, RowMethods.GET_POSITION, request.build(), table.timeout()));
+      positions.add(
+          table
+              .getRouter()
+              .callLeader(shard, RowMethods.GET_POSITION, request.build(), table.timeout()));
     }
     return new ChangeCursor(
         ChangePositions.newBuilder()
             .setTableId(table.getTableId())
-            .addAllPositions(Lists.transform(table.await(Futures.collectResults(positions)), Int64Value::getValue))
+            .addAllPositions(
+                Lists.transform(
+                    table.await(Futures.collectResults(positions)), Int64Value::getValue))
             .build());
   }
 
   void checkTable(TableContext table) {
-    if (positions.getTableId() != table.getTableId() || positions.getPositionsCount() != table.partitioner().getShardCount()) {
+    if (positions.getTableId() != table.getTableId()
+        || positions.getPositionsCount() != table.partitioner().getShardCount()) {
       throw new FdRepairException(
           ErrorCode.VERSION_EXPIRED,
           "the cursor is of another table, or precedes a drop or a restore of \"%s\"; start again from an export"

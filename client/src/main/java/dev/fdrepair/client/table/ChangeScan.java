@@ -77,7 +77,10 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
             .setView(view)
             .addAllColumns(projection.columns())
             .setLimit(Long.MAX_VALUE)
-            .setChangedKeys(ChangedKeys.newBuilder().setPosition(since.positions().getPositions(shard)).setDeleted(isOfDeletedKeys))
+            .setChangedKeys(
+                ChangedKeys.newBuilder()
+                    .setPosition(since.positions().getPositions(shard))
+                    .setDeleted(isOfDeletedKeys))
             .build();
     cursor = new RowCursor(table, projection, List.of(request), Long.MAX_VALUE);
     rows = cursor.iterator();

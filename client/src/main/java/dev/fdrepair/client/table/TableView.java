@@ -92,9 +92,9 @@ public final class TableView implements AutoCloseable {
   }
 
   /**
-   * Streams the rows that have changed since {@code cursor}, as this pinned version has them. A copy
-   * that applies them can continue from a cursor that was fetched before the version was pinned.
-   * Reading fails with VERSION_EXPIRED if those changes are no longer retained.
+   * Streams the rows that have changed since {@code cursor}, as this pinned version has them. A
+   * copy that applies them can continue from a cursor that was fetched before the version was
+   * pinned. Reading fails with VERSION_EXPIRED if those changes are no longer retained.
    */
   public ChangeScan scanChanges(ChangeCursor cursor) {
     checkIsPinnedVersion();
@@ -104,7 +104,11 @@ public final class TableView implements AutoCloseable {
   /** Like {@link #scanChanges}, for one shard. */
   public ChangeScan scanShardChanges(int shard, ChangeCursor cursor) {
     checkIsPinnedVersion();
-    return new ChangeScan(table, selector, cursor, List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())));
+    return new ChangeScan(
+        table,
+        selector,
+        cursor,
+        List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())));
   }
 
   /** Returns the number of matching rows. The shards count in parallel. */

@@ -181,7 +181,8 @@ public record CellHistory(
    * Returns the history after the undo of a load has replaced {@code currentValue} with {@code
    * restoredValue}. It lacks the load's change and the later ones, unless that has been forgotten.
    */
-  public CellHistory withLoadUndo(@Nullable Value currentValue, @Nullable Value restoredValue, long time) {
+  public CellHistory withLoadUndo(
+      @Nullable Value currentValue, @Nullable Value restoredValue, long time) {
     for (int i = 0; i < changes.size() && changes.get(i).origin() != CellOrigin.EDIT; i++) {
       List<CellChange> older = changes.subList(i + 1, changes.size());
       if (changes.get(i).origin() == CellOrigin.LOAD

@@ -16,7 +16,9 @@ public enum RewriteReason {
   UNDO,
   /** The undo of a load restored a cell that the load had changed. */
   UNDO_UPDATE,
-  /** The undo of a load deleted the row, which the load had inserted. The cell is one of its key. */
+  /**
+   * The undo of a load deleted the row, which the load had inserted. The cell is one of its key.
+   */
   UNDO_INSERT,
   /** The undo of a load inserted the row again, with this cell. */
   UNDO_DELETE;

@@ -128,7 +128,10 @@ class BackupProcessTest {
 
   /** Runs a command in a process whose environment has the server's endpoint and credentials. */
   private static JsonNode runWithS3(String arguments) throws IOException, InterruptedException {
-    return CommandResult.runInProcess(arguments + " --json", S3.getVariables(), ORIGINAL.resolvePath("stderr.txt")).assertExitCode(0).parseJson();
+    return CommandResult.runInProcess(
+            arguments + " --json", S3.getVariables(), ORIGINAL.resolvePath("stderr.txt"))
+        .assertExitCode(0)
+        .parseJson();
   }
 
   private static boolean containsText(Path file, String text) {

@@ -166,15 +166,23 @@ class ChangeFileProcessTest {
     writeFile("night/east.csv", "op,id,city\nu,1,Quincy\nd,3,\nc,8,Ware\nc,9,Hull\n");
     writeFile("night/west.csv", "id,tier\n1,gold\n2,gold\n8,gold\n");
     CLUSTER.runJson(formatLoad("night --delete-if op=d --add-columns" + option));
-    assertThat(exportRows()).containsExactlyInAnyOrder("1,Quincy,one,10,gold", "2,Salem,two,10,gold", "8,Ware,,,gold", "9,Hull,,,");
+    assertThat(exportRows())
+        .containsExactlyInAnyOrder(
+            "1,Quincy,one,10,gold", "2,Salem,two,10,gold", "8,Ware,,,gold", "9,Hull,,,");
 
     JsonNode undo = CLUSTER.runJson("undo " + table + " --load 2 --file east.csv");
 
-    assertThat(exportRows()).containsExactlyInAnyOrder("1,Boston,one,10,gold", "2,Salem,two,10,gold", "3,Lynn,three,10,", "8,,,,gold");
-    assertThat(Stream.of("cells_restored", "rows_deleted", "rows_restored")).map(name -> undo.get(name).asInt()).containsExactly(2, 1, 1);
-    assertThat(CLUSTER.readOutput("log " + table + " --pass 1")).anyMatch(line -> line.matches("1,city,Quincy,Boston,.*undo_update.*"));
+    assertThat(exportRows())
+        .containsExactlyInAnyOrder(
+            "1,Boston,one,10,gold", "2,Salem,two,10,gold", "3,Lynn,three,10,", "8,,,,gold");
+    assertThat(Stream.of("cells_restored", "rows_deleted", "rows_restored"))
+        .map(name -> undo.get(name).asInt())
+        .containsExactly(2, 1, 1);
+    assertThat(CLUSTER.readOutput("log " + table + " --pass 1"))
+        .anyMatch(line -> line.matches("1,city,Quincy,Boston,.*undo_update.*"));
     CLUSTER.runJson("undo " + table + " --load 2");
-    assertThat(exportRows()).containsExactlyInAnyOrder("1,Boston,one,10,", "2,Salem,two,10,", "3,Lynn,three,10,");
+    assertThat(exportRows())
+        .containsExactlyInAnyOrder("1,Boston,one,10,", "2,Salem,two,10,", "3,Lynn,three,10,");
     assertThat(CLUSTER.runJson("loads " + table).get("loads").get(1).get("undos")).hasSize(2);
   }
 
@@ -187,7 +195,8 @@ class ChangeFileProcessTest {
     writeFile("night.csv", "op,id,note\nu,1,uno\nd,2,\nu,3,three\n");
     CLUSTER.runJson(formatLoad("night.csv --delete-if op=d"));
 
-    JsonNode changes = CLUSTER.runJson("changes " + table + " --since " + cursor + output + "/changes" + option);
+    JsonNode changes =
+        CLUSTER.runJson("changes " + table + " --since " + cursor + output + "/changes" + option);
 
     List<String> lines = new ArrayList<>();
     try (Stream<Path> parts = Files.list(CLUSTER.resolvePath(table + "/changes"))) {
@@ -195,16 +204,25 @@ class ChangeFileProcessTest {
         lines.addAll(Files.readAllLines(part));
       }
     }
-    assertThat(lines).containsOnly("operation,id,city,note,lsn", "upsert,1,Edited,uno,10", "delete,2,,,");
+    assertThat(lines)
+        .containsOnly("operation,id,city,note,lsn", "upsert,1,Edited,uno,10", "delete,2,,,");
     assertThat(changes.get("rows").asInt()).isEqualTo(2);
-    String next = "changes " + table + " --since " + changes.get("cursor").asText() + output + "/none.csv";
+    String next =
+        "changes " + table + " --since " + changes.get("cursor").asText() + output + "/none.csv";
     assertThat(CLUSTER.runJson(next).get("rows").asInt()).isZero();
     CLUSTER.runJson("drop " + table + " --yes");
     createTable();
     assertThat(CLUSTER.runCommand(2, next).stderr()).contains("start again from an export");
   }
 
-  @Test void errorListsTheFirstTwentyBadRows() throws IOException {
+  @Test
+  void exportsSomeColumns() throws IOException {
+    assertThat(CLUSTER.readOutput("export " + table + " --select NOTE,city"))
+        .containsExactlyInAnyOrder("one,Boston", "two,Salem", "three,Lynn");
+  }
+
+  @Test
+  void errorListsTheFirstTwentyBadRows() throws IOException {
     writeFile("short.csv", "id,city\n" + "1\n".repeat(1000));
 
     assertThat(CLUSTER.runCommand(2, formatLoad("short.csv")).stderr())

@@ -36,8 +36,11 @@ record CommandResult(int exitCode, String stdout, String stderr) {
     return new CommandResult(exitCode, stdout.toString(), stderr.toString());
   }
 
-  /** Runs space-separated {@code arguments} in a new process, which has further {@code variables}. */
-  static CommandResult runInProcess(String arguments, Map<String, String> variables, Path errorFile) throws IOException, InterruptedException {
+  /**
+   * Runs space-separated {@code arguments} in a new process, which has further {@code variables}.
+   */
+  static CommandResult runInProcess(String arguments, Map<String, String> variables, Path errorFile)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -54,7 +57,8 @@ record CommandResult(int exitCode, String stdout, String stderr) {
     return new CommandResult(process.waitFor(), stdout, Files.readString(errorFile));
   }
 
-  @CanIgnoreReturnValue CommandResult assertExitCode(int expectedExitCode) {
+  @CanIgnoreReturnValue
+  CommandResult assertExitCode(int expectedExitCode) {
     assertThat(exitCode).as("exit code after %s%s", stdout, stderr).isEqualTo(expectedExitCode);
     return this;
   }

@@ -51,7 +51,9 @@ final class CatalogLimits {
       TableRecord.Builder table = after.state().getTablesOrThrow(load.getTable()).toBuilder();
       table.getTableBuilder().getSchemaBuilder().addAllColumnNames(load.getAddedColumnsList());
       checkGrowth(
-          before.withoutTable(load.getTable()), after.withTable(table.build()), command.toBuilder().clearBeginLoad().build());
+          before.withoutTable(load.getTable()),
+          after.withTable(table.build()),
+          command.toBuilder().clearBeginLoad().build());
     }
     after
         .state()

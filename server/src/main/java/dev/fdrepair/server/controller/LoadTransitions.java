@@ -58,7 +58,9 @@ final class LoadTransitions {
     loads.add(
         operation.getLoad().toBuilder()
             .setNumber(number)
-            .setOperationId(operation.getId()).setRulesVersion(operation.getTable().getRulesVersion()).clearUndos()
+            .setOperationId(operation.getId())
+            .setRulesVersion(operation.getTable().getRulesVersion())
+            .clearUndos()
             .setTimeMillis(operation.getDecision().getTimeMillis())
             .setTableVersion(operation.getDecision().getTableVersion())
             .build());
@@ -71,8 +73,13 @@ final class LoadTransitions {
   }
 
   static Catalog startUndo(Catalog catalog, TableRecord table, StartPassRequest request) {
-    LoadUndo.Builder undo = request.getReview().getLoadUndo().toBuilder().clearFileIndex().clearUndoneLoadIds().clearEarlierUndoIds();
-    LoadRecord load = Loads.getLoad(table.getTable().getName(), table.getLoadHistory(), undo.getLoad());
+    LoadUndo.Builder undo =
+        request.getReview().getLoadUndo().toBuilder()
+            .clearFileIndex()
+            .clearUndoneLoadIds()
+            .clearEarlierUndoIds();
+    LoadRecord load =
+        Loads.getLoad(table.getTable().getName(), table.getLoadHistory(), undo.getLoad());
     if (!undo.getFile().isEmpty()) {
       int file = Loads.findFile(load, undo.getFile());
       if (load.getFileCount() == 1) {
@@ -84,7 +91,9 @@ final class LoadTransitions {
     for (LoadRecord.Undo earlier : load.getUndosList()) {
       PassTransitions.checkPrecondition(
           !earlier.getFile().isEmpty() && !earlier.getFile().equals(undo.getFile()),
-          "pass %d has already undone %s".formatted(earlier.getPass(), Loads.describeLoad(load.getNumber(), earlier.getFile())));
+          "pass %d has already undone %s"
+              .formatted(
+                  earlier.getPass(), Loads.describeLoad(load.getNumber(), earlier.getFile())));
     }
     for (LoadRecord later : table.getLoadHistory().getLoadsList()) {
       if (later.getNumber() > load.getNumber() && later.getUndosCount() > 0) {
@@ -95,7 +104,11 @@ final class LoadTransitions {
     Pass.Builder pass =
         Pass.newBuilder()
             .setOptions(PassTransitions.resolveOptions(PassOptions.getDefaultInstance()))
-            .setLoadUndo(LoadUndo.newBuilder().setLoad(undo.getLoad()).setFile(undo.getFile()).setDryRun(undo.getDryRun()));
+            .setLoadUndo(
+                LoadUndo.newBuilder()
+                    .setLoad(undo.getLoad())
+                    .setFile(undo.getFile())
+                    .setDryRun(undo.getDryRun()));
     return PassTransitions.openNewPass(
         catalog,
         table,
@@ -110,7 +123,10 @@ final class LoadTransitions {
     LoadUndo undo = operation.getReview().getLoadUndo();
     for (LoadRecord.Builder load : history.getLoadsBuilderList()) {
       if (load.getNumber() == undo.getLoad()) {
-        load.addUndosBuilder().setPass(operation.getPassNumber()).setOperationId(operation.getId()).setFile(undo.getFile());
+        load.addUndosBuilder()
+            .setPass(operation.getPassNumber())
+            .setOperationId(operation.getId())
+            .setFile(undo.getFile());
       }
     }
   }

@@ -230,7 +230,9 @@ public record PassHistory(TableRecord table) {
             .setRetryable(command.getRetryable())
             .setAttemptCount(operation.getAttempt())
             .setSnapshotRetained(state != Pass.State.ABORTED)
-            .setCountsPending(state == Pass.State.COMMITTED || (state == Pass.State.DRY_RUN && operation.getReview().hasLoadUndo()))
+            .setCountsPending(
+                state == Pass.State.COMMITTED
+                    || (state == Pass.State.DRY_RUN && operation.getReview().hasLoadUndo()))
             .mergeStatistics(command.getStatistics());
     TableRecord.Builder changed = replacePass(pass).toBuilder();
     if (state == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR) {

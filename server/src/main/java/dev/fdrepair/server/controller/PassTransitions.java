@@ -143,7 +143,8 @@ final class PassTransitions {
         history.getPass(number).getState() == Pass.State.DRY_RUN,
         "pass " + number + " is not a dry run, or has already been applied");
     checkPrecondition(
-        !history.getPass(number).hasLoadUndo(), "pass " + number + " is the dry run of an undo; repeat that without --dry-run");
+        !history.getPass(number).hasLoadUndo(),
+        "pass " + number + " is the dry run of an undo; repeat that without --dry-run");
     Pass dryRun = history.getRetainedPass(number);
     checkPrecondition(
         dryRun.getRulesVersion() == table.getTable().getRulesVersion(),

@@ -74,9 +74,12 @@ final class TableTransitions {
       return opened;
     }
     // Until the commit, only the operation has the new schema.
-    OperationRecord.Builder operation = opened.getOperation(catalog.state().getPosition()).toBuilder();
+    OperationRecord.Builder operation =
+        opened.getOperation(catalog.state().getPosition()).toBuilder();
     TableSchema.Builder schema = operation.getTableBuilder().getSchemaBuilder();
-    List<String> names = ColumnNames.appendMissingNames(List.copyOf(schema.getColumnNamesList()), request.getAddedColumnsList());
+    List<String> names =
+        ColumnNames.appendMissingNames(
+            List.copyOf(schema.getColumnNamesList()), request.getAddedColumnsList());
     var _ = validateSchema(schema.clearColumnNames().addAllColumnNames(names).build());
     return opened.withOperation(operation.build());
   }

@@ -51,7 +51,8 @@ public final class OperationService {
     dispatcher.register(AdminMethods.DROP_TABLE, this::dropTable);
     dispatcher.register(AdminMethods.BEGIN_FIRST_LOAD, this::beginLoad);
     dispatcher.register(
-        AdminMethods.BEGIN_LOAD, request -> beginLoad(request.toBuilder().clearSchema().clearAddedColumns().build()));
+        AdminMethods.BEGIN_LOAD,
+        request -> beginLoad(request.toBuilder().clearSchema().clearAddedColumns().build()));
     dispatcher.register(AdminMethods.RENEW_LOAD, this::renewLoad);
     dispatcher.register(AdminMethods.COMMIT_LOAD, this::commitLoad);
     dispatcher.register(AdminMethods.ABORT_LOAD, this::abortLoad);

@@ -98,7 +98,8 @@ public final class Participants {
     if (counts.hasLoadUndo()) {
       statistics.setLoadUndo(counts.getLoadUndo());
     }
-    return statistics.setRewritesSuperseded(counts.getSupersededRewrites())
+    return statistics
+        .setRewritesSuperseded(counts.getSupersededRewrites())
         .setRewrites(counts.getRestoredCells())
         .setCellsSkipped(counts.getSkippedCells())
         .build();

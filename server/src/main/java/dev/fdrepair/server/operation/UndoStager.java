@@ -10,6 +10,7 @@ public record UndoStager(Participants participants) implements Stager {
   public Result stageChange(StagingAttempt attempt) {
     participants.stageUndoAll(attempt.operation(), attempt.cancellation());
     boolean isDryRun = attempt.operation().getReview().getLoadUndo().getDryRun();
-    return new Result(isDryRun ? Outcome.DRY_RUN : Outcome.COMMITTED, PassStatistics.getDefaultInstance(), "");
+    return new Result(
+        isDryRun ? Outcome.DRY_RUN : Outcome.COMMITTED, PassStatistics.getDefaultInstance(), "");
   }
 }

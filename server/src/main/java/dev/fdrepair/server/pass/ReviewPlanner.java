@@ -50,7 +50,9 @@ final class ReviewPlanner {
   /** Blocks. Throws NOT_FOUND if an id is unknown. */
   Review planReview(String tableName, Review requested) {
     if (requested.hasLoadUndo()) {
-      return Review.newBuilder().setLoadUndo(planLoadUndo(tableName, requested.getLoadUndo())).build();
+      return Review.newBuilder()
+          .setLoadUndo(planLoadUndo(tableName, requested.getLoadUndo()))
+          .build();
     }
     Set<Long> ids = new LinkedHashSet<>(requested.getDecisionIdsList());
     if (ids.isEmpty()) {
@@ -80,14 +82,19 @@ final class ReviewPlanner {
   private LoadUndo.Builder planLoadUndo(String tableName, LoadUndo requested) {
     AdminClient admin = client.getAdminClient();
     TableDescriptor table = admin.getTable(tableName);
-    LoadRecord load = Loads.getLoad(tableName, admin.getLoadHistory(tableName), requested.getLoad());
+    LoadRecord load =
+        Loads.getLoad(tableName, admin.getLoadHistory(tableName), requested.getLoad());
     return requested.toBuilder()
         .clearDependencies()
         .addAllDependencies(
             IntStream.rangeClosed(Math.max(1, load.getRulesVersion()), table.getRulesVersion())
                 .mapToObj(version -> admin.readRules(table, version))
                 .flatMap(List::stream)
-                .map(rule -> LoadUndo.Dependency.newBuilder().addAllDeterminant(rule.determinant()).setDependent(rule.dependent()).build())
+                .map(rule ->
+                    LoadUndo.Dependency.newBuilder()
+                        .addAllDeterminant(rule.determinant())
+                        .setDependent(rule.dependent())
+                        .build())
                 .distinct()
                 .toList());
   }

@@ -41,8 +41,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Computes the patches of the undo of a load. It keeps each local shard's {@link SupportIndex} for the
- * other shards until the undo has ended. Thread-safe.
+ * Computes the patches of the undo of a load. It keeps each local shard's {@link SupportIndex} for
+ * the other shards until the undo has ended. Thread-safe.
  */
 final class LoadUndoService {
   private static final Method<SupportRequest, SupportResponse> COUNT_SUPPORT =
@@ -64,7 +64,8 @@ final class LoadUndoService {
 
   private record IndexId(ShardReplica replica, long tableId, long operationId) {}
 
-  LoadUndoService(Scheduler scheduler, IntFunction<ShardReplica> replicas, ControllerClient controller) {
+  LoadUndoService(
+      Scheduler scheduler, IntFunction<ShardReplica> replicas, ControllerClient controller) {
     this.scheduler = scheduler;
     this.replicas = replicas;
     this.controller = controller;
@@ -78,7 +79,8 @@ final class LoadUndoService {
   Callable<StagedFile.Builder> createTask(ShardTable table, OperationAttempt undo) {
     UndoneLoad load = openLoad(table, undo);
     return () -> {
-      LoadUndoWriter.Result result = LoadUndoWriter.writePatch(load, hashes -> queryAllShards(undo, hashes));
+      LoadUndoWriter.Result result =
+          LoadUndoWriter.writePatch(load, hashes -> queryAllShards(undo, hashes));
       return UndoTasks.describePatch(result.patch())
           .setLoadUndo(
               LoadUndoCounts.newBuilder()
@@ -100,20 +102,32 @@ final class LoadUndoService {
             request.getUndoneLoadIdsList(),
             request.getEarlierUndoIdsList(),
             request.getDependenciesList().stream()
-                .map(dependency -> new Dependency(dependency.getDeterminantList(), dependency.getDependent()))
+                .map(dependency ->
+                    new Dependency(dependency.getDeterminantList(), dependency.getDependent()))
                 .toList()));
   }
 
   private long[] queryAllShards(OperationAttempt undo, long[] hashes) {
-    SupportRequest template = SupportRequest.newBuilder().setOperation(undo).addAllHashes(Longs.asList(hashes)).build();
-    List<Integer> shards = IntStream.range(0, controller.getShardMap().getShardCount()).boxed().collect(Collectors.toCollection(ArrayList::new));
+    SupportRequest template =
+        SupportRequest.newBuilder().setOperation(undo).addAllHashes(Longs.asList(hashes)).build();
+    List<Integer> shards =
+        IntStream.range(0, controller.getShardMap().getShardCount())
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
     // The shards start at different peers.
     Collections.rotate(shards, (int) hashes[0]);
     long[] counts = new long[hashes.length];
     for (List<Integer> batch : Lists.partition(shards, MAX_CONCURRENT_QUERIES)) {
       List<CompletableFuture<SupportResponse>> responses =
           batch.stream()
-              .map(shard -> controller.getRouter().callLeader(shard, COUNT_SUPPORT, template.toBuilder().setShard(shard).build(), QUERY_TIMEOUT))
+              .map(shard ->
+                  controller
+                      .getRouter()
+                      .callLeader(
+                          shard,
+                          COUNT_SUPPORT,
+                          template.toBuilder().setShard(shard).build(),
+                          QUERY_TIMEOUT))
               .toList();
       for (SupportResponse response : scheduler.await(Futures.collectResults(responses))) {
         for (int match = 0; match < response.getIndexesCount(); match++) {
@@ -126,7 +140,8 @@ final class LoadUndoService {
 
   private CompletableFuture<SupportResponse> countSupport(SupportRequest request) {
     OperationAttempt undo = request.getOperation();
-    var id = new IndexId(replicas.apply(request.getShard()), undo.getTableId(), undo.getOperationId());
+    var id =
+        new IndexId(replicas.apply(request.getShard()), undo.getTableId(), undo.getOperationId());
     return openIndex(id, undo)
         .thenCompose(index ->
             id.replica()
@@ -149,7 +164,8 @@ final class LoadUndoService {
     return response.build();
   }
 
-  private synchronized CompletableFuture<SupportIndex> openIndex(IndexId id, OperationAttempt undo) {
+  private synchronized CompletableFuture<SupportIndex> openIndex(
+      IndexId id, OperationAttempt undo) {
     CompletableFuture<SupportIndex> index = indexes.get(id);
     if (index != null && !index.isCompletedExceptionally()) {
       return index;
@@ -192,12 +208,14 @@ final class LoadUndoService {
 
   private static boolean isOpen(ShardTable table, IndexId id) {
     OperationProgress latest = table.participant().getLatest();
-    return latest.getOperation().getOperationId() == id.operationId() && latest.getPhase() != OperationProgress.Phase.FINISHED;
+    return latest.getOperation().getOperationId() == id.operationId()
+        && latest.getPhase() != OperationProgress.Phase.FINISHED;
   }
 
   private static void checkOpen(ShardTable table, IndexId id) {
     if (!isOpen(table, id)) {
-      throw new FdRepairException(ErrorCode.FENCED, "operation " + id.operationId() + " has finished");
+      throw new FdRepairException(
+          ErrorCode.FENCED, "operation " + id.operationId() + " has finished");
     }
   }
 }

@@ -139,11 +139,10 @@ public final class LocalShard {
   }
 
   /** Computes and stages the patch that reverts the source of {@code undo} at the undo's marker. */
-  CompletableFuture<Void> stageUndo(OperationAttempt undo, Function<ShardTable, Callable<StagedFile.Builder>> taskFactory) {
+  CompletableFuture<Void> stageUndo(
+      OperationAttempt undo, Function<ShardTable, Callable<StagedFile.Builder>> taskFactory) {
     return replica
-        .readInTask(
-            ShardReplica.selectLiveTable(undo.getTableId()),
-            taskFactory)
+        .readInTask(ShardReplica.selectLiveTable(undo.getTableId()), taskFactory)
         .thenCompose(staged ->
             stageFile(
                 undo,

@@ -33,16 +33,17 @@ final class ParticipantService {
 
   private final Scheduler scheduler;
   private final IntFunction<ShardReplica> replicas;
- private final LoadUndoService loadUndos;
+  private final LoadUndoService loadUndos;
 
-  ParticipantService(Scheduler scheduler, IntFunction<ShardReplica> replicas, ControllerClient controller) {
- this.loadUndos = new LoadUndoService(scheduler, replicas, controller);
+  ParticipantService(
+      Scheduler scheduler, IntFunction<ShardReplica> replicas, ControllerClient controller) {
+    this.loadUndos = new LoadUndoService(scheduler, replicas, controller);
     this.scheduler = scheduler;
     this.replicas = replicas;
   }
 
   void registerHandlers(Dispatcher dispatcher) {
- loadUndos.registerHandlers(dispatcher);
+    loadUndos.registerHandlers(dispatcher);
     dispatcher.register(
         ShardOperations.APPEND_COMMAND, new SharedRequests<>(this::appendCommand)::handleRequest);
     dispatcher.register(
@@ -76,7 +77,10 @@ final class ParticipantService {
     return new LocalShard(replicas.apply(request.getShard()))
         .stageUndo(
             undo,
-            table -> undo.getReview().hasLoadUndo() ? loadUndos.createTask(table, undo) : UndoTasks.createTask(table, undo))
+            table ->
+                undo.getReview().hasLoadUndo()
+                    ? loadUndos.createTask(table, undo)
+                    : UndoTasks.createTask(table, undo))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
@@ -118,7 +122,8 @@ final class ParticipantService {
     if (latest.getStagedFile().hasLoadUndo()) {
       counts.setLoadUndo(latest.getStagedFile().getLoadUndo());
     }
-    return () -> counts
+    return () ->
+        counts
             .setSupersededRewrites(log.map(RewriteLog::getSupersededCount).orElse(0))
             .setRestoredCells(latest.getStagedFile().getRestoredCells())
             .setSkippedCells(latest.getStagedFile().getSkippedCells())

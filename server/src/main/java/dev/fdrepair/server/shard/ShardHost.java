@@ -49,7 +49,7 @@ public final class ShardHost {
   private final LogicalClock clock;
   private final int nodeId;
   private final ControllerClient controller;
- private final DecisionRelay decisions;
+  private final DecisionRelay decisions;
   private final long rowHashSecret;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
 
@@ -64,7 +64,7 @@ public final class ShardHost {
     this.environment = environment;
     this.clock = clock;
     this.nodeId = nodeId;
- this.controller = controller;
+    this.controller = controller;
     this.decisions = new DecisionRelay(environment.scheduler(), transport, controller, nodeId);
   }
 
@@ -84,7 +84,8 @@ public final class ShardHost {
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher, memory);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher, memory);
     new ReviewService(this::getReplica).registerHandlers(dispatcher, memory);
-    new ParticipantService(environment.scheduler(), this::getReplica, controller).registerHandlers(dispatcher);
+    new ParticipantService(environment.scheduler(), this::getReplica, controller)
+        .registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
     dispatcher.register(
         AdminMethods.IS_COMPACTING,

@@ -75,6 +75,7 @@ final class ChangeCodec {
     return new ChangedCell(
         cell.getColumn(),
         cell.hasOldValue() ? Messages.decodeValue(cell.getOldValue()) : null,
-        cell.hasNewValue() ? Messages.decodeValue(cell.getNewValue()) : null, cell.hasFileNumber() ? cell.getFileNumber() : rowFileNumber);
+        cell.hasNewValue() ? Messages.decodeValue(cell.getNewValue()) : null,
+        cell.hasFileNumber() ? cell.getFileNumber() : rowFileNumber);
   }
 }

@@ -15,9 +15,9 @@ import java.util.List;
 /** The replicated state of a table's record of changes. Guarded by the store's lock. */
 public final class ChangeLogState {
   /** As many as the controller lists. */
- private static final int MAX_LOAD_COUNT = 1000;
+  private static final int MAX_LOAD_COUNT = 1000;
 
- private StoredChangeLog stored = StoredChangeLog.getDefaultInstance();
+  private StoredChangeLog stored = StoredChangeLog.getDefaultInstance();
 
   public StoredChangeLog toMessage() {
     return stored;

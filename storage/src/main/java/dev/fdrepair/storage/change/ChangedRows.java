@@ -21,14 +21,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the keys that have changed after a log position in a snapshot, each once, with one lookup per
- * change. The methods read files, like those of {@link RowChangeLog}.
+ * Finds the keys that have changed after a log position in a snapshot, each once, with one lookup
+ * per change. The methods read files, like those of {@link RowChangeLog}.
  */
 public final class ChangedRows {
   private ChangedRows() {}
 
   /** Returns the batches of {@code snapshot}, without the rows that have not changed. */
-  public static List<RowBatch> findLiveRows(RowChangeLog changes, long position, TableSnapshot snapshot) {
+  public static List<RowBatch> findLiveRows(
+      RowChangeLog changes, long position, TableSnapshot snapshot) {
     SegmentList rows = SegmentList.EMPTY.withSegments(snapshot.getSegments());
     Map<BaseSegment, BitSet> changedRows = new HashMap<>();
     changes.forEachChangedKey(
@@ -36,7 +37,9 @@ public final class ChangedRows {
         key -> {
           RowLocation location = rows.findRow(PrimaryKey.of(key));
           if (location != null) {
-            changedRows.computeIfAbsent(location.segment().base(), _ -> new BitSet()).set(location.row());
+            changedRows
+                .computeIfAbsent(location.segment().base(), _ -> new BitSet())
+                .set(location.row());
           }
         });
     List<RowBatch> batches = new ArrayList<>();
@@ -51,14 +54,18 @@ public final class ChangedRows {
   }
 
   /** Returns the changed keys that {@code snapshot} lacks, as rows in native memory. */
-  public static List<RowBatch> findDeletedKeys(TableFiles files, RowChangeLog changes, long position, TableSnapshot snapshot) {
+  public static List<RowBatch> findDeletedKeys(
+      TableFiles files, RowChangeLog changes, long position, TableSnapshot snapshot) {
     SegmentList rows = SegmentList.EMPTY.withSegments(snapshot.getSegments());
     List<TableSegment> batches = new ArrayList<>();
     var builder = new SegmentBuilder(files.getRowLayout(), files.getLimits().otherSegments());
     Set<PrimaryKey> bufferedKeys = new HashSet<>();
     Runnable flusher =
         () -> {
-          batches.add(new TableSegment(new BaseSegment(files, "", builder.buildInMemory(Compression.NONE)), WriteStamp.NONE));
+          batches.add(
+              new TableSegment(
+                  new BaseSegment(files, "", builder.buildInMemory(Compression.NONE)),
+                  WriteStamp.NONE));
           bufferedKeys.clear();
         };
     changes.forEachChangedKey(

@@ -25,5 +25,6 @@ public record RowChange(
   }
 
   /** One cell before and after the change. */
-  public record ChangedCell(int column, @Nullable Value oldValue, @Nullable Value newValue, int fileNumber) {}
+  public record ChangedCell(
+      int column, @Nullable Value oldValue, @Nullable Value newValue, int fileNumber) {}
 }

@@ -30,12 +30,12 @@ public final class RowChangeLog {
   private final ChangeArchive compacted;
   private final BlockArchive blocks;
   private final PendingChanges pending;
- private final List<StoredCommit> loads;
+  private final List<StoredCommit> loads;
 
   public RowChangeLog(TableFiles files, LayerStack layers, StoredChangeLog stored) {
     this.files = files;
     this.layers = layers;
- this.loads = stored.getLoadsList();
+    this.loads = stored.getLoadsList();
     this.compacted = stored.getCompacted();
     this.blocks = new BlockArchive(files, _ -> {});
     this.pending = new PendingChanges(files, layers, stored.getPendingCommitsList());
@@ -51,8 +51,7 @@ public final class RowChangeLog {
    * least once. It also passes on those that a client wrote or a patch named without changing them.
    */
   public void forEachChangedKey(long position, Consumer<List<Value>> action) {
-    checkRetained(
-        position >= compacted.getExpiredPosition(), "the changes since the cursor");
+    checkRetained(position >= compacted.getExpiredPosition(), "the changes since the cursor");
     Consumer<ChangeBlock> reader =
         block -> {
           forEachInitialRow(block, action);
@@ -96,8 +95,11 @@ public final class RowChangeLog {
 
   /** Returns the commit of the load {@code operationId}. */
   public WriteStamp getLoadCommit(long operationId) {
-    Optional<StoredCommit> commit = loads.stream().filter(load -> load.getOperationId() == operationId).findAny();
-    checkRetained(commit.isPresent() && operationId > compacted.getExpiredOperationId(), "the changes of the load");
+    Optional<StoredCommit> commit =
+        loads.stream().filter(load -> load.getOperationId() == operationId).findAny();
+    checkRetained(
+        commit.isPresent() && operationId > compacted.getExpiredOperationId(),
+        "the changes of the load");
     return new WriteStamp(commit.orElseThrow().getPosition(), commit.orElseThrow().getTime());
   }
 

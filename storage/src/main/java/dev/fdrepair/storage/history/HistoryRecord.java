@@ -146,7 +146,7 @@ public final class HistoryRecord {
   }
 
   /** Returns the position at which a client or a load last wrote the cell, or inserted the row. */
- public long findWritePosition(int column) {
+  public long findWritePosition(int column) {
     for (Write write : writes) {
       if (write.columns().get(column)) {
         return write.position();
@@ -238,7 +238,8 @@ public final class HistoryRecord {
   }
 
   /** Like {@link #recordUndo}, for the undo of a load. */
-  public void recordLoadUndo(int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
+  public void recordLoadUndo(
+      int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
     CellRecord cell = decodeCell(column, value);
     cell.history = cell.history.withLoadUndo(value, restoredValue, stamp.time());
     cell.rewritePosition = 0;

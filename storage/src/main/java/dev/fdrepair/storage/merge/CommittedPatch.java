@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A patch as an overlay. It is ordered at its marker: it changes a cell only if the row exists and
- * the cell's last write precedes the marker, whatever the cell's value. The undo of a load
- * also deletes and inserts rows, unless they have been written or deleted since the marker.
+ * the cell's last write precedes the marker, whatever the cell's value. The undo of a load also
+ * deletes and inserts rows, unless they have been written or deleted since the marker.
  *
  * @param stamp the position of the marker and the time of the commit
  */
@@ -103,10 +103,13 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   }
 
   /** Like {@link #applyChanges}, for one entry. The first entry of a restored row applies all. */
-  @Nullable MergedRow applyEntry(@Nullable MergedRow row, TombstoneSlot tombstone, Segment entries, int entryRow) {
+  @Nullable MergedRow applyEntry(
+      @Nullable MergedRow row, TombstoneSlot tombstone, Segment entries, int entryRow) {
     CellEffect effect = PatchFormat.readEffect(entries, entryRow);
     if (effect.reason() == RewriteReason.UNDO_DELETE) {
-      return row == null && isLastDeletion(effect, tombstone) ? restoreRow(entries.getKey(entryRow)) : row;
+      return row == null && isLastDeletion(effect, tombstone)
+          ? restoreRow(entries.getKey(entryRow))
+          : row;
     }
     if (row == null) {
       return null;
@@ -115,8 +118,7 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
       return isWrittenAfterMarker(row) ? row : null;
     }
     row.setFormatVersion(formatVersion);
-    boolean marksWrittenRow =
-        effect.exception() != null && isWrittenAfterMarker(row);
+    boolean marksWrittenRow = effect.exception() != null && isWrittenAfterMarker(row);
     row.rewriteCell(
         effect, stamp, marksWrittenRow ? listRestorations(entries.getKey(entryRow)) : List.of());
     return row;
@@ -124,7 +126,8 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
 
   /** Whether the entry can apply to a key without a row. */
   static boolean insertsRow(Segment entries, int entryRow) {
-    return PatchFormat.decodeReason(PatchFormat.readCause(entries, entryRow)) == RewriteReason.UNDO_DELETE;
+    return PatchFormat.decodeReason(PatchFormat.readCause(entries, entryRow))
+        == RewriteReason.UNDO_DELETE;
   }
 
   private boolean isWrittenAfterMarker(MergedRow row) {

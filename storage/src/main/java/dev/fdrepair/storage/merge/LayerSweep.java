@@ -229,9 +229,12 @@ public final class LayerSweep {
       @Nullable BitSet knownDifferences) {
     return switch (parts.get(partIndex)) {
       case OverlayPart.MemtablePart part -> part.memtable().applyChanges(key, row, tombstone);
-      case OverlayPart.PatchPart part -> part.patch().applyEntry(row, tombstone, part.segment(), partRow);
-case OverlayPart.LoadPart part -> {
-        var loaded = new LoadedRow(part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
+      case OverlayPart.PatchPart part ->
+          part.patch().applyEntry(row, tombstone, part.segment(), partRow);
+      case OverlayPart.LoadPart part -> {
+        var loaded =
+            new LoadedRow(
+                part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
         MergedRow result = loaded.applyTo(row, tombstone, knownDifferences, changeWriter);
         yield row == null && result != null ? MergedRow.forMerge(loaded.location()) : result;
       }

@@ -57,7 +57,8 @@ public record Load(
   /** Whether every row whose key the table lacks is inserted, each from one file. */
   boolean insertsAllRows() {
     return !isUpdateOnly
-        && actions.stream().allMatch(segment -> segment.getDeletingRows().isEmpty() && !segment.hasCellFiles());
+        && actions.stream()
+            .allMatch(segment -> segment.getDeletingRows().isEmpty() && !segment.hasCellFiles());
   }
 
   @Override

@@ -122,7 +122,12 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
         .forEach(column -> {
           Value value = location.getValue(column);
           if (value != null) {
-            changes.addCell(column, null, value, actions.getFile(location.row(), column), actions.getFile(location.row()));
+            changes.addCell(
+                column,
+                null,
+                value,
+                actions.getFile(location.row(), column),
+                actions.getFile(location.row()));
           }
         });
   }

@@ -109,7 +109,9 @@ final class SweepPlan {
   }
 
   private void addNewKey(PrimaryKey key, int partIndex, int partRow) {
-    changesByNewKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new PartRow(partIndex, partRow));
+    changesByNewKey
+        .computeIfAbsent(key, _ -> new ArrayList<>(1))
+        .add(new PartRow(partIndex, partRow));
     newKeyHashes.add(key.hash());
   }
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * two values are equal only sets the cell's exception mark to {@code exception}, or removes it.
  *
  * @param confidence that of the whole decision, or NaN if it is unknown
- * @param spreadEditTime the logical time of the edit whose value this rewrite spreads, or 0. For {@link
- *     RewriteReason#UNDO_DELETE}, that of the deletion which it reverts.
+ * @param spreadEditTime the logical time of the edit whose value this rewrite spreads, or 0. For
+ *     {@link RewriteReason#UNDO_DELETE}, that of the deletion which it reverts.
  * @param exception a mark to set, whose id is {@code decisionId}
  */
 public record CellRewrite(

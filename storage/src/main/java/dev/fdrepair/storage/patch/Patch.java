@@ -12,13 +12,18 @@ import java.util.List;
 
 /** A patch file, whose rewrites are numbered in file order. Immutable. */
 public record Patch(
-    String fileName, List<Segment> segments, DecisionBlocks decisionBlocks, int formatVersion, int tableColumnCount) {
+    String fileName,
+    List<Segment> segments,
+    DecisionBlocks decisionBlocks,
+    int formatVersion,
+    int tableColumnCount) {
   public static final Patch EMPTY =
       new Patch(
           PatchWriter.NO_FILE,
           List.of(),
           DecisionBlocks.EMPTY,
-          FormatVersion.STORAGE_FILE.getCurrent(), 0);
+          FormatVersion.STORAGE_FILE.getCurrent(),
+          0);
 
   /** The rewrite with the number {@code index}, which is one row of a segment. */
   public record Entry(int index, Segment segment, int row) {}
@@ -35,7 +40,8 @@ public record Patch(
         file.getName(),
         Segment.readSegments(file, PatchFormat.createLayout(schema)),
         DecisionBlocks.of(file),
-        file.getFormatVersion(), schema.getColumnCount());
+        file.getFormatVersion(),
+        schema.getColumnCount());
   }
 
   public boolean isEmpty() {

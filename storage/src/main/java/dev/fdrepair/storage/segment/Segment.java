@@ -75,7 +75,9 @@ public final class Segment {
   public static List<Segment> readSegments(FramedFile file, SegmentLayout layout) {
     SegmentFileMetadata metadata = file.parseMetadata(SegmentFileMetadata.parser());
     List<Integer> rowCounts = metadata.getRowCountsList();
-    if (layout.rowHashes() != null && rowCounts.size() == 1 && file.getDataSectionCount() != layout.getSectionCount()) {
+    if (layout.rowHashes() != null
+        && rowCounts.size() == 1
+        && file.getDataSectionCount() != layout.getSectionCount()) {
       return List.of(readOtherColumnCount(file, layout, rowCounts.getFirst()));
     }
     file.checkFormat(
@@ -92,14 +94,16 @@ public final class Segment {
   }
 
   /**
-   * Opens a table's segment that was written before a column was added, or before an aborted addition
-   * was reverted. Such columns are NULL, which does not change the row hashes.
+   * Opens a table's segment that was written before a column was added, or before an aborted
+   * addition was reverted. Such columns are NULL, which does not change the row hashes.
    */
   private static Segment readOtherColumnCount(FramedFile file, SegmentLayout layout, int rowCount) {
     int historyColumn = layout.columnCount() - 1;
     int missingCount = layout.getSectionCount() - file.getDataSectionCount();
     file.checkFormat(
-        rowCount > 0 && rowCount <= KeyIndex.MAX_ROW_COUNT && historyColumn - missingCount > Collections.max(layout.keyColumns()),
+        rowCount > 0
+            && rowCount <= KeyIndex.MAX_ROW_COUNT
+            && historyColumn - missingCount > Collections.max(layout.keyColumns()),
         "its row count or its section count is invalid");
     Supplier<InMemorySection> nullColumn = Suppliers.memoize(() -> encodeNullColumn(rowCount));
     return new Segment(
@@ -109,7 +113,9 @@ public final class Segment {
           if (index >= historyColumn) {
             return file.openSection(index - missingCount);
           }
-          return index < historyColumn - missingCount ? file.openSection(index) : nullColumn.get().openReader();
+          return index < historyColumn - missingCount
+              ? file.openSection(index)
+              : nullColumn.get().openReader();
         });
   }
 

@@ -43,13 +43,16 @@ public final class ManifestReader {
     return readState(files, bytes, new ManifestReader(files));
   }
 
-  /** Opens {@code state}, whose memtables are sealed but need not be flushed, with {@code files}. */
+  /**
+   * Opens {@code state}, whose memtables are sealed but need not be flushed, with {@code files}.
+   */
   public static TableState copyState(TableFiles files, TableState state) {
     var reader = new ManifestReader(files);
     state.getLayerStacks().stream()
         .flatMap(LayerStack::streamMemtables)
         .filter(memtable -> !memtable.isFlushed())
-        .forEach(memtable -> reader.layersByName.computeIfAbsent(memtable.fileName(), _ -> memtable.copyTo(files)));
+        .forEach(memtable ->
+            reader.layersByName.computeIfAbsent(memtable.fileName(), _ -> memtable.copyTo(files)));
     return readState(files, ManifestWriter.encodeState(state), reader);
   }
 

@@ -17,7 +17,9 @@ public record Dependency(List<Integer> determinant, int dependent) {
   long hashGroupValue(IntFunction<@Nullable Value> determinantCells, @Nullable Value value) {
     long hash = Hashes.combineHashes(dependent, hashCell(value));
     for (int column : determinant) {
-      hash = Hashes.combineHashes(Hashes.combineHashes(hash, column), hashCell(determinantCells.apply(column)));
+      hash =
+          Hashes.combineHashes(
+              Hashes.combineHashes(hash, column), hashCell(determinantCells.apply(column)));
     }
     return hash;
   }

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one shard's patch of the undo of a load. An instance writes once, on one thread. */
 public final class LoadUndoWriter {
-  private static final Explanation EXPLANATION = new Explanation("restored by the undo of a load", List.of(), 1, List.of());
+  private static final Explanation EXPLANATION =
+      new Explanation("restored by the undo of a load", List.of(), 1, List.of());
   private static final int NO_RULE = -1;
 
   private final UndoneLoad load;
@@ -70,7 +71,12 @@ public final class LoadUndoWriter {
    * @param revertedRewriteCount those of the restored cells that only a pass had changed
    * @param skippedRowCount the inserted and deleted rows that stay so, because of later writes
    */
-  public record Result(UndoPatch patch, long revertedRewriteCount, long deletedRowCount, long restoredRowCount, long skippedRowCount) {}
+  public record Result(
+      UndoPatch patch,
+      long revertedRewriteCount,
+      long deletedRowCount,
+      long restoredRowCount,
+      long skippedRowCount) {}
 
   private record LaterRewrite(RewriteLog log, CellRewrite rewrite) {}
 
@@ -83,12 +89,15 @@ public final class LoadUndoWriter {
       undonePositions.add(commit.position());
       undoneTimes.add(commit.time());
     }
-    load.getLaterLogs().stream().filter(load::isLoadUndo).forEach(log -> restorePositions.add(log.getMarkerPosition()));
+    load.getLaterLogs().stream()
+        .filter(load::isLoadUndo)
+        .forEach(log -> restorePositions.add(log.getMarkerPosition()));
   }
 
   /** {@code supportCounter} sums {@link SupportIndex#countRows} over all shards, for each hash. */
   public static Result writePatch(UndoneLoad load, UnaryOperator<long[]> supportCounter) {
-    SetMultimap<List<Value>, LoggedCell> spreadByKey = new SpreadFinder(load, supportCounter).findRewrites();
+    SetMultimap<List<Value>, LoggedCell> spreadByKey =
+        new SpreadFinder(load, supportCounter).findRewrites();
     try (var writer = new PatchWriter(load.getFiles())) {
       return new LoadUndoWriter(load, writer).writeEntries(spreadByKey);
     }
@@ -97,17 +106,28 @@ public final class LoadUndoWriter {
   private Result writeEntries(SetMultimap<List<Value>, LoggedCell> spreadByKey) {
     load.forEachChange(change -> undoChange(change, spreadByKey.removeAll(change.key())));
     for (List<Value> key : spreadByKey.keySet()) {
-      restoreCells(key, requireNonNull(load.getSnapshot().findRowWithHistory(key)), List.of(), spreadByKey.get(key));
+      restoreCells(
+          key,
+          requireNonNull(load.getSnapshot().findRowWithHistory(key)),
+          List.of(),
+          spreadByKey.get(key));
     }
     sizeCheck.finishRow();
     return new Result(
-        new UndoPatch(writer.finish(), restoredCellCount, skippedCellCount), revertedRewriteCount, deletedRowCount, restoredRowCount, skippedRowCount);
+        new UndoPatch(writer.finish(), restoredCellCount, skippedCellCount),
+        revertedRewriteCount,
+        deletedRowCount,
+        restoredRowCount,
+        skippedRowCount);
   }
 
   private void undoChange(RowChange change, Set<LoggedCell> spreadCells) {
     MergedRow row = load.getSnapshot().findRowWithHistory(change.key());
     List<ChangedCell> cells =
-        change.cells().stream().filter(cell -> load.includesFile(cell.fileNumber()) && !schema.isKeyColumn(cell.column())).toList();
+        change.cells().stream()
+            .filter(
+                cell -> load.includesFile(cell.fileNumber()) && !schema.isKeyColumn(cell.column()))
+            .toList();
     if (change.type() == RowChange.Type.DELETE && row == null) {
       restoreRow(change);
     } else if (row == null) {
@@ -122,12 +142,19 @@ public final class LoadUndoWriter {
     } else {
       deletedRowCount++;
       writer.addRewrite(
-          createEntry(change.key(), schema.keyColumns().getFirst(), change.key().getFirst(), null, RewriteReason.UNDO_INSERT, 0));
+          createEntry(
+              change.key(),
+              schema.keyColumns().getFirst(),
+              change.key().getFirst(),
+              null,
+              RewriteReason.UNDO_INSERT,
+              0));
     }
   }
 
   private void restoreRow(RowChange deletion) {
-    Tombstone tombstone = load.getSnapshot().getTombstones().findTombstone(PrimaryKey.of(deletion.key()));
+    Tombstone tombstone =
+        load.getSnapshot().getTombstones().findTombstone(PrimaryKey.of(deletion.key()));
     long time = tombstone == null ? load.getCommit().time() : tombstone.stored().getTime();
     if (!undoneTimes.contains(time)) {
       skippedRowCount++;
@@ -135,7 +162,14 @@ public final class LoadUndoWriter {
     }
     restoredRowCount++;
     for (ChangedCell cell : deletion.cells()) {
-      writer.addRewrite(createEntry(deletion.key(), cell.column(), null, cell.oldValue(), RewriteReason.UNDO_DELETE, time));
+      writer.addRewrite(
+          createEntry(
+              deletion.key(),
+              cell.column(),
+              null,
+              cell.oldValue(),
+              RewriteReason.UNDO_DELETE,
+              time));
     }
   }
 
@@ -145,7 +179,8 @@ public final class LoadUndoWriter {
       // An undone load hides the position of an earlier write, but not its change.
       if (!undonePositions.contains(history.findWritePosition(column))
           || (history.hasChanges(column)
-              && !row.getCellHistory(column).changes().stream().allMatch(change -> !isLaterWrite(change)))) {
+              && !row.getCellHistory(column).changes().stream()
+                  .allMatch(change -> !isLaterWrite(change)))) {
         return true;
       }
     }
@@ -161,10 +196,14 @@ public final class LoadUndoWriter {
 
   private boolean hasCellOfOtherFile(RowChange insert, MergedRow row) {
     return insert.cells().stream()
-        .anyMatch(cell -> !load.includesFile(cell.fileNumber()) && !schema.isKeyColumn(cell.column()) && row.getValue(cell.column()) != null);
+        .anyMatch(cell ->
+            !load.includesFile(cell.fileNumber())
+                && !schema.isKeyColumn(cell.column())
+                && row.getValue(cell.column()) != null);
   }
 
-  private void restoreCells(List<Value> key, MergedRow row, List<ChangedCell> loadedCells, Set<LoggedCell> spreadCells) {
+  private void restoreCells(
+      List<Value> key, MergedRow row, List<ChangedCell> loadedCells, Set<LoggedCell> spreadCells) {
     Map<Integer, CellRewrite> entries = new TreeMap<>();
     var loadedColumns = new BitSet();
     var retractedColumns = new BitSet();
@@ -177,7 +216,8 @@ public final class LoadUndoWriter {
       if (!isRestored) {
         skippedCellCount++;
       } else if (!Objects.equals(value, cell.oldValue())) {
-        entries.put(column, createEntry(key, column, value, cell.oldValue(), RewriteReason.UNDO_UPDATE, 0));
+        entries.put(
+            column, createEntry(key, column, value, cell.oldValue(), RewriteReason.UNDO_UPDATE, 0));
       }
     }
     List<LaterRewrite> rewrites = findLaterRewrites(key, row);
@@ -186,10 +226,13 @@ public final class LoadUndoWriter {
         .mapToInt(later -> later.rewrite().column())
         .distinct()
         .filter(column -> !loadedColumns.get(column))
-        .forEach(column -> revertRewrites(key, row, column, rewrites, consequences).ifPresent(entry -> entries.put(column, entry)));
+        .forEach(column ->
+            revertRewrites(key, row, column, rewrites, consequences)
+                .ifPresent(entry -> entries.put(column, entry)));
     for (CellRewrite entry : entries.values()) {
       sizeCheck.recordRestoration(
-          row, createEntry(key, entry.column(), entry.newValue(), entry.oldValue(), entry.reason(), 0));
+          row,
+          createEntry(key, entry.column(), entry.newValue(), entry.oldValue(), entry.reason(), 0));
       writer.addRewrite(entry);
       restoredCellCount++;
       revertedRewriteCount += entry.reason() == RewriteReason.UNDO ? 1 : 0;
@@ -212,10 +255,13 @@ public final class LoadUndoWriter {
   private List<LaterRewrite> findLaterRewrites(List<Value> key, MergedRow row) {
     List<LaterRewrite> rewrites = new ArrayList<>();
     if (!load.getLaterLogs().isEmpty()
-        && IntStream.range(0, schema.getColumnCount()).anyMatch(column -> SupportIndex.isRewritten(row, column))) {
+        && IntStream.range(0, schema.getColumnCount())
+            .anyMatch(column -> SupportIndex.isRewritten(row, column))) {
       for (RewriteLog log : load.getLaterLogs()) {
         for (LogEntry entry : log.findEntries(key)) {
-          if (!entry.superseded() && entry.rewrite().isLogged() && entry.rewrite().reason().isRepair()) {
+          if (!entry.superseded()
+              && entry.rewrite().isLogged()
+              && entry.rewrite().reason().isRepair()) {
             rewrites.add(new LaterRewrite(log, entry.rewrite()));
           }
         }
@@ -224,8 +270,12 @@ public final class LoadUndoWriter {
     return rewrites;
   }
 
-  /** Returns the rewrites that spread a value, and those that followed from a retracted cell of the row. */
-  private Set<LaterRewrite> selectConsequences(List<LaterRewrite> rewrites, BitSet retractedColumns, Set<LoggedCell> spreadCells) {
+  /**
+   * Returns the rewrites that spread a value, and those that followed from a retracted cell of the
+   * row.
+   */
+  private Set<LaterRewrite> selectConsequences(
+      List<LaterRewrite> rewrites, BitSet retractedColumns, Set<LoggedCell> spreadCells) {
     Set<LaterRewrite> consequences = new HashSet<>();
     int previousCount = -1;
     while (consequences.size() > previousCount) {
@@ -233,7 +283,9 @@ public final class LoadUndoWriter {
       for (LaterRewrite later : rewrites) {
         int column = later.rewrite().column();
         if (spreadCells.contains(new LoggedCell(later.log().getOperationId(), column))
-            || load.getDependencies().stream().anyMatch(dependency -> followsFrom(later.rewrite(), dependency, retractedColumns))) {
+            || load.getDependencies().stream()
+                .anyMatch(
+                    dependency -> followsFrom(later.rewrite(), dependency, retractedColumns))) {
           consequences.add(later);
           retractedColumns.set(column);
         }
@@ -245,16 +297,22 @@ public final class LoadUndoWriter {
   private static boolean followsFrom(CellRewrite rewrite, Dependency dependency, BitSet columns) {
     return rewrite.reason() == RewriteReason.VOTE
         ? dependency.dependent() == rewrite.column() && dependency.hasDeterminantIn(columns)
-        : dependency.determinant().contains(rewrite.column()) && columns.get(dependency.dependent());
+        : dependency.determinant().contains(rewrite.column())
+            && columns.get(dependency.dependent());
   }
 
   /** Reverts the cell's latest rewrites for as long as they are {@code consequences}. */
   private Optional<CellRewrite> revertRewrites(
-      List<Value> key, MergedRow row, int column, List<LaterRewrite> rewrites, Set<LaterRewrite> consequences) {
+      List<Value> key,
+      MergedRow row,
+      int column,
+      List<LaterRewrite> rewrites,
+      Set<LaterRewrite> consequences) {
     Value value = row.getValue(column);
     long writePosition = row.getHistory().findWritePosition(column);
     for (LaterRewrite later : rewrites.reversed()) {
-      if (later.rewrite().column() != column || !Objects.equals(later.rewrite().newValue(), value)) {
+      if (later.rewrite().column() != column
+          || !Objects.equals(later.rewrite().newValue(), value)) {
         continue;
       }
       if (!consequences.contains(later)) {
@@ -273,7 +331,24 @@ public final class LoadUndoWriter {
   }
 
   private static CellRewrite createEntry(
-      List<Value> key, int column, @Nullable Value value, @Nullable Value restoredValue, RewriteReason reason, long deletionTime) {
-    return new CellRewrite(key, column, value, restoredValue, 0, NO_RULE, reason, EXPLANATION, 0, Float.NaN, deletionTime, null);
+      List<Value> key,
+      int column,
+      @Nullable Value value,
+      @Nullable Value restoredValue,
+      RewriteReason reason,
+      long deletionTime) {
+    return new CellRewrite(
+        key,
+        column,
+        value,
+        restoredValue,
+        0,
+        NO_RULE,
+        reason,
+        EXPLANATION,
+        0,
+        Float.NaN,
+        deletionTime,
+        null);
   }
 }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one shard's rewrites that spread a load's values: the load put the new value into the row's
- * group, and without the load's rows and their copies, that value would not have outnumbered the old
- * one. An instance finds them once, on one thread.
+ * group, and without the load's rows and their copies, that value would not have outnumbered the
+ * old one. An instance finds them once, on one thread.
  */
 final class SpreadFinder {
   private static final int BATCH_HASH_COUNT = 1 << 16;
@@ -49,11 +49,14 @@ final class SpreadFinder {
   private void addCandidate(RewriteLog log, CellRewrite vote) {
     long[] groupValues = load.hashGroupValues(vote);
     long lead = countVotes(vote, vote.newValue()) - Math.max(1, countVotes(vote, vote.oldValue()));
-    candidates.add(new Candidate(vote.key(), new LoggedCell(log.getOperationId(), vote.column()), lead, groupValues));
+    candidates.add(
+        new Candidate(
+            vote.key(), new LoggedCell(log.getOperationId(), vote.column()), lead, groupValues));
     for (long groupValue : groupValues) {
       indexesByHash.putIfAbsent(groupValue, indexesByHash.size());
       indexesByHash.putIfAbsent(SupportIndex.hashCopies(groupValue), indexesByHash.size());
-      indexesByHash.putIfAbsent(SupportIndex.hashCopiesOfPass(groupValue, log.getOperationId()), indexesByHash.size());
+      indexesByHash.putIfAbsent(
+          SupportIndex.hashCopiesOfPass(groupValue, log.getOperationId()), indexesByHash.size());
     }
     if (Math.max(indexesByHash.size(), candidates.size()) >= BATCH_HASH_COUNT) {
       resolveCandidates();
@@ -61,14 +64,18 @@ final class SpreadFinder {
   }
 
   private void resolveCandidates() {
-    long[] counts = indexesByHash.isEmpty() ? new long[0] : supportCounter.apply(indexesByHash.keySet().toLongArray());
+    long[] counts =
+        indexesByHash.isEmpty()
+            ? new long[0]
+            : supportCounter.apply(indexesByHash.keySet().toLongArray());
     LongUnaryOperator counter = hash -> counts[indexesByHash.get(hash)];
     for (Candidate candidate : candidates) {
       for (long groupValue : candidate.groupValues()) {
         long loadedCount = counter.applyAsLong(groupValue);
         long copyCount =
             counter.applyAsLong(SupportIndex.hashCopies(groupValue))
-                - counter.applyAsLong(SupportIndex.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
+                - counter.applyAsLong(
+                    SupportIndex.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
         if (loadedCount > 0 && loadedCount + copyCount >= candidate.lead()) {
           spreadByKey.put(candidate.key(), candidate.rewrite());
         }

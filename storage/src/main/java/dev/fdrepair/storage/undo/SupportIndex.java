@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts, for a group of a rule and one of its values, the rows of one shard that owe that
- * combination to a load, and those that owe it to a later pass. It is a multiset of hashes in sorted
- * runs, of which only the last is on the heap. Thread-safe once it is built.
+ * combination to a load, and those that owe it to a later pass. It is a multiset of hashes in
+ * sorted runs, of which only the last is on the heap. Thread-safe once it is built.
  */
 public final class SupportIndex implements AutoCloseable {
   private static final int RUN_LENGTH = 1 << 18;
@@ -108,27 +108,37 @@ public final class SupportIndex implements AutoCloseable {
     List<Dependency> dependencies =
         load.getDependencies().stream()
             .filter(dependency ->
-                change.cells().isEmpty() || changedColumns.get(dependency.dependent()) || dependency.hasDeterminantIn(changedColumns))
+                change.cells().isEmpty()
+                    || changedColumns.get(dependency.dependent())
+                    || dependency.hasDeterminantIn(changedColumns))
             .toList();
-    MergedRow row = dependencies.isEmpty() ? null : load.getSnapshot().findRowWithHistory(change.key());
+    MergedRow row =
+        dependencies.isEmpty() ? null : load.getSnapshot().findRowWithHistory(change.key());
     if (row == null) {
       return;
     }
     Map<Integer, Optional<Value>> loadedValues = new HashMap<>();
-    cellsByColumn.forEach((column, cell) -> loadedValues.put(column, Optional.ofNullable(cell.newValue())));
+    cellsByColumn.forEach(
+        (column, cell) -> loadedValues.put(column, Optional.ofNullable(cell.newValue())));
     IntFunction<@Nullable Value> loadedCells =
         column ->
-            loadedValues.computeIfAbsent(column, _ -> Optional.ofNullable(findValueAt(row, column, load.getCommit().time()))).orElse(null);
+            loadedValues
+                .computeIfAbsent(
+                    column,
+                    _ -> Optional.ofNullable(findValueAt(row, column, load.getCommit().time())))
+                .orElse(null);
     // The groups of a pass are those after its own rewrites of the determinants.
     IntFunction<@Nullable Value> determinantCells =
         column -> isRewritten(row, column) ? row.getValue(column) : loadedCells.apply(column);
     for (Dependency dependency : dependencies) {
-      addHash(dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())));
+      addHash(
+          dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())));
     }
   }
 
   static boolean isRewritten(MergedRow row, int column) {
-    return row.getHistory().hasChanges(column) && row.getCellHistory(column).getOrigin().isMadeByPass();
+    return row.getHistory().hasChanges(column)
+        && row.getCellHistory(column).getOrigin().isMadeByPass();
   }
 
   /** Returns the cell's value at the logical {@code time}, as far as its history has it. */
@@ -147,7 +157,9 @@ public final class SupportIndex implements AutoCloseable {
     if (buffer.size() == RUN_LENGTH) {
       LongArrays.radixSort(buffer.elements(), 0, RUN_LENGTH);
       SectionSlice hashes = files.spillLongs(FileKind.KEY_HASHES, buffer);
-      runs.add(new Run(RUN_LENGTH, index -> hashes.readLong((long) index * Long.BYTES, hashes.getReads())));
+      runs.add(
+          new Run(
+              RUN_LENGTH, index -> hashes.readLong((long) index * Long.BYTES, hashes.getReads())));
       buffer.clear();
     }
   }

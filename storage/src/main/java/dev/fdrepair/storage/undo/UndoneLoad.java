@@ -41,7 +41,12 @@ public final class UndoneLoad {
    * @param earlierUndoIds the operations that undid them
    */
   public record Request(
-      long undoId, long loadId, OptionalInt file, List<Long> undoneLoadIds, List<Long> earlierUndoIds, List<Dependency> dependencies) {}
+      long undoId,
+      long loadId,
+      OptionalInt file,
+      List<Long> undoneLoadIds,
+      List<Long> earlierUndoIds,
+      List<Dependency> dependencies) {}
 
   /** Reads no file. Throws VERSION_EXPIRED if the load's changes are no longer retained. */
   public UndoneLoad(TableStore store, Request request) {
@@ -108,19 +113,24 @@ public final class UndoneLoad {
     for (RewriteLog log : getLaterLogs()) {
       for (int index = 0, count = log.getEntryCount(); index < count; index++) {
         LogEntry entry = log.getEntry(index);
-        if (!entry.superseded() && entry.rewrite().reason() == RewriteReason.VOTE && entry.rewrite().isLogged()) {
+        if (!entry.superseded()
+            && entry.rewrite().reason() == RewriteReason.VOTE
+            && entry.rewrite().isLogged()) {
           action.accept(log, entry.rewrite());
         }
       }
     }
   }
 
-  /** Returns the groups in which the row of {@code vote} has its new value; none if it is deleted. */
+  /**
+   * Returns the groups in which the row of {@code vote} has its new value; none if it is deleted.
+   */
   long[] hashGroupValues(CellRewrite vote) {
     MergedRow row = snapshot.findRowWithHistory(vote.key());
     return getDependencies().stream()
         .filter(dependency -> row != null && dependency.dependent() == vote.column())
-        .mapToLong(dependency -> dependency.hashGroupValue(requireNonNull(row)::getValue, vote.newValue()))
+        .mapToLong(
+            dependency -> dependency.hashGroupValue(requireNonNull(row)::getValue, vote.newValue()))
         .toArray();
   }
 

@@ -141,7 +141,10 @@ class RowChangeLogTest {
         .filter(column -> !Objects.equals(oldRow.get(column), newRow.get(column)))
         .mapToObj(column ->
             new ChangedCell(
-                column, Value.ofNullable(oldRow.get(column)), Value.ofNullable(newRow.get(column)), 0))
+                column,
+                Value.ofNullable(oldRow.get(column)),
+                Value.ofNullable(newRow.get(column)),
+                0))
         .toList();
   }
 

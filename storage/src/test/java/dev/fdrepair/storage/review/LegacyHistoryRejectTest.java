@@ -265,7 +265,8 @@ class LegacyHistoryRejectTest {
             patch.fileName(),
             patch.segments(),
             patch.decisionBlocks(),
-            FormatVersion.STORAGE_FILE.getNumber(ClusterVersion.V4), patch.tableColumnCount()),
+            FormatVersion.STORAGE_FILE.getNumber(ClusterVersion.V4),
+            patch.tableColumnCount()),
         log.getMarkerPosition(),
         log::getSupersededEntries);
   }

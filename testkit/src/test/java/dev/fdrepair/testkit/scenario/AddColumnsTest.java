@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** Appends columns to a table that has files, unflushed writes and retained snapshots. */
 class AddColumnsTest {
-  private static final LoadRequest REQUEST = LoadRequest.of(TABLE, List.of(), List.of()).withAddedColumns();
+  private static final LoadRequest REQUEST =
+      LoadRequest.of(TABLE, List.of(), List.of()).withAddedColumns();
 
   @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
 
@@ -44,10 +45,13 @@ class AddColumnsTest {
     restartNodes();
 
     assertThat(table.count(Filter.equalTo("state", "MA"))).isEqualTo(6);
-    assertThat(table.openBeforePass(firstPass).get(Key.of("0")).orElseThrow().toMap()).containsEntry("city", "wrong").containsEntry("state", null);
+    assertThat(table.openBeforePass(firstPass).get(Key.of("0")).orElseThrow().toMap())
+        .containsEntry("city", "wrong")
+        .containsEntry("state", null);
     assertThat(fixture.countViolations()).isZero();
     assertThat(fixture.admin.getLoadHistory(TABLE).getLoadsList()).hasSize(1);
-    assertThatThrownBy(() -> fixture.admin.addColumns(TABLE, List.of("STATE"))).hasMessageContaining("already has");
+    assertThatThrownBy(() -> fixture.admin.addColumns(TABLE, List.of("STATE")))
+        .hasMessageContaining("already has");
   }
 
   @Test
@@ -55,17 +59,22 @@ class AddColumnsTest {
     fixture.loadDirtyTable(20);
     List<String> row = List.of("0", "x", "y");
 
-    assertThatThrownBy(() -> loadRows(List.of("id", "first", "second"), List.of(row, row))).hasMessageContaining("duplicate key");
+    assertThatThrownBy(() -> loadRows(List.of("id", "first", "second"), List.of(row, row)))
+        .hasMessageContaining("duplicate key");
     assertThat(fixture.admin.getTable(TABLE).getSchema().getColumnNamesCount()).isEqualTo(3);
     Table table = fixture.client.openTable(TABLE);
-    IntStream.range(0, 10).forEach(id -> table.put(Key.of("new" + id), Map.of("zip", "zip0", "city", "city0")));
+    IntStream.range(0, 10)
+        .forEach(id -> table.put(Key.of("new" + id), Map.of("zip", "zip0", "city", "city0")));
     repairTable();
     LoadResult result = loadRows(List.of("id", "CITY", "third"), List.of(row));
     restartNodes();
 
-    assertThat(result.table().getSchema().getColumnNamesList()).containsExactly("id", "zip", "city", "third");
+    assertThat(result.table().getSchema().getColumnNamesList())
+        .containsExactly("id", "zip", "city", "third");
     Table altered = fixture.client.openTable(TABLE);
-    assertThat(altered.get(Key.of("0")).orElseThrow().toMap()).containsEntry("city", "x").containsEntry("third", "y");
+    assertThat(altered.get(Key.of("0")).orElseThrow().toMap())
+        .containsEntry("city", "x")
+        .containsEntry("third", "y");
     assertThat(altered.count(Filter.isNull("third"))).isEqualTo(109);
   }
 
@@ -76,7 +85,10 @@ class AddColumnsTest {
 
   @CanIgnoreReturnValue
   private Pass repairTable() {
-    Pass pass = fixture.awaitPass(fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
+    Pass pass =
+        fixture.awaitPass(
+            fixture.passes.startRepair(
+                TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
     assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
     return pass;
   }

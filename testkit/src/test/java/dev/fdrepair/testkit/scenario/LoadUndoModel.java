@@ -28,7 +28,9 @@ final class LoadUndoModel {
   private final NavigableMap<Integer, List<Change>> changesByLoad = new TreeMap<>();
   private final Set<Integer> undoneLoads = new HashSet<>();
 
-  /** {@code inserter} is the negated number of the load if that load's undo has inserted the row. */
+  /**
+   * {@code inserter} is the negated number of the load if that load's undo has inserted the row.
+   */
   private static final class ModelRow {
     final int inserter;
     final Map<String, String> cells = new HashMap<>();
@@ -50,10 +52,13 @@ final class LoadUndoModel {
   }
 
   /** A null map is an absent row. */
-  private record Change(String id, @Nullable Map<String, String> before, @Nullable Map<String, String> after) {}
+  private record Change(
+      String id, @Nullable Map<String, String> before, @Nullable Map<String, String> after) {}
 
   Map<String, List<@Nullable String>> getRows() {
-    return new TreeMap<>(Maps.transformValues(rows, row -> new ArrayList<>(Lists.transform(COLUMNS, row.cells::get))));
+    return new TreeMap<>(
+        Maps.transformValues(
+            rows, row -> new ArrayList<>(Lists.transform(COLUMNS, row.cells::get))));
   }
 
   void writeCell(String id, String column, String value) {
@@ -97,7 +102,8 @@ final class LoadUndoModel {
     List<Integer> loads = List.copyOf(Sets.difference(changesByLoad.keySet(), undoneLoads));
     return loads.isEmpty()
         ? Optional.empty()
-        : Optional.of(random.nextBoolean() ? loads.getLast() : loads.get(random.nextInt(loads.size())));
+        : Optional.of(
+            random.nextBoolean() ? loads.getLast() : loads.get(random.nextInt(loads.size())));
   }
 
   void undoLoad(int load) {
@@ -114,7 +120,8 @@ final class LoadUndoModel {
       } else if (row != null && change.before() == null) {
         if (row.inserter == load
             && isUndone.test(row.lastLoad)
-            && Stream.concat(row.writers.values().stream(), row.changers.stream()).allMatch(isUndone::test)) {
+            && Stream.concat(row.writers.values().stream(), row.changers.stream())
+                .allMatch(isUndone::test)) {
           rows.remove(change.id());
         }
       } else if (row != null) {

@@ -42,7 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoadUndoTest {
   private static final List<String> COLUMNS = List.of("id", "zip", "city");
   private static final List<String> FEED_COLUMNS = List.of("id", "zip", "city", "op");
-  private static final LoadRequest REQUEST = LoadRequest.of(TABLE, List.of(), List.of()).withDeleteCondition("op", "d");
+  private static final LoadRequest REQUEST =
+      LoadRequest.of(TABLE, List.of(), List.of()).withDeleteCondition("op", "d");
 
   @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
 
@@ -60,7 +61,8 @@ class LoadUndoTest {
 
     Pass dryRun = fixture.awaitPass(fixture.passes.startLoadUndo(TABLE, load, "", true));
     assertThat(readRows()).isEqualTo(rowsBefore);
-    assertThatThrownBy(() -> fixture.passes.startApply(TABLE, dryRun.getNumber())).hasMessageContaining("dry run of an undo");
+    assertThatThrownBy(() -> fixture.passes.startApply(TABLE, dryRun.getNumber()))
+        .hasMessageContaining("dry run of an undo");
     Pass undo = undoLoad(load);
 
     assertThat(readRows()).containsExactly("1,a,A", "2,b,X", "3,c,C", "4,null,new", "7,x,edited");
@@ -68,13 +70,28 @@ class LoadUndoTest {
     assertThat(undo.getStatistics().getCellsSkipped()).isEqualTo(1);
     assertThat(undo.getStatistics().getLoadUndo())
         .isEqualTo(dryRun.getStatistics().getLoadUndo())
-        .isEqualTo(LoadUndoCounts.newBuilder().setDeletedRows(1).setRestoredRows(1).setSkippedRows(3).build());
+        .isEqualTo(
+            LoadUndoCounts.newBuilder()
+                .setDeletedRows(1)
+                .setRestoredRows(1)
+                .setSkippedRows(3)
+                .build());
     assertThatThrownBy(() -> undoLoad(load)).hasMessageContaining("already undone");
   }
 
   @Test
   void revertsTheRewritesThatSpreadItsValuesAndNoOthers() {
-    createTable("1,a,A", "2,a,A", "3,a,A", "4,a,A", "5,a,A", "6,b,B", "7,b,B", "8,b,B", "9,b,typo", "10,c,C");
+    createTable(
+        "1,a,A",
+        "2,a,A",
+        "3,a,A",
+        "4,a,A",
+        "5,a,A",
+        "6,b,B",
+        "7,b,B",
+        "8,b,B",
+        "9,b,typo",
+        "10,c,C");
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
     int load = loadFeed("1,a,bad,u", "2,a,bad,u", "3,a,bad,u", "4,a,bad,u", "11,b,B,c", "10,b,C,u");
     repairTable();
@@ -86,7 +103,9 @@ class LoadUndoTest {
     undoLoad(load);
 
     assertThat(readRows())
-        .containsExactlyInAnyOrder("1,a,A", "2,a,A", "3,a,A", "4,a,A", "5,a,A", "6,b,B", "7,b,B", "8,b,B", "9,b,B", "10,c,C", "12,a,A");
+        .containsExactlyInAnyOrder(
+            "1,a,A", "2,a,A", "3,a,A", "4,a,A", "5,a,A", "6,b,B", "7,b,B", "8,b,B", "9,b,B",
+            "10,c,C", "12,a,A");
   }
 
   @Test
@@ -114,7 +133,10 @@ class LoadUndoTest {
           for (String id : List.of("1", "2", "4")) {
             var _ = table.writeAsync(Mutation.put(Key.of(id)).set("city", "late"));
           }
-          var _ = table.writeAllAsync(List.of(Mutation.put(Key.of("3")).set("city", "late"), Mutation.delete(Key.of("3"))));
+          var _ =
+              table.writeAllAsync(
+                  List.of(
+                      Mutation.put(Key.of("3")).set("city", "late"), Mutation.delete(Key.of("3"))));
         });
 
     Pass undo = undoLoad(load);
@@ -139,15 +161,14 @@ class LoadUndoTest {
     assertThat(readRows()).isEqualTo(rowsBefore);
   }
 
-  /**
-   * The feeds agree on the city, so the passes only correct other rows, which the model omits.
-   */
+  /** The feeds agree on the city, so the passes only correct other rows, which the model omits. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void matchesAModelAndAFollowerOfTheChanges(long seed) {
     var random = new SplittableRandom(seed);
     var model = new LoadUndoModel();
-    fixture.admin.createTable(TABLE, Schema.of(List.of("id", "zip", "city", "note", "amount"), List.of("id"), List.of()));
+    fixture.admin.createTable(
+        TABLE, Schema.of(List.of("id", "zip", "city", "note", "amount"), List.of("id"), List.of()));
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
     Table table = fixture.client.openTable(TABLE);
     Map<String, List<@Nullable String>> copy = new TreeMap<>();
@@ -166,27 +187,37 @@ class LoadUndoTest {
           model.deleteRow(id);
         }
         case 5 -> {
-          table.put(Key.of("other" + id), Map.of("zip", "z", "city", random.nextInt(4) == 0 ? "typo" : "Z"));
+          table.put(
+              Key.of("other" + id),
+              Map.of("zip", "z", "city", random.nextInt(4) == 0 ? "typo" : "Z"));
           repairTable();
         }
-        default -> model.pickLoad(random).ifPresent(load -> {
-          undoLoad(load);
-          model.undoLoad(load);
-        });
+        default ->
+            model
+                .pickLoad(random)
+                .ifPresent(load -> {
+                  undoLoad(load);
+                  model.undoLoad(load);
+                });
       }
       fixture.simulation.runFor(Duration.ofMillis(random.nextInt(20, 2000)));
       if (step % 20 == 10) {
         int nodeId = random.nextInt(3);
- fixture.cluster.getProcess(nodeId).kill();
- fixture.cluster.startNode(nodeId);
- fixture.cluster.awaitReady();
+        fixture.cluster.getProcess(nodeId).kill();
+        fixture.cluster.startNode(nodeId);
+        fixture.cluster.awaitReady();
       }
       cursor = followChanges(table, cursor, copy);
       Map<String, List<@Nullable String>> rows = new TreeMap<>();
-      table.scan(Scan.ALL).toList().forEach(row -> rows.put(row.getText("id"), new ArrayList<>(row.toMap().values())));
+      table
+          .scan(Scan.ALL)
+          .toList()
+          .forEach(row -> rows.put(row.getText("id"), new ArrayList<>(row.toMap().values())));
       assertThat(copy).as("the copy at step %d", step).isEqualTo(rows);
       rows.keySet().removeIf(key -> key.startsWith("other"));
-      assertThat(Maps.transformValues(rows, cells -> cells.subList(3, 5))).as("step %d", step).isEqualTo(model.getRows());
+      assertThat(Maps.transformValues(rows, cells -> cells.subList(3, 5)))
+          .as("step %d", step)
+          .isEqualTo(model.getRows());
     }
   }
 
@@ -194,26 +225,46 @@ class LoadUndoTest {
     List<List<String>> rows = new ArrayList<>();
     Map<String, Map<String, String>> upserts = new TreeMap<>();
     Set<String> deletions = new TreeSet<>();
-    random.ints(0, 20).distinct().limit(8).mapToObj(Integer::toString).forEach(id -> {
-      boolean isDeletion = random.nextInt(5) == 0;
-      Map<String, String> cells = new TreeMap<>();
-      for (String column : List.of("note", "amount")) {
-        if (random.nextInt(4) > 0) {
-          cells.put(column, random.nextBoolean() ? "same" : "load " + step);
-        }
-      }
-      rows.add(List.of(id, "z", "Z", cells.getOrDefault("note", "?"), cells.getOrDefault("amount", "?"), isDeletion ? "d" : "u"));
-      if (isDeletion) {
-        deletions.add(id);
-      } else {
-        upserts.put(id, cells);
-      }
-    });
+    random
+        .ints(0, 20)
+        .distinct()
+        .limit(8)
+        .mapToObj(Integer::toString)
+        .forEach(id -> {
+          boolean isDeletion = random.nextInt(5) == 0;
+          Map<String, String> cells = new TreeMap<>();
+          for (String column : List.of("note", "amount")) {
+            if (random.nextInt(4) > 0) {
+              cells.put(column, random.nextBoolean() ? "same" : "load " + step);
+            }
+          }
+          rows.add(
+              List.of(
+                  id,
+                  "z",
+                  "Z",
+                  cells.getOrDefault("note", "?"),
+                  cells.getOrDefault("amount", "?"),
+                  isDeletion ? "d" : "u"));
+          if (isDeletion) {
+            deletions.add(id);
+          } else {
+            upserts.put(id, cells);
+          }
+        });
     var source = new ListRowSource(List.of("id", "zip", "city", "note", "amount", "op"), rows);
-    model.applyLoad(fixture.client.getLoader().loadRows(REQUEST.withUnchangedValue("?"), source, _ -> {}).number(), upserts, deletions);
+    model.applyLoad(
+        fixture
+            .client
+            .getLoader()
+            .loadRows(REQUEST.withUnchangedValue("?"), source, _ -> {})
+            .number(),
+        upserts,
+        deletions);
   }
 
-  private static ChangeCursor followChanges(Table table, ChangeCursor since, Map<String, List<@Nullable String>> copy) {
+  private static ChangeCursor followChanges(
+      Table table, ChangeCursor since, Map<String, List<@Nullable String>> copy) {
     ChangeCursor next = table.fetchCursor();
     try (TableView view = table.pinVersion();
         ChangeScan changes = view.scanChanges(ChangeCursor.parseText(since.toString()))) {
@@ -221,7 +272,9 @@ class LoadUndoTest {
       changes.forEachRemaining(change -> {
         String id = change.row().getText("id");
         assertThat(ids.add(id)).isTrue();
-        copy.compute(id, (_, _) -> change.isDeleted() ? null : new ArrayList<>(change.row().toMap().values()));
+        copy.compute(
+            id,
+            (_, _) -> change.isDeleted() ? null : new ArrayList<>(change.row().toMap().values()));
       });
     }
     return next;
@@ -232,7 +285,11 @@ class LoadUndoTest {
   }
 
   private int loadFeed(String... rows) {
-    return fixture.client.getLoader().loadRows(REQUEST, new ListRowSource(FEED_COLUMNS, splitRows(rows)), _ -> {}).number();
+    return fixture
+        .client
+        .getLoader()
+        .loadRows(REQUEST, new ListRowSource(FEED_COLUMNS, splitRows(rows)), _ -> {})
+        .number();
   }
 
   private static List<List<String>> splitRows(String... rows) {
@@ -240,7 +297,10 @@ class LoadUndoTest {
   }
 
   private void repairTable() {
-    Pass pass = fixture.awaitPass(fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
+    Pass pass =
+        fixture.awaitPass(
+            fixture.passes.startRepair(
+                TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
     assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
   }
 

@@ -143,7 +143,8 @@ public final class RewriteLogService {
         .setSuperseded(entry.superseded())
         .setDecisionId(rewrite.decisionId())
         .setConfidence(rewrite.confidence())
-        .setSpreadsEdit(rewrite.spreadEditTime() != 0 && rewrite.reason() != RewriteReason.UNDO_DELETE)
+        .setSpreadsEdit(
+            rewrite.spreadEditTime() != 0 && rewrite.reason() != RewriteReason.UNDO_DELETE)
         .setDecision(explanation.decision())
         .addAllClassRuleIndexes(explanation.ruleIndexes())
         .setClassCellCount(explanation.cellCount())

@@ -82,8 +82,13 @@ public final class ScanService {
             token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
     dispatcher.register(
         RowMethods.GET_POSITION,
-        request -> replicas.apply(request.getShard()).readPosition(request.getTableId()).thenApply(Int64Value::of));
-    dispatcher.register( RowMethods.CLOSE_SCAN,
+        request ->
+            replicas
+                .apply(request.getShard())
+                .readPosition(request.getTableId())
+                .thenApply(Int64Value::of));
+    dispatcher.register(
+        RowMethods.CLOSE_SCAN,
         token -> {
           removeCursor(token.getCursorId());
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
@@ -100,7 +105,8 @@ public final class ScanService {
               request.getView().hasBeforeOperationId() || request.getView().hasAfterOperationId();
           long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
           RowChangeLog changes = request.hasChangedKeys() ? table.store().openChangeLog() : null;
- return () -> { Schema schema = table.getSchema();
+          return () -> {
+            Schema schema = table.getSchema();
             ColumnIndexes.checkColumns(schema, request.getColumnsList());
             RowFilter filter = RowFilter.compile(request.getFilter(), schema);
             if (changes != null) {
@@ -110,7 +116,9 @@ public final class ScanService {
                       ? ChangedRows.findDeletedKeys(table.files(), changes, position, snapshot)
                       : ChangedRows.findLiveRows(changes, position, snapshot);
               return readFirstPage(
-                  new Cursor(replica, new SnapshotScanner(rows, filter, request), writeCount), snapshot::pinFiles, request);
+                  new Cursor(replica, new SnapshotScanner(rows, filter, request), writeCount),
+                  snapshot::pinFiles,
+                  request);
             }
             Optional<List<RowBatch>> unmergedRows =
                 SnapshotScanner.findUnmergedRows(filter, snapshot, request.getColumnsList());

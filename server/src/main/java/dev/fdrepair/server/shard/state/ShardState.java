@@ -301,8 +301,8 @@ final class ShardState implements AutoCloseable {
   }
 
   /**
-   * A load that adds columns begins with them. Clients learn of them only from its commit, so after an
-   * abort they are NULL, and the next operation removes them again.
+   * A load that adds columns begins with them. Clients learn of them only from its commit, so after
+   * an abort they are NULL, and the next operation removes them again.
    */
   private void adoptSchema(long tableId, ShardTable table, Schema schema) {
     if (!schema.equals(table.getSchema())) {

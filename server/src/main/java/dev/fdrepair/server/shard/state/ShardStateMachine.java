@@ -62,7 +62,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   private long appliedPosition;
 
- public ShardStateMachine(
+  public ShardStateMachine(
       Environment environment,
       MappingReclaimer mappings,
       long rowHashSecret,
@@ -90,7 +90,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public CommandResult apply(long position, ByteString entry) {
- appliedPosition = position;
+    appliedPosition = position;
     recordEntrySize(entry.size());
     if (entry.size() < MIN_LARGE_ENTRY_BYTES) {
       return applyEntry(position, entry);
@@ -143,7 +143,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   public void restore(Checkpoint checkpoint) {
     state.close();
     appliedPosition = checkpoint.position();
- durableCheckpoint = checkpoint;
+    durableCheckpoint = checkpoint;
     startedCheckpoint = null;
     ShardManifest manifest =
         checkpoint.manifest().isEmpty()

@@ -54,7 +54,8 @@ public record ShardTable(
         files.withSchema(schema),
         schemaSeed,
         reopened,
-        new OperationParticipant(reopened, participant.getLatest(), participant.getRetained().toMessage()),
+        new OperationParticipant(
+            reopened, participant.getLatest(), participant.getRetained().toMessage()),
         multiRowWriteCount);
   }
 
