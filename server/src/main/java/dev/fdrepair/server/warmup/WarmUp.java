@@ -44,9 +44,14 @@ public final class WarmUp {
 
   private static final long MIN_DATA_BYTES = 256L << 20;
   private static final long MIN_JOB_MEMORY_BYTES = 256L << 20;
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int ROW_COUNT = 200_000;
   private static final int PASS_COUNT = 3;
+
+  /** The first passes run on one row in so many, with errors in this share of them. */
+  private static final int EARLY_ROW_DIVISOR = 5;
+
+  private static final String EARLY_ERROR_RATE = "0.08";
 
   /** A feed has one row in so many, which leaves the table's index worth using. */
   private static final int ROWS_PER_FEED_ROW = 25;
@@ -108,8 +113,8 @@ public final class WarmUp {
   }
 
   /**
-   * Runs {@code passCount} first passes, and as many after each of twice as many feeds. Returns the
-   * number of their rewrites.
+   * Runs {@code passCount} passes on a part of the table, on all of it, and after each of twice as
+   * many feeds. Returns the number of their rewrites.
    */
   long runPasses(int rowCount, int passCount) {
     int feedCount = 2 * passCount;
@@ -118,8 +123,16 @@ public final class WarmUp {
     Workload feedRows = createWorkload(rowCount + feedCount * insertCount, FEED_ERROR_RATE);
     awaitIdleNode();
     try (var table = new WarmUpTable(environment, directory, initialRows.getSchema())) {
-      table.loadRows(IntStream.range(0, rowCount), initialRows);
       long rewriteCount = 0;
+      // A first pass can follow its load within seconds, so the compiler gets its work early.
+      int earlyRowCount = rowCount / EARLY_ROW_DIVISOR;
+      table.loadRows(
+          IntStream.range(0, earlyRowCount),
+          createWorkload(rowCount + feedCount * insertCount, EARLY_ERROR_RATE));
+      for (int pass = 0; pass < passCount; pass++) {
+        rewriteCount += runPass(table, initialRows, _ -> null, pass);
+      }
+      table.loadRows(IntStream.range(earlyRowCount, rowCount), initialRows);
       for (int pass = 0; pass < passCount; pass++) {
         rewriteCount += runPass(table, initialRows, _ -> null, pass);
       }

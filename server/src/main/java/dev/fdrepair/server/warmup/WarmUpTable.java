@@ -38,9 +38,15 @@ final class WarmUpTable implements AutoCloseable {
 
   void loadRows(IntStream ids, Workload workload) {
     int[] allIds = ids.toArray();
-    for (WarmUpShard shard : shards) {
-      shard.loadRows(Arrays.stream(allIds).filter(id -> findShard(id).equals(shard)), workload);
-    }
+    environment
+        .scheduler()
+        .runInParallel(
+            SHARD_COUNT,
+            index -> {
+              WarmUpShard shard = shards.get(index);
+              shard.loadRows(
+                  Arrays.stream(allIds).filter(id -> findShard(id).equals(shard)), workload);
+            });
   }
 
   void editRow(Workload workload, int id) {
