@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.io;
 
+import dev.fdrepair.core.env.Scheduler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +12,11 @@ public interface FileFormat {
 
   /** Creates {@code file} and writes its header. */
   RowWriter createWriter(Path file, List<String> columnNames);
+
+  /** Returns this format with writers that may use further tasks. Only a task may call those. */
+  default FileFormat withScheduler(Scheduler scheduler) {
+    return this;
+  }
 
   /** Returns this format with writers that buffer at most about {@code heapBytes}. */
   default FileFormat limitBuffers(long heapBytes) {

@@ -1,8 +1,8 @@
 package dev.fdrepair.formats.parquet;
 
 import blue.strategic.parquet.ParquetReader;
-import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.RowWriter;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes Snappy-compressed Parquet in which every column is a nullable string. */
 public final class ParquetFormat implements FileFormat {
-  public static final FileFormat ALL_STRINGS = new ParquetFormat(Long.MAX_VALUE);
+  public static final FileFormat ALL_STRINGS = new ParquetFormat(Long.MAX_VALUE, null);
 
   /**
    * A size that no row group reaches, and with which the library's arithmetic does not overflow.
@@ -34,21 +34,23 @@ public final class ParquetFormat implements FileFormat {
   private static final long ROW_GROUP_BYTES = 32L << 20;
   private static final String SCHEMA_NAME = "table";
 
-  /** A dictionary entry of a few bytes takes about a hundred on the heap. */
-  private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 24;
-
-  /** The library allocates 16 KiB for the first codes of each dictionary. */
-  private static final long MIN_HEAP_BYTES_PER_DICTIONARY = 64 << 10;
-
   private final long maxBufferBytes;
 
-  ParquetFormat(long maxBufferBytes) {
+  private final @Nullable Scheduler scheduler;
+
+  private ParquetFormat(long maxBufferBytes, @Nullable Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.maxBufferBytes = maxBufferBytes;
   }
 
   @Override
   public FileFormat limitBuffers(long heapBytes) {
-    return new ParquetFormat(heapBytes);
+    return new ParquetFormat(heapBytes, scheduler);
+  }
+
+  @Override
+  public FileFormat withScheduler(Scheduler newScheduler) {
+    return new ParquetFormat(maxBufferBytes, newScheduler);
   }
 
   @Override
@@ -58,36 +60,24 @@ public final class ParquetFormat implements FileFormat {
 
   @Override
   public RowWriter createWriter(Path file, List<String> columnNames) {
-    return createWriter(
-        file,
-        createStringTypes(columnNames),
-        Math.min(ROW_GROUP_BYTES, maxBufferBytes / 4),
-        maxBufferBytes);
+    try {
+      return new StringRowWriter(
+          file, new MessageType(SCHEMA_NAME, createStringTypes(columnNames)), maxBufferBytes, scheduler);
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(file, failure);
+    }
   }
 
   public static RowWriter createTypedWriter(Path file, List<Type> columnTypes, long rowGroupBytes) {
-    return createWriter(file, columnTypes, rowGroupBytes, Long.MAX_VALUE);
-  }
-
-  private static RowWriter createWriter(
-      Path file, List<Type> columnTypes, long rowGroupBytes, long maxBufferBytes) {
-    long maxDictionaryBytes = maxBufferBytes / HEAP_BYTES_PER_DICTIONARY_BYTE / columnTypes.size();
     try {
       return new ParquetRowWriter(
           new WriterBuilder(file, new MessageType(SCHEMA_NAME, columnTypes))
               .withCompressionCodec(CompressionCodecName.SNAPPY)
               .withRowGroupSize(rowGroupBytes)
-              .withDictionaryEncoding(
-                  maxBufferBytes / columnTypes.size() >= MIN_HEAP_BYTES_PER_DICTIONARY)
-              // Statistics retain two whole cells per column and row group until the file is
-              // closed.
-              .withStatisticsEnabled(maxBufferBytes == Long.MAX_VALUE)
-              .withDictionaryPageSize(
-                  Math.clamp(maxDictionaryBytes, 1, ParquetProperties.DEFAULT_DICTIONARY_PAGE_SIZE))
               // By default, 100 to 10,000 rows of any size are buffered between two checks.
               .withMinRowCountForPageSizeCheck(1)
               .withMaxRowCountForPageSizeCheck(
-                  Math.clamp(maxBufferBytes / RowLimits.MAX_ROW_BYTES, 1, 100))
+                  100)
               .build());
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
