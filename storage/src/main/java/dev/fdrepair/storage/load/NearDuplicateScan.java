@@ -118,7 +118,12 @@ public final class NearDuplicateScan {
         scannedRows.set(row);
       }
       scannedRows.andNot(segment.deletedRows());
-      forEachChunk(scannedRows, rows -> compareKeys(segment, rows, loadedRows));
+      var otherNotationRows = new BitSet();
+      forEachChunk(scannedRows, rows -> compareKeys(segment, rows, loadedRows, otherNotationRows));
+      // Only an exact scan counts the rows that share a cell without being near duplicates.
+      if (isScreening && keyColumns.size() == 1) {
+        scannedRows = otherNotationRows;
+      }
       for (int column : samplesByHashByColumn.keySet()) {
         forEachChunk(
             findCandidateRows(segment, column, scannedRows),
@@ -142,7 +147,7 @@ public final class NearDuplicateScan {
 
   /** Returns those of {@code rows} that the column's index, if it has one, does not exclude. */
   private BitSet findCandidateRows(TableSegment segment, int column, BitSet rows) {
-    ColumnIndex index = segment.findIndex(column);
+    ColumnIndex index = rows.isEmpty() ? null : segment.findIndex(column);
     if (index == null) {
       return rows;
     }
@@ -158,7 +163,8 @@ public final class NearDuplicateScan {
     return candidates;
   }
 
-  private void compareKeys(TableSegment segment, int[] rows, SegmentList loadedRows) {
+  private void compareKeys(
+      TableSegment segment, int[] rows, SegmentList loadedRows, BitSet otherNotationRows) {
     int[] remainingRows = rows;
     for (int index = 0; index < keyColumns.size(); index++) {
       SampledKeyColumn keyColumn = keyColumns.get(index);
@@ -169,6 +175,9 @@ public final class NearDuplicateScan {
           (row, bytes, offset, length) -> {
             if (length <= MAX_KEY_BYTES && keyColumn.mayHaveCandidates(bytes, offset, length)) {
               candidateRows.add(row);
+            }
+            if (keyColumn.mayHaveOtherNotation(bytes, offset, length)) {
+              otherNotationRows.set(row);
             }
           });
       remainingRows = candidateRows.toIntArray();

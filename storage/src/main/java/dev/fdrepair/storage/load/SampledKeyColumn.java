@@ -1,18 +1,29 @@
 package dev.fdrepair.storage.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.MathContext;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the sampled rows whose cell in one key column can equal a stored cell. Immutable. */
 final class SampledKeyColumn {
+  private static final Pattern COUNTER = Pattern.compile("([A-Za-z_-]*)\\d+");
+
+  /** The text before the digits, if all cells are that text and one group of digits. */
+  private final byte @Nullable [] counterPrefix;
+
   private final List<FoldedCell> cells;
   private final Map<String, BitSet> samplesByForm = new HashMap<>();
   private final LongSet characterHashes = new LongOpenHashSet();
@@ -31,10 +42,42 @@ final class SampledKeyColumn {
       characterHashes.add(cell.hashSignificantCharacters());
       cell.findRounding().ifPresent(roundings::add);
     }
+    counterPrefix = findCounterPrefix(texts);
     hasFixedFractionLength =
         cells.stream().mapToInt(FoldedCell::getFractionLength).distinct().count() == 1;
     hasDate = cells.stream().anyMatch(FoldedCell::canBeDate);
     hasTextDate = cells.stream().anyMatch(cell -> cell.canBeDate() && !cell.isNumber());
+  }
+
+  private static byte @Nullable [] findCounterPrefix(List<String> texts) {
+    Set<String> prefixes = new HashSet<>();
+    for (String text : texts) {
+      Matcher matcher = COUNTER.matcher(text);
+      if (!matcher.matches()) {
+        return null;
+      }
+      prefixes.add(matcher.group(1));
+    }
+    return prefixes.size() == 1 ? prefixes.iterator().next().getBytes(UTF_8) : null;
+  }
+
+  /**
+   * Returns false for a stored cell that has the samples' common prefix and one group of digits. It
+   * is in no {@linkplain FoldedCell#canBeOtherNotation other notation} unless it can equal a sample.
+   */
+  boolean mayHaveOtherNotation(byte[] bytes, int offset, int length) {
+    byte[] prefix = counterPrefix;
+    if (prefix == null
+        || length <= prefix.length
+        || !Arrays.equals(prefix, 0, prefix.length, bytes, offset, offset + prefix.length)) {
+      return true;
+    }
+    for (int index = offset + prefix.length; index < offset + length; index++) {
+      if (bytes[index] < '0' || bytes[index] > '9') {
+        return true;
+      }
+    }
+    return false;
   }
 
   FoldedCell getCell(int sample) {
