@@ -259,7 +259,7 @@ public final class TableStore implements AutoCloseable {
    */
   public Runnable expectLoad() {
     synchronized (state) {
-      state.live.addExpectedLoads(1);
+      state.live.addExpectedLoads(1, 0);
     }
     var isEnded = new AtomicBoolean();
     return () -> {
@@ -267,18 +267,19 @@ public final class TableStore implements AutoCloseable {
         return;
       }
       synchronized (state) {
-        if (state.live.hasSmallLoadBacklog()) {
-          files.getScheduler().schedule(NEXT_LOAD_DELAY, this::endDeferral);
-        } else {
-          endDeferral();
+        boolean awaitsNextLoad = state.live.hasSmallLoadBacklog();
+        state.live.addExpectedLoads(-1, awaitsNextLoad ? 1 : 0);
+        if (awaitsNextLoad) {
+          files.getScheduler().schedule(NEXT_LOAD_DELAY, this::endWaitForNextLoad);
         }
+        startDueWork();
       }
     };
   }
 
-  private void endDeferral() {
+  private void endWaitForNextLoad() {
     synchronized (state) {
-      state.live.addExpectedLoads(-1);
+      state.live.addExpectedLoads(0, -1);
       startDueWork();
     }
   }

@@ -27,7 +27,7 @@ public final class FakeScheduler implements Scheduler {
     }
   }
 
-  void expireTimers() {
+  public void expireTimers() {
     tasks.addAll(timerActions);
     timerActions.clear();
     runTasks();

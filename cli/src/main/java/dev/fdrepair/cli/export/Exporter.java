@@ -35,7 +35,8 @@ public final class Exporter {
       Scheduler scheduler, ShardedRows rows, FileFormat format, LongConsumer progressListener) {
     this.scheduler = scheduler;
     this.rows = rows;
-    this.format = rows.shardCount() < scheduler.getParallelism() ? format.withScheduler(scheduler) : format;
+    this.format =
+        rows.shardCount() < scheduler.getParallelism() ? format.withScheduler(scheduler) : format;
     this.progressListener = progressListener;
   }
 

@@ -62,7 +62,10 @@ public final class ParquetFormat implements FileFormat {
   public RowWriter createWriter(Path file, List<String> columnNames) {
     try {
       return new StringRowWriter(
-          file, new MessageType(SCHEMA_NAME, createStringTypes(columnNames)), maxBufferBytes, scheduler);
+          file,
+          new MessageType(SCHEMA_NAME, createStringTypes(columnNames)),
+          maxBufferBytes,
+          scheduler);
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
@@ -76,8 +79,7 @@ public final class ParquetFormat implements FileFormat {
               .withRowGroupSize(rowGroupBytes)
               // By default, 100 to 10,000 rows of any size are buffered between two checks.
               .withMinRowCountForPageSizeCheck(1)
-              .withMaxRowCountForPageSizeCheck(
-                  100)
+              .withMaxRowCountForPageSizeCheck(100)
               .build());
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);

@@ -50,6 +50,7 @@ final class StringRowWriter implements RowWriter {
   private final MessageType schema;
   private final @Nullable Scheduler scheduler;
   private final ParquetProperties properties;
+
   /** One for each task, because a compressor has state. */
   private final List<CodecFactory> codecs;
 
@@ -66,7 +67,8 @@ final class StringRowWriter implements RowWriter {
     int taskCount = scheduler == null ? 1 : MAX_TASK_COUNT;
     this.schema = schema;
     maxRowGroupBytes = Math.min(MAX_ROW_GROUP_BYTES, maxHeapBytes / BUFFER_HEAP_DIVISOR);
-    long maxDictionaryBytes = maxHeapBytes / BUFFER_HEAP_DIVISOR / HEAP_BYTES_PER_DICTIONARY_BYTE / taskCount;
+    long maxDictionaryBytes =
+        maxHeapBytes / BUFFER_HEAP_DIVISOR / HEAP_BYTES_PER_DICTIONARY_BYTE / taskCount;
     properties =
         ParquetProperties.builder()
             // Statistics retain two whole cells per column and row group until the file is closed.
@@ -77,7 +79,9 @@ final class StringRowWriter implements RowWriter {
             .withMaxRowCountForPageSizeCheck(100)
             .build();
     codecs =
-        Stream.generate(() -> new CodecFactory(new PlainParquetConfiguration(), ParquetProperties.DEFAULT_PAGE_SIZE))
+        Stream.generate(() ->
+                new CodecFactory(
+                    new PlainParquetConfiguration(), ParquetProperties.DEFAULT_PAGE_SIZE))
             .limit(taskCount)
             .toList();
     bytesByColumn = new ByteArrayList[schema.getFieldCount()];

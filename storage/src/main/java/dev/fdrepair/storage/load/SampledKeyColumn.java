@@ -63,7 +63,8 @@ final class SampledKeyColumn {
 
   /**
    * Returns false for a stored cell that has the samples' common prefix and one group of digits. It
-   * is in no {@linkplain FoldedCell#canBeOtherNotation other notation} unless it can equal a sample.
+   * is in no {@linkplain FoldedCell#canBeOtherNotation other notation} unless it can equal a
+   * sample.
    */
   boolean mayHaveOtherNotation(byte[] bytes, int offset, int length) {
     byte[] prefix = counterPrefix;

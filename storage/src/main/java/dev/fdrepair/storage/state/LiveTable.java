@@ -68,7 +68,8 @@ public final class LiveTable {
   private List<Integer> indexedColumns = List.of();
   private boolean needsIndexUpdate;
   private boolean isPassComputing;
-  private int expectedLoadCount;
+  private int runningLoadCount;
+  private int possibleLoadCount;
   private boolean isCompactionRequested;
 
   public LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) {
@@ -201,9 +202,13 @@ public final class LiveTable {
     isPassComputing = isComputing;
   }
 
-  /** While loads are about to commit, one later sweep merges them all. */
-  public void addExpectedLoads(int count) {
-    expectedLoadCount += count;
+  /**
+   * While loads are about to commit, one later sweep merges them all. A load that may follow defers
+   * only a {@linkplain #hasSmallLoadBacklog small} sweep.
+   */
+  public void addExpectedLoads(int runningCount, int possibleCount) {
+    runningLoadCount += runningCount;
+    possibleLoadCount += possibleCount;
   }
 
   public boolean needsIndexUpdate() {
@@ -226,7 +231,7 @@ public final class LiveTable {
   }
 
   private boolean isAwaitingLoads() {
-    return expectedLoadCount > 0
+    return hasExpectedLoads()
         && Iterables.any(layers.overlays(), Load.class::isInstance)
         && layers.overlays().size() < MAX_DEFERRED_OVERLAY_COUNT
         && overlayKeyCount < MAX_DEFERRED_ROW_SHARE * countBaseRows();
@@ -242,7 +247,7 @@ public final class LiveTable {
   }
 
   public boolean hasExpectedLoads() {
-    return expectedLoadCount > 0;
+    return runningLoadCount > 0 || (possibleLoadCount > 0 && hasSmallLoadBacklog());
   }
 
   public boolean isWriteBacklogFull() {

@@ -62,6 +62,30 @@ class LayerSweepTest {
     assertThat(fixture.scanLiveRows()).filteredOn(row -> row.contains("second")).hasSize(80);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallLoadWaitsForATimerOrForALargerBacklog(boolean isFollowed) {
+    var fixture = new StoreFixture();
+    fixture.loadRows(createRows(0, 1_000, "first"));
+    Runnable deferral = fixture.store.expectLoad();
+    fixture.loadRows(createRows(0, 15, "second"));
+    deferral.run();
+    fixture.scheduler.runTasks();
+    assertThat(fixture.store.getLiveFiles()).noneMatch(FileKind.DELTA::matchesName);
+
+    if (isFollowed) {
+      deferral = fixture.store.expectLoad();
+      fixture.loadRows(createRows(15, 15, "second"));
+      deferral.run();
+      assertThat(fixture.store.isCompactingLoad()).isTrue();
+      fixture.scheduler.runTasks();
+    } else {
+      fixture.scheduler.expireTimers();
+    }
+
+    assertThat(fixture.store.copyLiveLayers().overlays()).isEmpty();
+  }
+
   /** Returns each load's counts and recorded changes, and then each key's final state. */
   private static List<Object> runSteps(int seed, boolean mergesEachStep) {
     var random = new SplittableRandom(seed);
