@@ -1,5 +1,7 @@
 package dev.fdrepair.rpc;
 
+import java.util.stream.Stream;
+
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -40,6 +42,7 @@ import java.util.stream.Collectors;
  *   <li>{@code ROLE.password}: one random password per {@link Role}
  *   <li>{@code pgpass}: the client roles' passwords for each node, in PostgreSQL's format
  *   <li>{@code cluster.crt}, {@code cluster.key}: the nodes' TLS certificate and private key
+ *   <li>{@code ROLE.alternate.password}, {@code alternate.crt}: optional, and also accepted
  * </ul>
  *
  * <p>A client needs only the configuration, the certificate and the password of its role.
@@ -187,6 +190,17 @@ public record ClusterDirectory(Path path) {
   public Path getCertificateFile() {
     return path.resolve("cluster.crt");
   }
+
+  /** Returns the role's password, and then its alternate one if there is one. */
+public List<String> readAcceptedPasswords(Role role) {
+  Path alternateFile = path.resolve(role.getUserName() + ".alternate.password");
+  return Stream.of(readPassword(role), Files.exists(alternateFile) ? readFile(alternateFile).strip() : "").filter(password -> !password.isEmpty()).toList();
+}
+
+/** Returns the optional file of a certificate that is trusted but not presented. */
+public Path getAlternateCertificateFile() {
+  return path.resolve("alternate.crt");
+}
 
   public Path getPrivateKeyFile() {
     return path.resolve("cluster.key");

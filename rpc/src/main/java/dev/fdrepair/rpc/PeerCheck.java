@@ -16,7 +16,7 @@ public interface PeerCheck {
     return ClusterOrigin.UNCONFIRMED;
   }
 
-  /** Returns the epoch of the node's shard map. A change repeats {@link #checkCaller}. */
+  /** Returns a number that increases at least with the shard map's epoch. A change repeats {@link #checkCaller}. */
   default long getShardMapEpoch() {
     return 0;
   }

@@ -23,12 +23,16 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
 
 /** The self-signed certificate that all nodes of a cluster present, and its private key. */
-record TlsIdentity(String certificatePem, String privateKeyPem) {
+public record TlsIdentity(String certificatePem, String privateKeyPem) {
   private static final Duration VALIDITY = Duration.ofDays(3_650);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
 
   /** Generates an identity whose certificate names {@code hosts}, for SQL clients that check it. */
   static TlsIdentity generate(List<String> hosts) {
+return generate(hosts, Instant.now().plus(VALIDITY));
+}
+
+public static TlsIdentity generate(List<String> hosts, Instant expiryTime) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));
@@ -42,7 +46,7 @@ record TlsIdentity(String certificatePem, String privateKeyPem) {
                   subject,
                   BigInteger.valueOf(now.toEpochMilli()),
                   Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
-                  Date.from(now.plus(VALIDITY)),
+                  Date.from(expiryTime),
                   subject,
                   keyPair.getPublic())
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))

@@ -1,5 +1,9 @@
 package dev.fdrepair.rpc;
 
+import dev.fdrepair.rpc.netty.Credentials;
+import dev.fdrepair.rpc.netty.NettyTransport;
+import java.nio.file.StandardCopyOption;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
@@ -51,6 +55,27 @@ class TlsFilesTest {
       assertThat(channel.pipeline().removeFirst()).isInstanceOf(SslHandler.class);
     }
   }
+
+  @Test
+void clientWithBothCredentialsConnectsBeforeAndAfterTheNodeChangesThem() throws IOException {
+  try (var cluster = new LoopbackCluster(path, TLS_HOST, 1)) {
+    cluster.dispatchers.getFirst().register(PING, CompletableFuture::completedFuture);
+    ClusterDirectory directory = cluster.directory;
+    Credentials nodeCredentials = ((NettyTransport) cluster.transports.getFirst()).getCredentials();
+    TlsIdentity identity = TlsIdentity.generate(List.of(TLS_HOST));
+    Files.writeString(directory.getAlternateCertificateFile(), Files.readString(directory.getCertificateFile()));
+    Files.writeString(directory.getCertificateFile(), identity.certificatePem());
+    Files.writeString(directory.getPrivateKeyFile(), identity.privateKeyPem());
+    assertThat(cluster.connectClient(Role.READER).call(0, PING, Empty.getDefaultInstance(), TIMEOUT)).succeedsWithin(TIMEOUT);
+
+    Files.writeString(path.resolve("reader.alternate.password"), "changed");
+    nodeCredentials.reloadFiles();
+    Files.delete(directory.getAlternateCertificateFile());
+    Files.move(path.resolve("reader.alternate.password"), path.resolve("reader.password"), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(cluster.connectClient(Role.READER).call(0, PING, Empty.getDefaultInstance(), TIMEOUT)).succeedsWithin(TIMEOUT);
+  }
+}
 
   private static void deleteTlsFiles(ClusterDirectory directory) throws IOException {
     Files.delete(directory.getPrivateKeyFile());

@@ -1,5 +1,8 @@
 package dev.fdrepair.server;
 
+import java.util.function.Consumer;
+import dev.fdrepair.rpc.netty.Credentials;
+
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
@@ -92,6 +95,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
+private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
 
   private Node(
       Environment environment,
@@ -217,17 +221,16 @@ public final class Node implements AutoCloseable {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
-    NodeStatus status =
-        NodeStatus.newBuilder()
+    NodeStatus.Builder status = NodeStatus.newBuilder()
             .setId(options.getNodeId())
             .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
             .setPid(options.processId())
             .setStartNanos(startNanos)
             .setDataDirectory(options.dataDirectory().toString())
             .setConnectionCount(transport.getConnectionCount())
-            .addAllReplicas(replicas)
-            .build();
-    return drain.applyState(diskCheck.apply(membership.applyStartState(status)));
+            .addAllReplicas(replicas);
+credentialsReporter.accept(status);
+    return drain.applyState(diskCheck.apply(membership.applyStartState(status.build())));
   }
 
   /**
@@ -247,6 +250,14 @@ public final class Node implements AutoCloseable {
     raft.setDiskHangDetector(() -> probe.isOverdueBy(Duration.ZERO) || drain.hasSlowDisk());
     workers.setDiskHangDetector(() -> probe.isOverdueBy(HANDOVER_TIME));
   }
+
+  /** Makes {@link #getStatus} show the state of {@code credentials}. */
+void reportCredentials(Credentials credentials) {
+  credentialsReporter = status -> {
+    credentials.describeProblem().ifPresent(status::setCredentialsProblem);
+    credentials.findExpiryTime().ifPresent(time -> status.setCertificateExpiryMillis(time.toEpochMilli()));
+  };
+}
 
   /** Blocks while the node hands over its leaders and finishes its part of a running job. */
   public void drain() {

@@ -1,5 +1,7 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.rpc.netty.Credentials;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -120,8 +122,7 @@ public final class NodeProcess implements AutoCloseable {
     var identity =
         new ClusterIdentity(
             new FileSystemDisk(), options.dataDirectory(), options.config(), options.raft());
-    Transport transport =
-        NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory, identity);
+    NettyTransport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory, identity);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
     InitialPlacementFile.checkPlacement(
@@ -148,6 +149,9 @@ public final class NodeProcess implements AutoCloseable {
 
     identity.setControllerClient(node.getControllerClient());
     node.startDiskProbe();
+Credentials credentials = transport.getCredentials();
+credentials.startReloading(environment.scheduler());
+node.reportCredentials(credentials);
     replacementError = node.getReplacementError();
     resources.register(HeapMonitor.start(node.getWorkers())::close);
     BooleanSupplier isWarmingUp =
@@ -159,7 +163,7 @@ public final class NodeProcess implements AutoCloseable {
             node.getWorkers()::hasForegroundWorker);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
-    var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());
+    var listeners = new Listeners(credentials, options.config().getNode(options.getNodeId()).address());
     resources.register(listeners::close);
     var metrics = new Metrics(client, node::getStatus);
     metrics.observeRowRequests(dispatcher);
@@ -175,9 +179,9 @@ public final class NodeProcess implements AutoCloseable {
                 .scheduler()
                 .startTask(
                     "disk-usage", () -> DataFileSizes.measureDirectory(options.dataDirectory())));
-    HttpEndpoint.start(listeners, cluster, metrics);
+    HttpEndpoint.start(listeners, metrics);
     SqlServer.start(
-        new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));
+        new SqlServer.Context(listeners, client, options.dataDirectory(), metrics));
     // Runs first, while the node still serves its clients.
     resources.register(node::drain);
   }

@@ -1,5 +1,7 @@
 package dev.fdrepair.distribution.sql;
 
+import java.nio.file.StandardCopyOption;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,22 +142,30 @@ class EndpointsProcessTest {
   }
 
   @Test
-  void bothEndpointsKeepTheirPasswordsUntilARestart(@TempDir Path path) throws Exception {
-    ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
-    String password = cluster.readPassword(Role.READER);
+  void passwordChangesOnBothEndpointsWithoutARestart(@TempDir Path path) throws Exception {
+  ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
+  String oldPassword = cluster.readPassword(Role.READER);
+  String url = JdbcConnections.getUrl(cluster, 0);
 
-    try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
-      Files.writeString(path.resolve("reader.password"), "changed");
+  try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
+    DriverManager.getConnection(url, "reader", oldPassword).close();
+    Files.writeString(path.resolve("reader.alternate.password"), "changed");
+    awaitHttpStatus(cluster, "changed", 200);
+    DriverManager.getConnection(url, "reader", oldPassword).close();
+    DriverManager.getConnection(url, "reader", "changed").close();
 
-      assertAll(
-          () ->
-              assertThat(sendRequest(openHttpSocket(cluster), "/metrics", password))
-                  .startsWith("HTTP/1.1 200"),
-          () ->
-              DriverManager.getConnection(JdbcConnections.getUrl(cluster, 0), "reader", password)
-                  .close());
-    }
+    Files.move(path.resolve("reader.alternate.password"), path.resolve("reader.password"), StandardCopyOption.REPLACE_EXISTING);
+    awaitHttpStatus(cluster, oldPassword, 401);
+    assertThatThrownBy(() -> DriverManager.getConnection(url, "reader", oldPassword)).hasMessageContaining("password authentication failed");
+    DriverManager.getConnection(url, "reader", "changed").close();
   }
+}
+
+private static void awaitHttpStatus(ClusterDirectory cluster, String password, int status) throws Exception {
+  while (!sendRequest(openHttpSocket(cluster), "/metrics", password).startsWith("HTTP/1.1 " + status)) {
+    Thread.sleep(50);
+  }
+}
 
   @Test
   void clusterStatusNamesACertificateThatTheNodeDoesNotHave(
@@ -168,7 +178,7 @@ class EndpointsProcessTest {
 
     try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
       Files.writeString(cluster.getCertificateFile(), Files.readString(other.getCertificateFile()));
-      Files.writeString(cluster.getPrivateKeyFile(), Files.readString(other.getPrivateKeyFile()));
+      
 
       try (var client = FdRepairClient.connect(path, Role.READER)) {
         assertThatThrownBy(client.getAdminClient()::getClusterStatus)

@@ -41,24 +41,22 @@ final class Authenticator {
   private final OptionalInt localNodeId;
   private final NodeAddresses addresses;
   private final PeerCheck peerCheck;
-  private final Map<Role, String> passwords = new EnumMap<>(Role.class);
+  private final Credentials credentials;
 
   /** The nodes whose last challenge had another protocol version, which has been logged. */
   private final Set<Integer> incompatibleNodeIds = ConcurrentHashMap.newKeySet();
 
-  /** Reads the passwords of {@code roles} from {@code directory}. */
-  Authenticator(
-      ClusterDirectory directory,
+  Authenticator(Credentials credentials,
       ClusterConfig config,
       OptionalInt localNodeId,
-      List<Role> roles,
+      
       NodeAddresses addresses,
       PeerCheck peerCheck) {
     this.config = config;
     this.localNodeId = localNodeId;
     this.addresses = addresses;
     this.peerCheck = peerCheck;
-    roles.forEach(role -> passwords.put(role, directory.readPassword(role)));
+    this.credentials = credentials;
   }
 
   Challenge createChallenge(int nodeId) {
@@ -100,7 +98,7 @@ final class Authenticator {
         .setRole(role.name())
         .setTrafficClass(route.trafficClass().name())
         .setNonce(nonce)
-        .setProof(computeProof(Prover.CALLER, role.name(), challenge, nonce))
+        .setProof(computeProof(Prover.CALLER, credentials.listPasswords(role).getFirst(), challenge, nonce))
         .build();
   }
 
@@ -110,19 +108,19 @@ final class Authenticator {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED, describeMismatch("the caller", hello.getProtocolVersion()));
     }
-    checkProof(hello.getProof(), Prover.CALLER, challenge, hello);
+    String password = findPassword(hello.getProof(), Prover.CALLER, challenge, hello);
     peerCheck.checkCaller(hello);
     if (hello.getRole().equals(Role.NODE.name())) {
       peerCheck.recordOrigin(hello.getOrigin());
     }
     return Acceptance.newBuilder()
         .setOrigin(peerCheck.getOrigin())
-        .setProof(computeProof(Prover.NODE, hello.getRole(), challenge, hello.getNonce()))
+        .setProof(computeProof(Prover.NODE, password, challenge, hello.getNonce()))
         .build();
   }
 
   void checkAcceptance(Challenge challenge, Hello hello, Acceptance acceptance) {
-    checkProof(acceptance.getProof(), Prover.NODE, challenge, hello);
+    var _ = findPassword(acceptance.getProof(), Prover.NODE, challenge, hello);
     peerCheck.recordOrigin(acceptance.getOrigin());
   }
 
@@ -135,22 +133,18 @@ final class Authenticator {
         .build();
   }
 
-  private void checkProof(ByteString proof, Prover prover, Challenge challenge, Hello hello) {
-    ByteString expectedProof = computeProof(prover, hello.getRole(), challenge, hello.getNonce());
-    if (!MessageDigest.isEqual(expectedProof.toByteArray(), proof.toByteArray())) {
-      throw new FdRepairException(
-          ErrorCode.UNAUTHENTICATED,
-          "wrong password for the role " + hello.getRole().toLowerCase(Locale.ROOT));
-    }
-  }
+  /** Returns the accepted password from which {@code proof} was computed, or throws UNAUTHENTICATED. */
+private String findPassword(ByteString proof, Prover prover, Challenge challenge, Hello hello) {
+  Role role = Enums.getIfPresent(Role.class, hello.getRole()).toJavaUtil().orElseThrow(() -> new FdRepairException(ErrorCode.UNAUTHENTICATED, "unknown role"));
+  return credentials.listPasswords(role).stream()
+      .filter(password -> MessageDigest.isEqual(computeProof(prover, password, challenge, hello.getNonce()).toByteArray(), proof.toByteArray()))
+      .findFirst()
+      .orElseThrow(() -> new FdRepairException(ErrorCode.UNAUTHENTICATED, "wrong password for the role " + role.getUserName()));
+}
 
-  private ByteString computeProof(
-      Prover prover, String roleName, Challenge challenge, ByteString callerNonce) {
-    String password = passwords.get(Enums.getIfPresent(Role.class, roleName).orNull());
-    if (password == null) {
-      throw new FdRepairException(ErrorCode.UNAUTHENTICATED, "unknown role");
-    }
-    return ByteString.copyFrom(
+private static ByteString computeProof(Prover prover, String password, Challenge challenge, ByteString callerNonce) {
+
+  return ByteString.copyFrom(
         Hashing.hmacSha256(password.getBytes(StandardCharsets.UTF_8))
             .newHasher()
             .putUnencodedChars(prover.name())

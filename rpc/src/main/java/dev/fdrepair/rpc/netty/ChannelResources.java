@@ -48,20 +48,11 @@ final class ChannelResources implements AutoCloseable {
   private final Map<TrafficClass, TrafficCounter> counters = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final HostResolver resolver = new HostResolver();
-  private final Supplier<SslContext> clientTlsContext;
-  private final Supplier<SslContext> serverTlsContext;
+  private final Credentials credentials;
 
-  ChannelResources(ClusterDirectory directory) {
-    // Only the cluster's own certificate is trusted, and the handshake identifies the node, so host
-    // names are not checked. A replacement node can therefore have any address.
-    clientTlsContext =
-        Suppliers.memoize(() ->
-            buildTlsContext(
-                SslContextBuilder.forClient()
-                    .trustManager(directory.getCertificateFile().toFile())
-                    .endpointIdentificationAlgorithm(null)));
-    serverTlsContext = Suppliers.memoize(() -> buildServerTlsContext(directory));
-  }
+ChannelResources(Credentials credentials) {
+this.credentials = credentials;
+}
 
   /** Large transfers have their own threads, so that they never delay interactive messages. */
   EventLoopGroup getGroup(TrafficClass trafficClass) {
@@ -115,18 +106,14 @@ final class ChannelResources implements AutoCloseable {
     return connectionCount.get();
   }
 
-  /** Reads the TLS files of a node at {@code address}, before an operator can replace them. */
-  void loadTlsContexts(NodeAddress address) {
-    var _ = getServerTlsContext(address);
-    var _ = getClientTlsContext(address);
-  }
+  
 
   @Nullable SslContext getClientTlsContext(NodeAddress address) {
-    return address.requiresTls() ? clientTlsContext.get() : null;
+    return address.requiresTls() ? credentials.getClientContext() : null;
   }
 
   @Nullable SslContext getServerTlsContext(NodeAddress address) {
-    return address.requiresTls() ? serverTlsContext.get() : null;
+    return address.requiresTls() ? credentials.getServerContext() : null;
   }
 
   /** Adds the handlers between the socket and the handler of decoded frames. */
@@ -152,22 +139,7 @@ final class ChannelResources implements AutoCloseable {
         .forEach(termination -> termination.awaitUninterruptibly(timeoutMillis));
   }
 
-  static SslContext buildServerTlsContext(ClusterDirectory directory) {
-    return buildTlsContext(
-        SslContextBuilder.forServer(
-            directory.getCertificateFile().toFile(), directory.getPrivateKeyFile().toFile()));
-  }
-
-  private static SslContext buildTlsContext(SslContextBuilder builder) {
-    try {
-      return builder.protocols("TLSv1.3").build();
-    } catch (SSLException failure) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "invalid TLS certificate or key: " + failure.getMessage(),
-          failure);
-    }
-  }
+  
 
   /** Listens on {@code bindAddress}, and passes each accepted connection to {@code initializer}. */
   static void bindPort(

@@ -1,5 +1,8 @@
 package dev.fdrepair.rpc.netty;
 
+import java.util.List;
+import dev.fdrepair.rpc.Role;
+
 import com.google.common.base.Suppliers;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
@@ -22,18 +25,24 @@ public final class Listeners implements AutoCloseable {
   private static final int MAX_TLS_RECORD_BYTES = 8 << 10;
 
   private final NodeAddress address;
-  private final Supplier<SslContext> tlsContext;
+  private final Credentials credentials;
   private final EventLoopGroup group = ChannelResources.createGroup("listener");
 
-  public Listeners(ClusterDirectory directory, NodeAddress address) {
-    this.address = address;
-    this.tlsContext = Suppliers.memoize(() -> ChannelResources.buildServerTlsContext(directory));
-    ChannelResources.startEventLoops(group);
-    if (address.requiresTls()) {
-      // An operator may replace the files before the first connection.
-      var _ = tlsContext.get();
-    }
-  }
+  /** Reads the credentials once. */
+public Listeners(ClusterDirectory directory, NodeAddress address) {
+  this(Credentials.readForNode(directory, address), address);
+}
+
+public Listeners(Credentials credentials, NodeAddress address) {
+  this.address = address;
+  this.credentials = credentials;
+  ChannelResources.startEventLoops(group);
+}
+
+/** Returns the passwords that a client may currently use for {@code role}. */
+public List<String> listClientPasswords(Role role) {
+  return role == Role.NODE ? List.of() : credentials.listPasswords(role);
+}
 
   /**
    * Runs a connection's blocking {@code task} on a new platform thread. At the operating system's
@@ -55,7 +64,7 @@ public final class Listeners implements AutoCloseable {
 
   /** Makes {@code channel} the server of a TLS connection that uses the cluster's certificate. */
   public void startTls(Channel channel) {
-    SslHandler handler = tlsContext.get().newHandler(channel.alloc());
+    SslHandler handler = credentials.getServerContext().newHandler(channel.alloc());
     handler.setWrapDataSize(MAX_TLS_RECORD_BYTES);
     channel.pipeline().addFirst(handler);
   }

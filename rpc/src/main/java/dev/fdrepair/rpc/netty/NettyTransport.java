@@ -41,6 +41,7 @@ public final class NettyTransport implements Transport {
 
   private final ChannelResources resources;
   private final Authenticator authenticator;
+private final Credentials credentials;
   private final Role role;
   private final @Nullable LocalNode localNode;
   private final PeerCheck peerCheck;
@@ -56,15 +57,14 @@ public final class NettyTransport implements Transport {
     ClusterConfig config = directory.readConfig();
     this.addresses = new NodeAddresses(config);
     this.peerCheck = peerCheck;
-    this.authenticator =
-        new Authenticator(
-            directory,
+    this.credentials = localNode == null ? Credentials.readForClient(directory, role) : Credentials.readForNode(directory, addresses.getAddress(localNode.nodeId()));
+this.authenticator = new Authenticator(credentials,
             config,
             localNode == null ? OptionalInt.empty() : OptionalInt.of(localNode.nodeId()),
-            localNode == null ? List.of(role) : List.of(Role.values()),
+            
             addresses,
             peerCheck);
-    this.resources = new ChannelResources(directory);
+    this.resources = new ChannelResources(credentials);
     this.role = role;
     this.localNode = localNode;
   }
@@ -90,7 +90,7 @@ public final class NettyTransport implements Transport {
     var transport =
         new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher), peerCheck);
     try {
-      transport.resources.loadTlsContexts(transport.addresses.getAddress(nodeId));
+      
       transport.startListening(nodeId, dispatcher, memory);
     } catch (RuntimeException failure) {
       transport.close();
@@ -98,6 +98,10 @@ public final class NettyTransport implements Transport {
     }
     return transport;
   }
+
+  public Credentials getCredentials() {
+return credentials;
+}
 
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
@@ -177,13 +181,13 @@ public final class NettyTransport implements Transport {
   private void startListening(int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
     resources.startThreads();
     NodeAddress address = addresses.getAddress(nodeId);
-    SslContext tlsContext = resources.getServerTlsContext(address);
+    
     ChannelResources.bindPort(
         resources.getGroup(TrafficClass.BULK),
         address.getBindAddress(address.port()),
         channel -> {
           channel.config().setWriteBufferWaterMark(RESPONSE_BUFFER_LIMITS);
-          resources.initializePipeline(channel, new TrafficCounter(), tlsContext);
+          resources.initializePipeline(channel, new TrafficCounter(), resources.getServerTlsContext(address));
           channel
               .pipeline()
               .addLast(
@@ -232,7 +236,12 @@ public final class NettyTransport implements Transport {
     var connection =
         new OutboundConnection(
             route, addresses, eventLoop, nodeId -> disconnectionListener.accept(nodeId));
-    eventLoop.execute(() -> connection.connect(resources, authenticator, role));
+    eventLoop.execute(() -> {
+if (localNode == null) {
+credentials.reloadIfDue();
+}
+connection.connect(resources, authenticator, role);
+});
     return connection;
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.membership;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
@@ -56,6 +58,8 @@ public final class ClusterIdentity implements PeerCheck {
 
   private final ShardMap storedMap;
   private final AtomicBoolean isFetchingShardMap = new AtomicBoolean();
+/** Counts the events after which an open connection must get another chance to supply the map. */
+private final AtomicLong fetchOpportunityCount = new AtomicLong();
   private volatile @Nullable ControllerClient controller;
   private volatile StoredAddress state;
   private Optional<StoredAddress> savedState;
@@ -128,7 +132,7 @@ public final class ClusterIdentity implements PeerCheck {
   /** Replaces the stored shard map with the one that the running node keeps current. */
   public void setControllerClient(ControllerClient client) {
     controller = client;
-  }
+fetchOpportunityCount.incrementAndGet(); }
 
   @Override
   public ClusterOrigin getOrigin() {
@@ -137,7 +141,7 @@ public final class ClusterIdentity implements PeerCheck {
 
   @Override
   public long getShardMapEpoch() {
-    return getShardMap().getEpoch();
+    return getShardMap().getEpoch() + fetchOpportunityCount.get();
   }
 
   @Override
@@ -217,7 +221,12 @@ public final class ClusterIdentity implements PeerCheck {
                 && !address.equals(shardMap.getAddress(nodeId)));
     if (lacksAddress && !isFetchingShardMap.getAndSet(true)) {
       Futures.onCompletion(
-          client.fetchShardMapAt(nodeId, address), (_, _) -> isFetchingShardMap.set(false));
+          client.fetchShardMapAt(nodeId, address), (_, failure) -> {
+isFetchingShardMap.set(false);
+if (failure != null) {
+fetchOpportunityCount.incrementAndGet();
+}
+});
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.metrics;
 
+import java.util.stream.Stream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -38,19 +40,17 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(20);
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-  private final Map<Role, String> passwords;
+  private final Listeners listeners;
   private final Metrics metrics;
   private CompletableFuture<?> response = CompletableFuture.completedFuture(null);
   private boolean hasRequest;
 
-  private HttpEndpoint(Map<Role, String> passwords, Metrics metrics) {
-    this.passwords = passwords;
+  private HttpEndpoint(Listeners listeners, Metrics metrics) { this.listeners = listeners;
     this.metrics = metrics;
   }
 
   /** Listens on the node's HTTP port, with TLS unless its address is a loopback address. */
-  public static void start(Listeners listeners, ClusterDirectory cluster, Metrics metrics) {
-    Map<Role, String> passwords = cluster.readClientPasswords();
+  public static void start(Listeners listeners, Metrics metrics) {
     var permits = new Semaphore(MAX_CONNECTIONS);
     listeners.bindPort(
         listeners.getAddress().getHttpPort(),
@@ -59,7 +59,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
             var _ = channel.close();
             return;
           }
-          new HttpEndpoint(passwords, metrics).serveChannel(channel, permits::release);
+          new HttpEndpoint(listeners, metrics).serveChannel(channel, permits::release);
           if (listeners.getAddress().requiresTls()) {
             listeners.startTls(channel);
           }
@@ -134,8 +134,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   }
 
   private boolean isAuthenticated(String authorization) {
-    return passwords.entrySet().stream()
-        .map(entry -> entry.getKey().getUserName() + ":" + entry.getValue())
+    return Stream.of(Role.values()).flatMap(role -> listeners.listClientPasswords(role).stream().map(password -> role.getUserName() + ":" + password))
         .map(credentials ->
             "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
         .anyMatch(expected ->

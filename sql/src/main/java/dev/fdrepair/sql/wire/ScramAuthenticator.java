@@ -1,5 +1,8 @@
 package dev.fdrepair.sql.wire;
 
+import java.util.function.Function;
+import java.util.List;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -34,22 +37,26 @@ final class ScramAuthenticator {
   private static final Pattern CLIENT_FINAL =
       Pattern.compile("(?<signed>c=[^,]*,r=[^,]*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
-  private final Map<Role, String> passwords;
-  private final SecureRandom random = new SecureRandom();
-  private final Map<Role, Verifier> verifiers = new ConcurrentHashMap<>();
+  private final Function<Role, List<String>> passwordLookup;
+private final SecureRandom random = new SecureRandom();
+private final Map<Role, Verifiers> verifiersByRole = new ConcurrentHashMap<>();
 
-  private record Verifier(String salt, byte[] storedKey, byte[] serverKey) {}
+private record Verifier(byte[] storedKey, byte[] serverKey) {}
 
-  ScramAuthenticator(Map<Role, String> passwords) {
-    this.passwords = passwords;
-  }
+/** The passwords of a role share a salt, which is sent before the client shows which one it has. */
+private record Verifiers(List<String> passwords, String salt, List<Verifier> verifiers) {}
+
+/** {@code passwordLookup} returns the passwords that a role currently accepts. */
+ScramAuthenticator(Function<Role, List<String>> passwordLookup) {
+  this.passwordLookup = passwordLookup;
+}
 
   /**
    * Runs the exchange, and throws unless the client proves that it has the password of {@code
    * role}.
    */
   void authenticateRole(Role role, MessageQueue input, MessageWriter output) {
-    Verifier verifier = verifiers.computeIfAbsent(role, this::createVerifier);
+    Verifiers accepted = getVerifiers(role);
     writeStep(output, SASL_BEGIN, MECHANISM.getName() + "\0\0");
     Message initialResponse = awaitResponse(input, output);
     if (!initialResponse.readString().equals(MECHANISM.getName())) {
@@ -61,7 +68,7 @@ final class ScramAuthenticator {
         new ServerFirstMessage(
             clientFirst.group("nonce"),
             ScramFunctions.nonce(NONCE_LENGTH, random),
-            verifier.salt(),
+            accepted.salt(),
             ITERATION_COUNT);
     writeStep(output, SASL_CONTINUE, serverFirst.toString());
     Matcher clientFinal = parseStep(CLIENT_FINAL, awaitResponse(input, output).body());
@@ -73,11 +80,13 @@ final class ScramAuthenticator {
     String transcript =
         String.join(",", clientFirst.group("bare"), serverFirst.toString(), expectedFinal);
     byte[] proof = Base64.getDecoder().decode(clientFinal.group("proof"));
-    if (!clientFinal.group("signed").equals(expectedFinal)
-        || !ScramFunctions.verifyClientProof(MECHANISM, proof, verifier.storedKey(), transcript)) {
-      throw createPasswordError(role.getUserName());
-    }
-    writeStep(
+    Verifier verifier =
+  accepted.verifiers().stream()
+    .filter(candidate -> clientFinal.group("signed").equals(expectedFinal) && ScramFunctions.verifyClientProof(MECHANISM, proof, candidate.storedKey(), transcript))
+    .findFirst()
+    .orElseThrow(() -> createPasswordError(role.getUserName()));
+
+  writeStep(
         output,
         SASL_FINAL,
         new ServerFinalMessage(
@@ -91,13 +100,22 @@ final class ScramAuthenticator {
         SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"", userName);
   }
 
-  private Verifier createVerifier(Role role) {
-    String password = passwords.get(role);
-    if (password == null) {
-      throw createPasswordError(role.getUserName());
-    }
-    byte[] salt = ScramFunctions.salt(SALT_BYTES, random);
-    byte[] saltedPassword =
+  private Verifiers getVerifiers(Role role) {
+  List<String> passwords = passwordLookup.apply(role);
+  if (passwords.isEmpty()) {
+    throw createPasswordError(role.getUserName());
+  }
+  return verifiersByRole.compute(role, (_, cached) -> cached != null && cached.passwords().equals(passwords) ? cached : createVerifiers(passwords));
+}
+
+private Verifiers createVerifiers(List<String> passwords) {
+  byte[] salt = ScramFunctions.salt(SALT_BYTES, random);
+  return new Verifiers(passwords, encodeBase64(salt), passwords.stream().map(password -> createVerifier(password, salt)).toList());
+}
+
+private static Verifier createVerifier(String password, byte[] salt) {
+
+  byte[] saltedPassword =
         ScramFunctions.saltedPassword(
             MECHANISM,
             StringPreparation.POSTGRESQL_PREPARATION,
@@ -105,7 +123,6 @@ final class ScramAuthenticator {
             salt,
             ITERATION_COUNT);
     return new Verifier(
-        encodeBase64(salt),
         ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
         ScramFunctions.serverKey(MECHANISM, saltedPassword));
   }

@@ -32,7 +32,7 @@ public final class SqlServer {
    */
   public record Context(
       Listeners listeners,
-      ClusterDirectory cluster,
+      
       FdRepairClient client,
       Path spoolDirectory,
       RequestObserver observer) {}
@@ -52,15 +52,15 @@ public final class SqlServer {
 
   private final Map<Long, Session> sessionsByCancelKey = new HashMap<>();
 
-  private SqlServer(Context context, Map<Role, String> passwords) {
+  private SqlServer(Context context) {
     this.context = context;
-    this.authenticator = new ScramAuthenticator(passwords);
+    this.authenticator = new ScramAuthenticator(context.listeners()::listClientPasswords);
   }
 
   /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
   public static void start(Context context) {
-    Map<Role, String> passwords = context.cluster().readClientPasswords();
-    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, passwords));
+    
+    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context));
     context
         .listeners()
         .bindPort(
