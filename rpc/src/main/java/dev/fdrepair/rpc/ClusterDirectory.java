@@ -1,7 +1,5 @@
 package dev.fdrepair.rpc;
 
-import java.util.stream.Stream;
-
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -32,6 +30,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The directory that holds a cluster's addresses and credentials. Every file is created with mode
@@ -192,15 +191,18 @@ public record ClusterDirectory(Path path) {
   }
 
   /** Returns the role's password, and then its alternate one if there is one. */
-public List<String> readAcceptedPasswords(Role role) {
-  Path alternateFile = path.resolve(role.getUserName() + ".alternate.password");
-  return Stream.of(readPassword(role), Files.exists(alternateFile) ? readFile(alternateFile).strip() : "").filter(password -> !password.isEmpty()).toList();
-}
+  public List<String> readAcceptedPasswords(Role role) {
+    Path alternateFile = path.resolve(role.getUserName() + ".alternate.password");
+    return Stream.of(
+            readPassword(role), Files.exists(alternateFile) ? readFile(alternateFile).strip() : "")
+        .filter(password -> !password.isEmpty())
+        .toList();
+  }
 
-/** Returns the optional file of a certificate that is trusted but not presented. */
-public Path getAlternateCertificateFile() {
-  return path.resolve("alternate.crt");
-}
+  /** Returns the optional file of a certificate that is trusted but not presented. */
+  public Path getAlternateCertificateFile() {
+    return path.resolve("alternate.crt");
+  }
 
   public Path getPrivateKeyFile() {
     return path.resolve("cluster.key");

@@ -16,7 +16,10 @@ public interface PeerCheck {
     return ClusterOrigin.UNCONFIRMED;
   }
 
-  /** Returns a number that increases at least with the shard map's epoch. A change repeats {@link #checkCaller}. */
+  /**
+   * Returns a number that increases at least with the shard map's epoch. A change repeats {@link
+   * #checkCaller}.
+   */
   default long getShardMapEpoch() {
     return 0;
   }

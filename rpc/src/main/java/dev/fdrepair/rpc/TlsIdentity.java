@@ -29,10 +29,10 @@ public record TlsIdentity(String certificatePem, String privateKeyPem) {
 
   /** Generates an identity whose certificate names {@code hosts}, for SQL clients that check it. */
   static TlsIdentity generate(List<String> hosts) {
-return generate(hosts, Instant.now().plus(VALIDITY));
-}
+    return generate(hosts, Instant.now().plus(VALIDITY));
+  }
 
-public static TlsIdentity generate(List<String> hosts, Instant expiryTime) {
+  public static TlsIdentity generate(List<String> hosts, Instant expiryTime) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(new ECGenParameterSpec("secp256r1"));

@@ -1,19 +1,18 @@
 package dev.fdrepair.rpc;
 
-import dev.fdrepair.rpc.netty.Credentials;
-import dev.fdrepair.rpc.netty.NettyTransport;
-import java.nio.file.StandardCopyOption;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import dev.fdrepair.rpc.netty.Credentials;
 import dev.fdrepair.rpc.netty.Listeners;
+import dev.fdrepair.rpc.netty.NettyTransport;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,25 +56,35 @@ class TlsFilesTest {
   }
 
   @Test
-void clientWithBothCredentialsConnectsBeforeAndAfterTheNodeChangesThem() throws IOException {
-  try (var cluster = new LoopbackCluster(path, TLS_HOST, 1)) {
-    cluster.dispatchers.getFirst().register(PING, CompletableFuture::completedFuture);
-    ClusterDirectory directory = cluster.directory;
-    Credentials nodeCredentials = ((NettyTransport) cluster.transports.getFirst()).getCredentials();
-    TlsIdentity identity = TlsIdentity.generate(List.of(TLS_HOST));
-    Files.writeString(directory.getAlternateCertificateFile(), Files.readString(directory.getCertificateFile()));
-    Files.writeString(directory.getCertificateFile(), identity.certificatePem());
-    Files.writeString(directory.getPrivateKeyFile(), identity.privateKeyPem());
-    assertThat(cluster.connectClient(Role.READER).call(0, PING, Empty.getDefaultInstance(), TIMEOUT)).succeedsWithin(TIMEOUT);
+  void clientWithBothCredentialsConnectsBeforeAndAfterTheNodeChangesThem() throws IOException {
+    try (var cluster = new LoopbackCluster(path, TLS_HOST, 1)) {
+      cluster.dispatchers.getFirst().register(PING, CompletableFuture::completedFuture);
+      ClusterDirectory directory = cluster.directory;
+      Credentials nodeCredentials =
+          ((NettyTransport) cluster.transports.getFirst()).getCredentials();
+      TlsIdentity identity = TlsIdentity.generate(List.of(TLS_HOST));
+      Files.writeString(
+          directory.getAlternateCertificateFile(),
+          Files.readString(directory.getCertificateFile()));
+      Files.writeString(directory.getCertificateFile(), identity.certificatePem());
+      Files.writeString(directory.getPrivateKeyFile(), identity.privateKeyPem());
+      assertThat(
+              cluster.connectClient(Role.READER).call(0, PING, Empty.getDefaultInstance(), TIMEOUT))
+          .succeedsWithin(TIMEOUT);
 
-    Files.writeString(path.resolve("reader.alternate.password"), "changed");
-    nodeCredentials.reloadFiles();
-    Files.delete(directory.getAlternateCertificateFile());
-    Files.move(path.resolve("reader.alternate.password"), path.resolve("reader.password"), StandardCopyOption.REPLACE_EXISTING);
+      Files.writeString(path.resolve("reader.alternate.password"), "changed");
+      nodeCredentials.reloadFiles();
+      Files.delete(directory.getAlternateCertificateFile());
+      Files.move(
+          path.resolve("reader.alternate.password"),
+          path.resolve("reader.password"),
+          StandardCopyOption.REPLACE_EXISTING);
 
-    assertThat(cluster.connectClient(Role.READER).call(0, PING, Empty.getDefaultInstance(), TIMEOUT)).succeedsWithin(TIMEOUT);
+      assertThat(
+              cluster.connectClient(Role.READER).call(0, PING, Empty.getDefaultInstance(), TIMEOUT))
+          .succeedsWithin(TIMEOUT);
+    }
   }
-}
 
   private static void deleteTlsFiles(ClusterDirectory directory) throws IOException {
     Files.delete(directory.getPrivateKeyFile());

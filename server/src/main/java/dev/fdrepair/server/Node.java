@@ -1,8 +1,5 @@
 package dev.fdrepair.server;
 
-import java.util.function.Consumer;
-import dev.fdrepair.rpc.netty.Credentials;
-
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
@@ -18,6 +15,7 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.rpc.netty.Credentials;
 import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.backup.BackupService;
 import dev.fdrepair.server.backup.RestoreStager;
@@ -62,6 +60,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -95,7 +94,7 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
-private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
+  private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
 
   private Node(
       Environment environment,
@@ -221,7 +220,8 @@ private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
-    NodeStatus.Builder status = NodeStatus.newBuilder()
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder()
             .setId(options.getNodeId())
             .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
             .setPid(options.processId())
@@ -229,7 +229,7 @@ private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
             .setDataDirectory(options.dataDirectory().toString())
             .setConnectionCount(transport.getConnectionCount())
             .addAllReplicas(replicas);
-credentialsReporter.accept(status);
+    credentialsReporter.accept(status);
     return drain.applyState(diskCheck.apply(membership.applyStartState(status.build())));
   }
 
@@ -252,12 +252,15 @@ credentialsReporter.accept(status);
   }
 
   /** Makes {@link #getStatus} show the state of {@code credentials}. */
-void reportCredentials(Credentials credentials) {
-  credentialsReporter = status -> {
-    credentials.describeProblem().ifPresent(status::setCredentialsProblem);
-    credentials.findExpiryTime().ifPresent(time -> status.setCertificateExpiryMillis(time.toEpochMilli()));
-  };
-}
+  void reportCredentials(Credentials credentials) {
+    credentialsReporter =
+        status -> {
+          credentials.describeProblem().ifPresent(status::setCredentialsProblem);
+          credentials
+              .findExpiryTime()
+              .ifPresent(time -> status.setCertificateExpiryMillis(time.toEpochMilli()));
+        };
+  }
 
   /** Blocks while the node hands over its leaders and finishes its part of a running job. */
   public void drain() {

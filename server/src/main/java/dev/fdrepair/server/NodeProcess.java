@@ -1,7 +1,5 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.rpc.netty.Credentials;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,7 +18,7 @@ import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.netty.Credentials;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import dev.fdrepair.server.job.HeapMonitor;
@@ -122,7 +120,8 @@ public final class NodeProcess implements AutoCloseable {
     var identity =
         new ClusterIdentity(
             new FileSystemDisk(), options.dataDirectory(), options.config(), options.raft());
-    NettyTransport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory, identity);
+    NettyTransport transport =
+        NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory, identity);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
     InitialPlacementFile.checkPlacement(
@@ -149,9 +148,9 @@ public final class NodeProcess implements AutoCloseable {
 
     identity.setControllerClient(node.getControllerClient());
     node.startDiskProbe();
-Credentials credentials = transport.getCredentials();
-credentials.startReloading(environment.scheduler());
-node.reportCredentials(credentials);
+    Credentials credentials = transport.getCredentials();
+    credentials.startReloading(environment.scheduler());
+    node.reportCredentials(credentials);
     replacementError = node.getReplacementError();
     resources.register(HeapMonitor.start(node.getWorkers())::close);
     BooleanSupplier isWarmingUp =
@@ -163,7 +162,8 @@ node.reportCredentials(credentials);
             node.getWorkers()::hasForegroundWorker);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
-    var listeners = new Listeners(credentials, options.config().getNode(options.getNodeId()).address());
+    var listeners =
+        new Listeners(credentials, options.config().getNode(options.getNodeId()).address());
     resources.register(listeners::close);
     var metrics = new Metrics(client, node::getStatus);
     metrics.observeRowRequests(dispatcher);
@@ -180,8 +180,7 @@ node.reportCredentials(credentials);
                 .startTask(
                     "disk-usage", () -> DataFileSizes.measureDirectory(options.dataDirectory())));
     HttpEndpoint.start(listeners, metrics);
-    SqlServer.start(
-        new SqlServer.Context(listeners, client, options.dataDirectory(), metrics));
+    SqlServer.start(new SqlServer.Context(listeners, client, options.dataDirectory(), metrics));
     // Runs first, while the node still serves its clients.
     resources.register(node::drain);
   }

@@ -82,10 +82,15 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
                 Collectors.mapping(NodeStatus::getId, Collectors.toList())))
         .forEach((end, nodeIds) ->
             lines.add("Nodes %s are in maintenance until %s.".formatted(nodeIds, end)));
-    status.getNodesList().stream().filter(node -> !node.getCredentialsProblem().isEmpty())
- .collect(Collectors.groupingBy(NodeStatus::getCredentialsProblem, TreeMap::new, Collectors.mapping(NodeStatus::getId, Collectors.toList())))
- .forEach((problem, nodeIds) -> lines.add("On nodes %s, %s.".formatted(nodeIds, problem)));
-  if (status.getMisplacedReplicaCount() > 0) {
+    status.getNodesList().stream()
+        .filter(node -> !node.getCredentialsProblem().isEmpty())
+        .collect(
+            Collectors.groupingBy(
+                NodeStatus::getCredentialsProblem,
+                TreeMap::new,
+                Collectors.mapping(NodeStatus::getId, Collectors.toList())))
+        .forEach((problem, nodeIds) -> lines.add("On nodes %s, %s.".formatted(nodeIds, problem)));
+    if (status.getMisplacedReplicaCount() > 0) {
       lines.add(
           "%d replicas have yet to move to the nodes on which they belong."
               .formatted(status.getMisplacedReplicaCount()));
@@ -141,7 +146,8 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
         node.getReplicasList().stream().filter(ReplicaStatus::getLeader).count(),
         listInactiveReplicas(node),
         Strings.emptyToNull(node.getDetail()),
-        Strings.emptyToNull(node.getCredentialsProblem()), node.getIsLeaving(),
+        Strings.emptyToNull(node.getCredentialsProblem()),
+        node.getIsLeaving(),
         node.getMaintenanceEndMillis() > 0 ? formatMaintenanceEnd(node) : null);
   }
 
@@ -214,6 +220,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
       long leaders,
       List<String> inactiveReplicas,
       @Nullable String detail,
-      @Nullable String credentialsProblem, boolean leaving,
+      @Nullable String credentialsProblem,
+      boolean leaving,
       @Nullable String maintenanceUntil) {}
 }

@@ -1,25 +1,22 @@
 package dev.fdrepair.distribution.cli;
 
-import com.google.common.base.Stopwatch;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fdrepair.cli.cluster.NodeOptions;
-
-import dev.fdrepair.rpc.ClusterDirectory;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.fdrepair.cli.cluster.LocalCluster;
-import dev.fdrepair.server.NodeProcess;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.rpc.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import com.google.common.util.concurrent.Uninterruptibles;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(180)
 class ResizeProcessTest {
@@ -46,7 +43,9 @@ class ResizeProcessTest {
     CLUSTER.runJson("cluster remove-node 0 1");
     assertIsRefused("cluster remove-node 0", "already been removed");
     CLUSTER.runJson("cluster stop");
-    assertThat(CLUSTER.runJson("cluster start").get("nodes")).map(node -> node.get("id").asInt()).containsExactly(2, 3, 4);
+    assertThat(CLUSTER.runJson("cluster start").get("nodes"))
+        .map(node -> node.get("id").asInt())
+        .containsExactly(2, 3, 4);
     assertThat(CLUSTER.readOutput("export contacts")).containsExactly("1,2,3");
     CommandResult.runCommand(outdated, "put contacts id=2 city=4 --cluster DIR").assertExitCode(0);
 
@@ -55,22 +54,28 @@ class ResizeProcessTest {
     cluster.getNode(2).kill();
     for (Role role : Role.values()) {
       String name = role.getUserName() + ".password";
-      Files.copy(CLUSTER.resolvePath("cluster").resolve(name), outdated.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          CLUSTER.resolvePath("cluster").resolve(name),
+          outdated.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
     }
     try (LocalCluster outdatedCluster = LocalCluster.open(outdated)) {
-outdatedCluster.startNode(2, NodeOptions.SHORT_LIVED.withHeapBytes(256L << 20));
+      outdatedCluster.startNode(2, NodeOptions.SHORT_LIVED.withHeapBytes(256L << 20));
       Stopwatch elapsedTime = Stopwatch.createStarted();
-while (!CLUSTER.runJson("cluster status").get("ready").asBoolean()) {
- assertThat(elapsedTime.elapsed()).as("%s", Files.readString(outdatedCluster.getNode(2).getLogFile())).isLessThan(Duration.ofSeconds(30));
- Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
-}
+      while (!CLUSTER.runJson("cluster status").get("ready").asBoolean()) {
+        assertThat(elapsedTime.elapsed())
+            .as("%s", Files.readString(outdatedCluster.getNode(2).getLogFile()))
+            .isLessThan(Duration.ofSeconds(30));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      }
 
-  assertThat(CLUSTER.readOutput("export contacts")).hasSize(2);
+      assertThat(CLUSTER.readOutput("export contacts")).hasSize(2);
     }
   }
 
   private static void assertIsRefused(String command, String expectedMessage) {
-    CommandResult result = CommandResult.runCommand(CLUSTER.resolvePath("cluster"), command + " --cluster DIR");
+    CommandResult result =
+        CommandResult.runCommand(CLUSTER.resolvePath("cluster"), command + " --cluster DIR");
     result.assertExitCode(2);
     assertThat(result.stderr()).contains(expectedMessage);
   }

@@ -1,11 +1,8 @@
 package dev.fdrepair.distribution.sql;
 
-import java.nio.file.StandardCopyOption;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.client.FdRepairClient;
@@ -26,6 +23,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
 import java.util.Base64;
 import java.util.OptionalInt;
@@ -143,29 +141,35 @@ class EndpointsProcessTest {
 
   @Test
   void passwordChangesOnBothEndpointsWithoutARestart(@TempDir Path path) throws Exception {
-  ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
-  String oldPassword = cluster.readPassword(Role.READER);
-  String url = JdbcConnections.getUrl(cluster, 0);
+    ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
+    String oldPassword = cluster.readPassword(Role.READER);
+    String url = JdbcConnections.getUrl(cluster, 0);
 
-  try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
-    DriverManager.getConnection(url, "reader", oldPassword).close();
-    Files.writeString(path.resolve("reader.alternate.password"), "changed");
-    awaitHttpStatus(cluster, "changed", 200);
-    DriverManager.getConnection(url, "reader", oldPassword).close();
-    DriverManager.getConnection(url, "reader", "changed").close();
+    try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
+      DriverManager.getConnection(url, "reader", oldPassword).close();
+      Files.writeString(path.resolve("reader.alternate.password"), "changed");
+      awaitHttpStatus(cluster, "changed", 200);
+      DriverManager.getConnection(url, "reader", oldPassword).close();
+      DriverManager.getConnection(url, "reader", "changed").close();
 
-    Files.move(path.resolve("reader.alternate.password"), path.resolve("reader.password"), StandardCopyOption.REPLACE_EXISTING);
-    awaitHttpStatus(cluster, oldPassword, 401);
-    assertThatThrownBy(() -> DriverManager.getConnection(url, "reader", oldPassword)).hasMessageContaining("password authentication failed");
-    DriverManager.getConnection(url, "reader", "changed").close();
+      Files.move(
+          path.resolve("reader.alternate.password"),
+          path.resolve("reader.password"),
+          StandardCopyOption.REPLACE_EXISTING);
+      awaitHttpStatus(cluster, oldPassword, 401);
+      assertThatThrownBy(() -> DriverManager.getConnection(url, "reader", oldPassword))
+          .hasMessageContaining("password authentication failed");
+      DriverManager.getConnection(url, "reader", "changed").close();
+    }
   }
-}
 
-private static void awaitHttpStatus(ClusterDirectory cluster, String password, int status) throws Exception {
-  while (!sendRequest(openHttpSocket(cluster), "/metrics", password).startsWith("HTTP/1.1 " + status)) {
-    Thread.sleep(50);
+  private static void awaitHttpStatus(ClusterDirectory cluster, String password, int status)
+      throws Exception {
+    while (!sendRequest(openHttpSocket(cluster), "/metrics", password)
+        .startsWith("HTTP/1.1 " + status)) {
+      Thread.sleep(50);
+    }
   }
-}
 
   @Test
   void clusterStatusNamesACertificateThatTheNodeDoesNotHave(
@@ -178,7 +182,6 @@ private static void awaitHttpStatus(ClusterDirectory cluster, String password, i
 
     try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false)) {
       Files.writeString(cluster.getCertificateFile(), Files.readString(other.getCertificateFile()));
-      
 
       try (var client = FdRepairClient.connect(path, Role.READER)) {
         assertThatThrownBy(client.getAdminClient()::getClusterStatus)

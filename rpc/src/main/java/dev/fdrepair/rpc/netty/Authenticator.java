@@ -7,7 +7,6 @@ import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig;
-import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.PeerCheck;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.proto.Acceptance;
@@ -17,10 +16,6 @@ import dev.fdrepair.rpc.proto.Hello;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,10 +41,10 @@ final class Authenticator {
   /** The nodes whose last challenge had another protocol version, which has been logged. */
   private final Set<Integer> incompatibleNodeIds = ConcurrentHashMap.newKeySet();
 
-  Authenticator(Credentials credentials,
+  Authenticator(
+      Credentials credentials,
       ClusterConfig config,
       OptionalInt localNodeId,
-      
       NodeAddresses addresses,
       PeerCheck peerCheck) {
     this.config = config;
@@ -98,7 +93,9 @@ final class Authenticator {
         .setRole(role.name())
         .setTrafficClass(route.trafficClass().name())
         .setNonce(nonce)
-        .setProof(computeProof(Prover.CALLER, credentials.listPasswords(role).getFirst(), challenge, nonce))
+        .setProof(
+            computeProof(
+                Prover.CALLER, credentials.listPasswords(role).getFirst(), challenge, nonce))
         .build();
   }
 
@@ -133,18 +130,29 @@ final class Authenticator {
         .build();
   }
 
-  /** Returns the accepted password from which {@code proof} was computed, or throws UNAUTHENTICATED. */
-private String findPassword(ByteString proof, Prover prover, Challenge challenge, Hello hello) {
-  Role role = Enums.getIfPresent(Role.class, hello.getRole()).toJavaUtil().orElseThrow(() -> new FdRepairException(ErrorCode.UNAUTHENTICATED, "unknown role"));
-  return credentials.listPasswords(role).stream()
-      .filter(password -> MessageDigest.isEqual(computeProof(prover, password, challenge, hello.getNonce()).toByteArray(), proof.toByteArray()))
-      .findFirst()
-      .orElseThrow(() -> new FdRepairException(ErrorCode.UNAUTHENTICATED, "wrong password for the role " + role.getUserName()));
-}
+  /**
+   * Returns the accepted password from which {@code proof} was computed, or throws UNAUTHENTICATED.
+   */
+  private String findPassword(ByteString proof, Prover prover, Challenge challenge, Hello hello) {
+    Role role =
+        Enums.getIfPresent(Role.class, hello.getRole())
+            .toJavaUtil()
+            .orElseThrow(() -> new FdRepairException(ErrorCode.UNAUTHENTICATED, "unknown role"));
+    return credentials.listPasswords(role).stream()
+        .filter(password ->
+            MessageDigest.isEqual(
+                computeProof(prover, password, challenge, hello.getNonce()).toByteArray(),
+                proof.toByteArray()))
+        .findFirst()
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.UNAUTHENTICATED, "wrong password for the role " + role.getUserName()));
+  }
 
-private static ByteString computeProof(Prover prover, String password, Challenge challenge, ByteString callerNonce) {
+  private static ByteString computeProof(
+      Prover prover, String password, Challenge challenge, ByteString callerNonce) {
 
-  return ByteString.copyFrom(
+    return ByteString.copyFrom(
         Hashing.hmacSha256(password.getBytes(StandardCharsets.UTF_8))
             .newHasher()
             .putUnencodedChars(prover.name())

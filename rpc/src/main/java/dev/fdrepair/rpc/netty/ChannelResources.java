@@ -1,9 +1,7 @@
 package dev.fdrepair.rpc.netty;
 
-import com.google.common.base.Suppliers;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.TrafficClass;
 import io.netty.bootstrap.Bootstrap;
@@ -21,7 +19,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -31,9 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The threads, TLS contexts and counters that the connections of one transport share. */
@@ -50,9 +45,9 @@ final class ChannelResources implements AutoCloseable {
   private final HostResolver resolver = new HostResolver();
   private final Credentials credentials;
 
-ChannelResources(Credentials credentials) {
-this.credentials = credentials;
-}
+  ChannelResources(Credentials credentials) {
+    this.credentials = credentials;
+  }
 
   /** Large transfers have their own threads, so that they never delay interactive messages. */
   EventLoopGroup getGroup(TrafficClass trafficClass) {
@@ -106,8 +101,6 @@ this.credentials = credentials;
     return connectionCount.get();
   }
 
-  
-
   @Nullable SslContext getClientTlsContext(NodeAddress address) {
     return address.requiresTls() ? credentials.getClientContext() : null;
   }
@@ -138,8 +131,6 @@ this.credentials = credentials;
         .toList()
         .forEach(termination -> termination.awaitUninterruptibly(timeoutMillis));
   }
-
-  
 
   /** Listens on {@code bindAddress}, and passes each accepted connection to {@code initializer}. */
   static void bindPort(

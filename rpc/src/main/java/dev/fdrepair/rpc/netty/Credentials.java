@@ -1,28 +1,27 @@
 package dev.fdrepair.rpc.netty;
 
-import dev.fdrepair.rpc.ClusterDirectory;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import dev.fdrepair.core.FdRepairException;
-import java.time.Instant;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
-import dev.fdrepair.rpc.NodeAddress;
-import java.util.Optional;
-import dev.fdrepair.rpc.Role;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
 import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
-
-import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The passwords and TLS contexts of a process, which follow the files of its cluster directory. Open
- * connections are not affected by a change. Thread-safe.
+ * The passwords and TLS contexts of a process, which follow the files of its cluster directory.
+ * Open connections are not affected by a change. Thread-safe.
  */
 public final class Credentials {
   private static final Logger LOGGER = LoggerFactory.getLogger(Credentials.class);
@@ -38,9 +37,17 @@ public final class Credentials {
   private long lastReloadNanos = System.nanoTime();
 
   /** The contexts are built on demand, because a loopback connection needs none. */
-  private record Tls(TlsFiles files, Supplier<SslContext> client, Supplier<SslContext> server, Supplier<Instant> expiryTime) {
+  private record Tls(
+      TlsFiles files,
+      Supplier<SslContext> client,
+      Supplier<SslContext> server,
+      Supplier<Instant> expiryTime) {
     Tls(TlsFiles files) {
-      this(files, Suppliers.memoize(files::buildClientContext), Suppliers.memoize(files::buildServerContext), Suppliers.memoize(files::getExpiryTime));
+      this(
+          files,
+          Suppliers.memoize(files::buildClientContext),
+          Suppliers.memoize(files::buildServerContext),
+          Suppliers.memoize(files::getExpiryTime));
     }
   }
 
@@ -61,7 +68,9 @@ public final class Credentials {
     return new Credentials(directory, List.of(Role.values()), address.requiresTls());
   }
 
-  /** Returns the password that this process presents for {@code role}, and then any alternate one. */
+  /**
+   * Returns the password that this process presents for {@code role}, and then any alternate one.
+   */
   public List<String> listPasswords(Role role) {
     return passwordsByRole.getOrDefault(role, List.of());
   }
@@ -79,7 +88,9 @@ public final class Credentials {
     Instant now = Instant.now();
     return findExpiryTime()
         .filter(time -> time.isBefore(now.plus(EXPIRY_WARNING_TIME)))
-        .map(time -> "the certificate cluster.crt %s %s; renew it, because SQL and HTTP clients that verify it refuse an expired one".formatted(time.isBefore(now) ? "expired at" : "expires at", time));
+        .map(time ->
+            "the certificate cluster.crt %s %s; renew it, because SQL and HTTP clients that verify it refuse an expired one"
+                .formatted(time.isBefore(now) ? "expired at" : "expires at", time));
   }
 
   /** Reloads the files periodically, off the network threads, and logs each new problem. */
@@ -119,13 +130,16 @@ public final class Credentials {
     return tls.server().get();
   }
 
-  private void reloadPeriodically(Scheduler scheduler, Executor executor, Optional<String> loggedProblem) {
+  private void reloadPeriodically(
+      Scheduler scheduler, Executor executor, Optional<String> loggedProblem) {
     reloadIfDue();
     Optional<String> problem = describeProblem();
     if (!problem.equals(loggedProblem)) {
       problem.ifPresent(text -> LOGGER.warn("Credentials: {}", text));
     }
-    scheduler.schedule(RELOAD_INTERVAL, () -> executor.execute(() -> reloadPeriodically(scheduler, executor, problem)));
+    scheduler.schedule(
+        RELOAD_INTERVAL,
+        () -> executor.execute(() -> reloadPeriodically(scheduler, executor, problem)));
   }
 
   private Map<Role, List<String>> readPasswords() {

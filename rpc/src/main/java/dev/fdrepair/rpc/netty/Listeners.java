@@ -1,18 +1,14 @@
 package dev.fdrepair.rpc.netty;
 
-import java.util.List;
-import dev.fdrepair.rpc.Role;
-
-import com.google.common.base.Suppliers;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * A node's listening sockets other than RPC, which share threads and a TLS context. Thread-safe.
@@ -29,20 +25,20 @@ public final class Listeners implements AutoCloseable {
   private final EventLoopGroup group = ChannelResources.createGroup("listener");
 
   /** Reads the credentials once. */
-public Listeners(ClusterDirectory directory, NodeAddress address) {
-  this(Credentials.readForNode(directory, address), address);
-}
+  public Listeners(ClusterDirectory directory, NodeAddress address) {
+    this(Credentials.readForNode(directory, address), address);
+  }
 
-public Listeners(Credentials credentials, NodeAddress address) {
-  this.address = address;
-  this.credentials = credentials;
-  ChannelResources.startEventLoops(group);
-}
+  public Listeners(Credentials credentials, NodeAddress address) {
+    this.address = address;
+    this.credentials = credentials;
+    ChannelResources.startEventLoops(group);
+  }
 
-/** Returns the passwords that a client may currently use for {@code role}. */
-public List<String> listClientPasswords(Role role) {
-  return role == Role.NODE ? List.of() : credentials.listPasswords(role);
-}
+  /** Returns the passwords that a client may currently use for {@code role}. */
+  public List<String> listClientPasswords(Role role) {
+    return role == Role.NODE ? List.of() : credentials.listPasswords(role);
+  }
 
   /**
    * Runs a connection's blocking {@code task} on a new platform thread. At the operating system's

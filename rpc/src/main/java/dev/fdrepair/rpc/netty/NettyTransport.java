@@ -20,9 +20,7 @@ import dev.fdrepair.rpc.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +39,7 @@ public final class NettyTransport implements Transport {
 
   private final ChannelResources resources;
   private final Authenticator authenticator;
-private final Credentials credentials;
+  private final Credentials credentials;
   private final Role role;
   private final @Nullable LocalNode localNode;
   private final PeerCheck peerCheck;
@@ -57,11 +55,15 @@ private final Credentials credentials;
     ClusterConfig config = directory.readConfig();
     this.addresses = new NodeAddresses(config);
     this.peerCheck = peerCheck;
-    this.credentials = localNode == null ? Credentials.readForClient(directory, role) : Credentials.readForNode(directory, addresses.getAddress(localNode.nodeId()));
-this.authenticator = new Authenticator(credentials,
+    this.credentials =
+        localNode == null
+            ? Credentials.readForClient(directory, role)
+            : Credentials.readForNode(directory, addresses.getAddress(localNode.nodeId()));
+    this.authenticator =
+        new Authenticator(
+            credentials,
             config,
             localNode == null ? OptionalInt.empty() : OptionalInt.of(localNode.nodeId()),
-            
             addresses,
             peerCheck);
     this.resources = new ChannelResources(credentials);
@@ -90,7 +92,7 @@ this.authenticator = new Authenticator(credentials,
     var transport =
         new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher), peerCheck);
     try {
-      
+
       transport.startListening(nodeId, dispatcher, memory);
     } catch (RuntimeException failure) {
       transport.close();
@@ -100,8 +102,8 @@ this.authenticator = new Authenticator(credentials,
   }
 
   public Credentials getCredentials() {
-return credentials;
-}
+    return credentials;
+  }
 
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
@@ -181,13 +183,14 @@ return credentials;
   private void startListening(int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
     resources.startThreads();
     NodeAddress address = addresses.getAddress(nodeId);
-    
+
     ChannelResources.bindPort(
         resources.getGroup(TrafficClass.BULK),
         address.getBindAddress(address.port()),
         channel -> {
           channel.config().setWriteBufferWaterMark(RESPONSE_BUFFER_LIMITS);
-          resources.initializePipeline(channel, new TrafficCounter(), resources.getServerTlsContext(address));
+          resources.initializePipeline(
+              channel, new TrafficCounter(), resources.getServerTlsContext(address));
           channel
               .pipeline()
               .addLast(
@@ -237,11 +240,11 @@ return credentials;
         new OutboundConnection(
             route, addresses, eventLoop, nodeId -> disconnectionListener.accept(nodeId));
     eventLoop.execute(() -> {
-if (localNode == null) {
-credentials.reloadIfDue();
-}
-connection.connect(resources, authenticator, role);
-});
+      if (localNode == null) {
+        credentials.reloadIfDue();
+      }
+      connection.connect(resources, authenticator, role);
+    });
     return connection;
   }
 }

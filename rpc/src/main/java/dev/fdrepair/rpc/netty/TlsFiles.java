@@ -1,55 +1,73 @@
 package dev.fdrepair.rpc.netty;
 
 import com.google.protobuf.ByteString;
-import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import java.nio.file.Path;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import java.util.function.Supplier;
-import java.io.UncheckedIOException;
-
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateException;
-import io.netty.handler.codec.DecoderException;
+import dev.fdrepair.rpc.ClusterDirectory;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
-import javax.net.ssl.SSLException;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 
-/** One version of a cluster directory's certificates and private key. An unreadable file is empty. */
-record TlsFiles(ClusterDirectory directory, ByteString certificate, ByteString alternateCertificate, ByteString privateKey) {
+/**
+ * One version of a cluster directory's certificates and private key. An unreadable file is empty.
+ */
+record TlsFiles(
+    ClusterDirectory directory,
+    ByteString certificate,
+    ByteString alternateCertificate,
+    ByteString privateKey) {
   private static final int MAX_HANDSHAKE_ROUNDS = 4;
 
   static TlsFiles read(ClusterDirectory directory) {
-    return new TlsFiles(directory, readIfReadable(directory.getCertificateFile()), readIfReadable(directory.getAlternateCertificateFile()), readIfReadable(directory.getPrivateKeyFile()));
+    return new TlsFiles(
+        directory,
+        readIfReadable(directory.getCertificateFile()),
+        readIfReadable(directory.getAlternateCertificateFile()),
+        readIfReadable(directory.getPrivateKeyFile()));
   }
 
   /**
-   * Only the cluster's own certificates are trusted, and the RPC handshake identifies the node, so host
-   * names are not checked. A replacement node can therefore have any address.
+   * Only the cluster's own certificates are trusted, and the RPC handshake identifies the node, so
+   * host names are not checked. A replacement node can therefore have any address.
    */
   SslContext buildClientContext() {
-    ByteString trusted = certificate.concat(ByteString.copyFromUtf8("\n")).concat(alternateCertificate);
-    return buildContext(() -> SslContextBuilder.forClient().trustManager(trusted.newInput()).endpointIdentificationAlgorithm(null));
+    ByteString trusted =
+        certificate.concat(ByteString.copyFromUtf8("\n")).concat(alternateCertificate);
+    return buildContext(() ->
+        SslContextBuilder.forClient()
+            .trustManager(trusted.newInput())
+            .endpointIdentificationAlgorithm(null));
   }
 
   /** Throws INVALID_INPUT if the key is not that of the certificate. */
   SslContext buildServerContext() {
-    SslContext context = buildContext(() -> SslContextBuilder.forServer(certificate.newInput(), privateKey.newInput()));
+    SslContext context =
+        buildContext(
+            () -> SslContextBuilder.forServer(certificate.newInput(), privateKey.newInput()));
     checkHandshake(context);
     return context;
   }
 
   Instant getExpiryTime() {
     try {
-      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(certificate.newInput())).getNotAfter().toInstant();
+      return ((X509Certificate)
+              CertificateFactory.getInstance("X.509").generateCertificate(certificate.newInput()))
+          .getNotAfter()
+          .toInstant();
     } catch (CertificateException failure) {
       throw createError(failure);
     }
@@ -61,14 +79,17 @@ record TlsFiles(ClusterDirectory directory, ByteString certificate, ByteString a
     var server = new EmbeddedChannel(serverContext.newHandler(ByteBufAllocator.DEFAULT));
     var client = new EmbeddedChannel(clientHandler);
     try {
-      for (int round = 0; round < MAX_HANDSHAKE_ROUNDS && !clientHandler.handshakeFuture().isDone(); round++) {
+      for (int round = 0;
+          round < MAX_HANDSHAKE_ROUNDS && !clientHandler.handshakeFuture().isDone();
+          round++) {
         transferMessages(client, server);
         transferMessages(server, client);
       }
     } catch (DecoderException failure) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
-          "%s is not the private key of the certificate %s; replace both files together".formatted(directory.getPrivateKeyFile(), directory.getCertificateFile()),
+          "%s is not the private key of the certificate %s; replace both files together"
+              .formatted(directory.getPrivateKeyFile(), directory.getCertificateFile()),
           failure);
     } finally {
       for (EmbeddedChannel channel : List.of(client, server)) {
@@ -95,13 +116,16 @@ record TlsFiles(ClusterDirectory directory, ByteString certificate, ByteString a
   private FdRepairException createError(Exception cause) {
     return new FdRepairException(
         ErrorCode.INVALID_INPUT,
-        "cluster.crt, cluster.key or alternate.crt in %s is missing, unreadable or invalid: %s".formatted(directory.path(), cause.getMessage()),
+        "cluster.crt, cluster.key or alternate.crt in %s is missing, unreadable or invalid: %s"
+            .formatted(directory.path(), cause.getMessage()),
         cause);
   }
 
   private static ByteString readIfReadable(Path file) {
     try {
-      return Files.isReadable(file) ? ByteString.copyFrom(Files.readAllBytes(file)) : ByteString.EMPTY;
+      return Files.isReadable(file)
+          ? ByteString.copyFrom(Files.readAllBytes(file))
+          : ByteString.EMPTY;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.membership;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
@@ -32,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,8 +57,10 @@ public final class ClusterIdentity implements PeerCheck {
 
   private final ShardMap storedMap;
   private final AtomicBoolean isFetchingShardMap = new AtomicBoolean();
-/** Counts the events after which an open connection must get another chance to supply the map. */
-private final AtomicLong fetchOpportunityCount = new AtomicLong();
+
+  /** Counts the events after which an open connection must get another chance to supply the map. */
+  private final AtomicLong fetchOpportunityCount = new AtomicLong();
+
   private volatile @Nullable ControllerClient controller;
   private volatile StoredAddress state;
   private Optional<StoredAddress> savedState;
@@ -132,7 +133,8 @@ private final AtomicLong fetchOpportunityCount = new AtomicLong();
   /** Replaces the stored shard map with the one that the running node keeps current. */
   public void setControllerClient(ControllerClient client) {
     controller = client;
-fetchOpportunityCount.incrementAndGet(); }
+    fetchOpportunityCount.incrementAndGet();
+  }
 
   @Override
   public ClusterOrigin getOrigin() {
@@ -221,12 +223,13 @@ fetchOpportunityCount.incrementAndGet(); }
                 && !address.equals(shardMap.getAddress(nodeId)));
     if (lacksAddress && !isFetchingShardMap.getAndSet(true)) {
       Futures.onCompletion(
-          client.fetchShardMapAt(nodeId, address), (_, failure) -> {
-isFetchingShardMap.set(false);
-if (failure != null) {
-fetchOpportunityCount.incrementAndGet();
-}
-});
+          client.fetchShardMapAt(nodeId, address),
+          (_, failure) -> {
+            isFetchingShardMap.set(false);
+            if (failure != null) {
+              fetchOpportunityCount.incrementAndGet();
+            }
+          });
     }
   }
 

@@ -1,10 +1,7 @@
 package dev.fdrepair.server.metrics;
 
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.Listeners;
 import io.netty.buffer.Unpooled;
@@ -25,11 +22,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +42,8 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   private CompletableFuture<?> response = CompletableFuture.completedFuture(null);
   private boolean hasRequest;
 
-  private HttpEndpoint(Listeners listeners, Metrics metrics) { this.listeners = listeners;
+  private HttpEndpoint(Listeners listeners, Metrics metrics) {
+    this.listeners = listeners;
     this.metrics = metrics;
   }
 
@@ -134,7 +132,10 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   }
 
   private boolean isAuthenticated(String authorization) {
-    return Stream.of(Role.values()).flatMap(role -> listeners.listClientPasswords(role).stream().map(password -> role.getUserName() + ":" + password))
+    return Stream.of(Role.values())
+        .flatMap(role ->
+            listeners.listClientPasswords(role).stream()
+                .map(password -> role.getUserName() + ":" + password))
         .map(credentials ->
             "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
         .anyMatch(expected ->

@@ -1,8 +1,5 @@
 package dev.fdrepair.sql.wire;
 
-import java.util.function.Function;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
@@ -17,8 +14,10 @@ import dev.fdrepair.sql.type.TextDecoding;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,18 +37,20 @@ final class ScramAuthenticator {
       Pattern.compile("(?<signed>c=[^,]*,r=[^,]*),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
   private final Function<Role, List<String>> passwordLookup;
-private final SecureRandom random = new SecureRandom();
-private final Map<Role, Verifiers> verifiersByRole = new ConcurrentHashMap<>();
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Role, Verifiers> verifiersByRole = new ConcurrentHashMap<>();
 
-private record Verifier(byte[] storedKey, byte[] serverKey) {}
+  private record Verifier(byte[] storedKey, byte[] serverKey) {}
 
-/** The passwords of a role share a salt, which is sent before the client shows which one it has. */
-private record Verifiers(List<String> passwords, String salt, List<Verifier> verifiers) {}
+  /**
+   * The passwords of a role share a salt, which is sent before the client shows which one it has.
+   */
+  private record Verifiers(List<String> passwords, String salt, List<Verifier> verifiers) {}
 
-/** {@code passwordLookup} returns the passwords that a role currently accepts. */
-ScramAuthenticator(Function<Role, List<String>> passwordLookup) {
-  this.passwordLookup = passwordLookup;
-}
+  /** {@code passwordLookup} returns the passwords that a role currently accepts. */
+  ScramAuthenticator(Function<Role, List<String>> passwordLookup) {
+    this.passwordLookup = passwordLookup;
+  }
 
   /**
    * Runs the exchange, and throws unless the client proves that it has the password of {@code
@@ -81,12 +82,15 @@ ScramAuthenticator(Function<Role, List<String>> passwordLookup) {
         String.join(",", clientFirst.group("bare"), serverFirst.toString(), expectedFinal);
     byte[] proof = Base64.getDecoder().decode(clientFinal.group("proof"));
     Verifier verifier =
-  accepted.verifiers().stream()
-    .filter(candidate -> clientFinal.group("signed").equals(expectedFinal) && ScramFunctions.verifyClientProof(MECHANISM, proof, candidate.storedKey(), transcript))
-    .findFirst()
-    .orElseThrow(() -> createPasswordError(role.getUserName()));
+        accepted.verifiers().stream()
+            .filter(candidate ->
+                clientFinal.group("signed").equals(expectedFinal)
+                    && ScramFunctions.verifyClientProof(
+                        MECHANISM, proof, candidate.storedKey(), transcript))
+            .findFirst()
+            .orElseThrow(() -> createPasswordError(role.getUserName()));
 
-  writeStep(
+    writeStep(
         output,
         SASL_FINAL,
         new ServerFinalMessage(
@@ -101,21 +105,29 @@ ScramAuthenticator(Function<Role, List<String>> passwordLookup) {
   }
 
   private Verifiers getVerifiers(Role role) {
-  List<String> passwords = passwordLookup.apply(role);
-  if (passwords.isEmpty()) {
-    throw createPasswordError(role.getUserName());
+    List<String> passwords = passwordLookup.apply(role);
+    if (passwords.isEmpty()) {
+      throw createPasswordError(role.getUserName());
+    }
+    return verifiersByRole.compute(
+        role,
+        (_, cached) ->
+            cached != null && cached.passwords().equals(passwords)
+                ? cached
+                : createVerifiers(passwords));
   }
-  return verifiersByRole.compute(role, (_, cached) -> cached != null && cached.passwords().equals(passwords) ? cached : createVerifiers(passwords));
-}
 
-private Verifiers createVerifiers(List<String> passwords) {
-  byte[] salt = ScramFunctions.salt(SALT_BYTES, random);
-  return new Verifiers(passwords, encodeBase64(salt), passwords.stream().map(password -> createVerifier(password, salt)).toList());
-}
+  private Verifiers createVerifiers(List<String> passwords) {
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, random);
+    return new Verifiers(
+        passwords,
+        encodeBase64(salt),
+        passwords.stream().map(password -> createVerifier(password, salt)).toList());
+  }
 
-private static Verifier createVerifier(String password, byte[] salt) {
+  private static Verifier createVerifier(String password, byte[] salt) {
 
-  byte[] saltedPassword =
+    byte[] saltedPassword =
         ScramFunctions.saltedPassword(
             MECHANISM,
             StringPreparation.POSTGRESQL_PREPARATION,

@@ -2,9 +2,7 @@ package dev.fdrepair.sql.wire;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.RequestObserver;
-import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.sql.parse.SqlParser;
 import dev.fdrepair.sql.session.Session;
@@ -31,11 +29,7 @@ public final class SqlServer {
    * @param spoolDirectory holds the data of each COPY FROM until it is loaded
    */
   public record Context(
-      Listeners listeners,
-      
-      FdRepairClient client,
-      Path spoolDirectory,
-      RequestObserver observer) {}
+      Listeners listeners, FdRepairClient client, Path spoolDirectory, RequestObserver observer) {}
 
   private final Context context;
   private final SqlParser parser = new SqlParser();
@@ -59,7 +53,7 @@ public final class SqlServer {
 
   /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
   public static void start(Context context) {
-    
+
     Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context));
     context
         .listeners()

@@ -10,15 +10,18 @@ import dev.fdrepair.server.raft.group.RaftClock;
 import dev.fdrepair.server.raft.group.ReplicaParts;
 import dev.fdrepair.server.raft.log.Endpoint;
 import dev.fdrepair.server.raft.log.EntryCodec;
+import dev.fdrepair.server.raft.log.EntryIds;
 import dev.fdrepair.server.raft.proto.Append;
 import dev.fdrepair.server.raft.proto.AppendFailure;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Snapshot;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.BaseLogEntry;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -69,7 +72,7 @@ public final class MessageReceiver {
       case SNAPSHOT -> receiveSnapshot(message);
       case APPEND_FAILURE -> receiveAppendFailure(message);
       case PRE_VOTE_GRANTED -> receivePreVoteResponse(message, isCaughtUp);
-      case PRE_VOTE_REQUEST -> receiveCandidacy(message, message.getPreVoteRequest(), isCaughtUp);
+      case PRE_VOTE_REQUEST -> receivePreVoteRequest(message, isCaughtUp);
       case VOTE_REQUEST ->
           receiveCandidacy(message, message.getVoteRequest().getLogEnd(), isCaughtUp);
       case ELECTION_TRIGGER -> receiveCandidacy(message, message.getElectionTrigger(), isCaughtUp);
@@ -87,6 +90,30 @@ public final class MessageReceiver {
   private void receiveStepDown(Envelope message) {
     if (message.getTerm() == node.state().term()) {
       clock.skipFailureTimeout();
+    }
+  }
+
+  /**
+   * One follower usually lags ({@link AppendThrottle}) and cannot win. If it suspects the leader
+   * first, the other campaigns as soon as it agrees, and not at its next tick.
+   */
+  private void receivePreVoteRequest(Envelope message, boolean isCaughtUp) {
+    receiveCandidacy(message, message.getPreVoteRequest(), isCaughtUp);
+    BaseLogEntry lastEntry = node.state().log().lastLogOrSnapshotEntry();
+    boolean hasLongerLog =
+        EntryIds.ORDER.compare(
+                EntryIds.of(lastEntry.getTerm(), lastEntry.getIndex()), message.getPreVoteRequest())
+            > 0;
+    if (isCaughtUp
+        && hasLongerLog
+        && node.state().role() == RaftRole.FOLLOWER
+        && node.getLeaderEndpoint() != null
+        && node.isLeaderHeartbeatTimeoutElapsed()) {
+      node.getExecutor()
+          .execute(() -> {
+            node.leader(null);
+            node.runPreVote();
+          });
     }
   }
 
