@@ -254,7 +254,7 @@ public final class IndexScheduler {
             Lists.transform(
                 runJob(IndexWorker.CHECK_JOB, leadership, table, state), IndexCheck::getState);
         if (!results.contains(IndexCheck.State.CURRENT)) {
-          if (results.contains(IndexCheck.State.INCOMPLETE)
+          if (mayMissOnlyAbsentWorkers(results, leadership)
               && state.awaitsAbsentWorker(getNanoTime())) {
             state.setState(State.PENDING);
             state.retryNanos = getNanoTime() + CHECK_RETRY_DELAY.toNanos();
@@ -282,6 +282,14 @@ public final class IndexScheduler {
       state.retryNanos =
           getNanoTime() + (isBuilding ? state.retryDelay : CHECK_RETRY_DELAY).toNanos();
     }
+  }
+
+  /** If every node has answered, one without a part has lost it. */
+  private static boolean mayMissOnlyAbsentWorkers(
+      List<IndexCheck.State> results, Leadership leadership) {
+    return results.contains(IndexCheck.State.INCOMPLETE)
+        && (!results.contains(IndexCheck.State.STALE)
+            || results.size() < leadership.getLiveness().getStatuses().size());
   }
 
   private void buildIndex(Leadership leadership, TableRecord table, TableState state) {

@@ -163,7 +163,7 @@ class IndexedPassTest {
     loggedErrors.clear();
     editRows();
     commitRepair();
-    fixture.awaitRetainedIndex();
+    fixture.simulation.runFor(Duration.ofMinutes(1));
     assertPassEqualsFullPass("indexed");
   }
 
