@@ -23,6 +23,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One decision engine](design/decision-engine.md)
 - [Failed fsyncs, unreadable pages, DNS and clocks](design/device-errors.md)
 - [Draining a node](design/draining.md)
+- [A retained index that survives its process](design/durable-index.md)
 - [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
 - [The exchange between workers](design/exchange.md)
 - [Releasing file mappings](design/file-mappings.md)
@@ -37,9 +38,12 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
 - [Near duplicates in place of key spellings](design/near-duplicates.md)
+- [Online backup and restore](design/online-backup.md)
 - [Files that exceed the memory](design/page-faults.md)
 - [Parquet in and out](design/parquet.md)
+- [Restarting without the reports of all voters](design/partial-reports.md)
 - [Coordinating a pass](design/pass-coordination.md)
+- [Continuing without nodes that never return (not built)](design/permanent-loss.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
 - [The model of random passes](design/random-pass-model.md)
@@ -83,6 +87,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The rounds of the inference](measurements/inference-rounds.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
 - [Checking the promises on separate machines](measurements/promise-check.md)
+- [Quality after the eight fixes of wrong repairs](measurements/quality-after-pass-fixes.md)
 - [Evidence for repair quality](measurements/quality-evidence.md)
 - [A held-out timeline, written without the engine](measurements/rental-timeline.md)
 - [The CPU cost and the latency of a few requests](measurements/request-cost.md)

@@ -1,0 +1,83 @@
+package dev.fdrepair.repair.spill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests {@link ArrayWriter} together with {@link ArrayReader}. */
+class ArrayFileTest {
+  /** The large lengths end an array before, at and after the end of the writer's buffer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3, 262_141, 262_142, 262_143, 700_001})
+  void arraysOfAnyLengthAreReadBack(int length) {
+    var random = new SplittableRandom(length);
+    int[] ints = random.ints(length).toArray();
+    long[] longs = random.longs(length).toArray();
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    var store =
+        new SpillableStore(
+            new SlabPool(1 << 20, MemoryAccount.createUnlimited(), ScratchSpace.HEAP));
+
+    MemorySegment content =
+        MemorySegment.ofArray(
+            writeFile(writer -> {
+              writer.writeInts(ints);
+              writer.writeBytes(bytes);
+              writer.writeStoredArray(store.storeInts(ints, length), Integer.BYTES);
+              writer.writeLongs(longs);
+              writer.writeNumber(-7);
+            }));
+
+    ArrayReader.verifyChecksum(content);
+    var reader = new ArrayReader(content);
+    assertThat(reader.readInts()).isEqualTo(ints);
+    assertThat(reader.readBytes()).isEqualTo(bytes);
+    StoredArray stored = reader.readStoredArray(Integer.BYTES);
+    int[] storedInts = new int[stored.getLength()];
+    Arrays.setAll(storedInts, stored::getInt);
+    assertThat(storedInts).isEqualTo(ints);
+    assertThat(reader.readLongs()).isEqualTo(longs);
+    assertThat(reader.readInt()).isEqualTo(-7);
+  }
+
+  @Test
+  void everyTruncationAndEveryFlippedBitIsDetected() {
+    byte[] content = writeFile(writer -> writer.writeInts(new int[] {1, 2, 3}));
+
+    for (int length = 0; length < content.length; length++) {
+      assertCorrupt(Arrays.copyOf(content, length));
+    }
+    for (int bit = 0; bit < Byte.SIZE * content.length; bit++) {
+      byte[] damaged = content.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      assertCorrupt(damaged);
+    }
+  }
+
+  private static void assertCorrupt(byte[] content) {
+    assertThatThrownBy(() -> ArrayReader.verifyChecksum(MemorySegment.ofArray(content)))
+        .hasMessageContaining("checksum mismatch");
+  }
+
+  private static byte[] writeFile(Consumer<ArrayWriter> action) {
+    var bytes = new ByteArrayOutputStream();
+    var writer =
+        new ArrayWriter(
+            buffer -> bytes.write(buffer.array(), buffer.arrayOffset(), buffer.limit()));
+    action.accept(writer);
+    writer.finish();
+    return bytes.toByteArray();
+  }
+}
