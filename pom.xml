@@ -229,11 +229,6 @@
         <version>2.0.0.1</version>
       </dependency>
       <dependency>
-        <groupId>com.github.jsqlparser</groupId>
-        <artifactId>jsqlparser</artifactId>
-        <version>5.4</version>
-      </dependency>
-      <dependency>
         <groupId>com.ongres.scram</groupId>
         <artifactId>scram-common</artifactId>
         <version>3.4</version>

@@ -1,4 +1,5 @@
 package dev.fdrepair.client.table;
+import dev.fdrepair.client.table.proto.ScanRequest;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -226,6 +227,12 @@ public final class Table {
   public TableView openView(ViewSelector selector) {
     checkSameTable(selector.getTableId());
     return new TableView(table, selector, null);
+  }
+
+  /** Runs {@code request}, whose view another handle keeps pinned. */
+  public ChunkCursor scanChunks(ScanRequest request) {
+    checkSameTable(request.getView().getTableId());
+    return new ChunkCursor(table, request);
   }
 
   public RewriteLogReader getRewriteLog() {

@@ -52,8 +52,11 @@ public final class TableView implements AutoCloseable {
   }
 
   /** Returns a view whose scans and counts omit {@code shard}. This view must stay open. */
-  public TableView withoutShard(int shard) {
-    return new TableView(table, selector, null, isShardScanned.and(other -> other != shard));
+  public TableView withoutShard(int shard) { return withShards(other -> other != shard); }
+
+  /** Returns a view whose scans and counts have only some shards. This view must stay open. */
+  public TableView withShards(IntPredicate isIncluded) {
+    return new TableView(table, selector, null, isShardScanned.and(isIncluded));
   }
 
   /** Returns the pinned version. The view must not be the snapshot of a pass. */
@@ -157,7 +160,17 @@ public final class TableView implements AutoCloseable {
     return page.getChunksList().stream().mapToLong(RowChunk::getRowCount).sum();
   }
 
-  private List<Integer> selectShards(Filter filter) {
+  /** Yields the node that has just served this view of {@code shard}. */
+  public CompletableFuture<Integer> findLeaderAsync(int shard) {
+    ScanRequest emptyScan = ScanRequest.newBuilder().setView(selector).setShard(shard).build();
+    return table
+        .getRouter()
+        .callLeader(shard, RowMethods.START_SCAN, emptyScan, table.getPageTimeout())
+        .thenApply(_ -> table.getRouter().getPresumedLeader(shard));
+  }
+
+  /** Returns the shards that can hold rows that match {@code filter}. */
+  public List<Integer> selectShards(Filter filter) {
     return ShardPruner.selectShards(table.schema(), table.partitioner(), filter).stream()
         .filter(isShardScanned::test)
         .toList();

@@ -104,11 +104,9 @@ class StatementsProcessTest {
           42809 | DELETE FROM fdrepair.passes
           42P10 | INSERT INTO cells VALUES (1) ON CONFLICT (a) DO NOTHING
           2201W | SELECT a FROM cells LIMIT -1
-          0A000 | DELETE FROM cells
-          0A000 | UPDATE cells SET a = 1 WHERE id = 1 OR b = 2
           0A000 | UPDATE cells SET id = 2 WHERE id = 1
           0A000 | INSERT INTO cells VALUES (1), (2)
-          0A000 | SET statement_timeout = 5
+          0A000 | SET DateStyle = German
           """)
   void reportsSqlState(String expectedState, String statement) {
     sql.assertFailure(expectedState, statement);

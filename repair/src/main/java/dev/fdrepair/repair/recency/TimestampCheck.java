@@ -162,7 +162,10 @@ public final class TimestampCheck {
             + (census.hasLsn() ? 0 : census.getRowCount(CellKind.PARTIAL_DATE));
     long orderedCount = census.getTotalRowCount() - unorderedCount;
     if (unorderedCount > 0) {
-      if (!isRare(unorderedCount, orderedCount)) {
+      // Text such as 17/28 may be a date too, so it does not show that 12/28 is the exception.
+      long ambiguousCount =
+          unorderedCount > census.getRowCount(CellKind.INVALID) ? census.getRowCount(CellKind.NUMBER_OF_UNKNOWN_UNIT) : 0;
+      if (!isRare(unorderedCount, orderedCount - ambiguousCount)) {
         CellKind kind =
             census.getRowCount(CellKind.INVALID) > 0 ? CellKind.INVALID : CellKind.PARTIAL_DATE;
         throw createError(column, SequenceValue.SUPPORTED_FORMATS, census.reduceExample(kind));

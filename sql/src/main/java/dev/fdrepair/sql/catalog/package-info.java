@@ -1,2 +1,2 @@
-/** Answers the catalog queries that psql sends for {@code \dt}, {@code \dv} and {@code \d}. */
+/** The relations and functions of {@code pg_catalog} and {@code information_schema}. */
 package dev.fdrepair.sql.catalog;

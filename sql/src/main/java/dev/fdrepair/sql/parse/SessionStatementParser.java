@@ -35,7 +35,7 @@ record SessionStatementParser(TokenReader reader) {
       case "reset" ->
           reader.skip("all")
               ? SessionStatements.ofResetAll()
-              : SessionStatements.ofAssignment("RESET", Setting.forName(readSettingName()), null);
+              : SessionStatements.ofAssignment("RESET", Setting.forName(readSettingName()), null, false);
       case "show" -> SessionStatements.ofShow(readSettingName());
       case "discard" -> parseDiscard();
       case "fetch" -> parseFetch();
@@ -125,14 +125,14 @@ record SessionStatementParser(TokenReader reader) {
       return readTransactionModes()
           .map(isReadOnly ->
               SessionStatements.ofAssignment(
-                  "SET", Setting.DEFAULT_TRANSACTION_READ_ONLY, isReadOnly ? "on" : "off"))
+                  "SET", Setting.DEFAULT_TRANSACTION_READ_ONLY, isReadOnly ? "on" : "off", false))
           .orElseGet(() -> SessionStatements.ofAction("SET", _ -> {}));
     }
-    reader.skip("session");
-    Setting setting = Setting.forName(readSettingName());
+    boolean isLocal = !reader.skip("session") && reader.skip("local");
+ Setting setting = Setting.forName(readSettingName());
     reader.skipAnyOf("=", "to");
     return SessionStatements.ofAssignment(
-        "SET", setting, reader.skip("default") ? null : readSettingValue());
+        "SET", setting, reader.skip("default") ? null : readSettingValue(), isLocal);
   }
 
   private String readSettingName() {

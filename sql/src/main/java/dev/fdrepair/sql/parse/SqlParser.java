@@ -1,9 +1,13 @@
 package dev.fdrepair.sql.parse;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.sql.plan.StandaloneFilter;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.type.SqlState;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.sql.catalog.PsqlCatalog;
 import dev.fdrepair.sql.copy.CopyFormat;
 import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.session.ParsedStatement;
@@ -19,105 +23,84 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** The entry point of parsing. One thread-safe instance serves a node. */
+/** The entry point of parsing. */
 public final class SqlParser {
-  private static final Set<String> ROW_COMMANDS =
-      Template.splitWords("select insert update delete");
   private static final Set<String> UNSUPPORTED_COMMANDS =
-      Template.splitWords(
+      Token.splitWords(
           """
-          ( alter analyze call checkpoint cluster comment do execute explain grant import listen load
-          lock merge move notify prepare reassign refresh reindex revoke security table truncate
-          unlisten vacuum values with\
+          alter analyze call checkpoint cluster comment do execute explain grant import listen \
+          load lock merge move notify prepare reassign refresh reindex revoke security truncate \
+          unlisten vacuum\
           """);
 
-  private final RowStatementParser rowStatements = new RowStatementParser();
+  private SqlParser() {}
 
   /** Returns at least one statement, or throws if any statement of {@code sql} is invalid. */
-  public List<ParsedStatement> parseStatements(String sql, MemoryAccount memory) {
-    Optional<Statement> catalogQuery = PsqlCatalog.findQuery(sql);
-    if (catalogQuery.isPresent()) {
-      return List.of(ParsedStatement.of(catalogQuery.get()));
-    }
+  public static List<ParsedStatement> parseStatements(String sql, MemoryAccount memory) {
     List<List<Token>> statements = Lexer.splitStatements(sql, memory);
     return statements.isEmpty()
         ? List.of(ParsedStatement.EMPTY)
-        : List.copyOf(Lists.transform(statements, this::parseStatement));
+        : List.copyOf(Lists.transform(statements, SqlParser::parseStatement));
   }
 
-  private ParsedStatement parseStatement(List<Token> tokens) {
+  private static ParsedStatement parseStatement(List<Token> tokens) {
     var reader = new TokenReader(tokens);
-    Token command = reader.readToken();
-    if (command.matchesAny(ROW_COMMANDS)) {
-      return rowStatements.parseStatement(tokens);
+    var queries = new QueryParser(reader);
+    Statement statement =
+        queries.isAtQuery(0) ? new SelectStatement(queries.parseQuery()) : parseCommand(reader, queries);
+    if (!reader.isAtEnd()) {
+      throw reader.createUnexpectedTokenError();
     }
+    return new ParsedStatement(statement, reader.getParameterCount());
+  }
+
+  private static Statement parseCommand(TokenReader reader, QueryParser queries) {
+    Token command = reader.readToken();
     if (command.matchesAny(UNSUPPORTED_COMMANDS)) {
-      throw SqlException.ofUnsupported(
-          "a statement that begins with " + Ascii.toUpperCase(command.text()));
+      throw SqlException.ofUnsupported("a statement that begins with " + Ascii.toUpperCase(command.text()));
     }
     if (command.kind() != Token.Kind.WORD) {
       throw command.createSyntaxError();
     }
-    ParsedStatement parsed =
-        switch (command.text()) {
-          case "copy" -> parseCopy(reader);
-          case "declare" -> parseDeclare(reader);
-          case "create" ->
-              ParsedStatement.of(
-                  reader.skip("index")
-                      ? IndexParser.parseCreate(reader)
-                      : new CreateTableParser(reader).parseCreate());
-          case "drop" ->
-              ParsedStatement.of(
-                  reader.skip("index") ? IndexParser.parseDrop(reader) : parseDrop(reader));
-          default -> ParsedStatement.of(new SessionStatementParser(reader).parseStatement(command));
-        };
-    if (!reader.isAtEnd()) {
-      throw reader.createUnexpectedTokenError();
-    }
-    return parsed;
+    return switch (command.text()) {
+      case "insert" -> new WriteParser(reader, queries).parseInsert();
+      case "update" -> new WriteParser(reader, queries).parseUpdate();
+      case "delete" -> new WriteParser(reader, queries).parseDelete();
+      case "copy" -> parseCopy(reader, queries);
+      case "declare" -> parseDeclare(reader, queries);
+      case "create" -> reader.skip("index") ? IndexParser.parseCreate(reader) : new CreateTableParser(reader).parseCreate();
+      case "drop" -> reader.skip("index") ? IndexParser.parseDrop(reader) : parseDrop(reader);
+      default -> new SessionStatementParser(reader).parseStatement(command);
+    };
   }
 
-  private ParsedStatement parseCopy(TokenReader reader) {
-    ParsedStatement select;
-    if (reader.skip("(")) {
-      select = parseNestedSelect(reader);
-      reader.expect(")");
+  private static Statement parseCopy(TokenReader reader, QueryParser queries) {
+    SelectStatement query;
+    if (reader.isAt("(")) {
+      query = new SelectStatement(reader.readParenthesized(queries::parseQuery));
     } else {
       RelationName relation = reader.readRelationName();
       List<String> columns = reader.isAt("(") ? reader.readNameList() : List.of();
       if (reader.skip("from")) {
-        return ParsedStatement.of(
-            new CopyFromStatement(
-                relation, columns, new CopyOptionsParser(reader).parseFormat("stdin")));
+        return new CopyFromStatement(relation, columns, new CopyOptionsParser(reader).parseFormat("stdin"));
       }
-      select = ParsedStatement.of(SelectStatement.ofRelation(relation, columns));
+      query = SelectStatement.ofRelation(relation, columns);
     }
     reader.expect("to");
     CopyFormat format = new CopyOptionsParser(reader).parseFormat("stdout");
     if (format.header() == CopyFormat.Header.MATCH) {
       throw SqlException.ofUnsupported("HEADER MATCH in COPY TO");
     }
-    var query = (Query) select.statement();
-    return select.withStatement(
-        (session, arguments) -> new Result.CopyOut(query.execute(session, arguments), format));
+    return (session, arguments) -> new Result.CopyOut(query.execute(session, arguments), format);
   }
 
-  private ParsedStatement parseDeclare(TokenReader reader) {
+  private static Statement parseDeclare(TokenReader reader, QueryParser queries) {
     String cursor = reader.readName();
     reader.skip("no", "scroll");
     reader.expect("cursor");
     reader.skip("without", "hold");
     reader.expect("for");
-    ParsedStatement select = parseNestedSelect(reader);
-    return select.withStatement(SessionStatements.ofDeclare(cursor, (Query) select.statement()));
-  }
-
-  private ParsedStatement parseNestedSelect(TokenReader reader) {
-    if (!reader.isAt("select")) {
-      throw reader.createUnexpectedTokenError();
-    }
-    return rowStatements.parseStatement(reader.readNestedStatement());
+    return SessionStatements.ofDeclare(cursor, new SelectStatement(queries.parseQuery()));
   }
 
   /** CASCADE and RESTRICT are equivalent, because no object can depend on a table. */
@@ -130,5 +113,19 @@ public final class SqlParser {
     }
     reader.skipAnyOf("cascade", "restrict");
     return SchemaStatements.ofDropTable(name, ifExists);
+  }
+
+  /** Returns the filter of a WHERE condition, or throws if the shards cannot evaluate it alone. */
+  public static Filter parseFilter(String condition, Schema schema) {
+    List<List<Token>> statements = Lexer.splitStatements(condition, MemoryAccount.createUnlimited());
+    if (statements.size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "expected one condition, but got %d", statements.size());
+    }
+    var reader = new TokenReader(statements.getFirst());
+    Expression expression = new QueryParser(reader).getExpressions().parseExpression();
+    if (!reader.isAtEnd() || reader.getParameterCount() > 0) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "expected a condition without parameters or further clauses");
+    }
+    return StandaloneFilter.bindFilter(expression, schema);
   }
 }

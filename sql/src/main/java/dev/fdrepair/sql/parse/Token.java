@@ -1,4 +1,6 @@
 package dev.fdrepair.sql.parse;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -29,16 +31,8 @@ record Token(Kind kind, String text) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && expectedTexts.contains(text);
   }
 
-  boolean isValue() {
-    return kind == Kind.STRING || kind == Kind.NUMBER || kind == Kind.PARAMETER;
-  }
-
-  /** Returns 1 for an opening parenthesis, -1 for a closing one, and otherwise 0. */
-  int getDepthChange() {
-    if (matches("(")) {
-      return 1;
-    }
-    return matches(")") ? -1 : 0;
+  static Set<String> splitWords(String words) {
+    return Set.copyOf(Splitter.on(CharMatcher.whitespace()).splitToList(words));
   }
 
   SqlException createSyntaxError() {

@@ -1,4 +1,10 @@
 package dev.fdrepair.sql.parse;
+import dev.fdrepair.sql.type.Identifiers;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.sql.type.SqlState;
+import java.util.Set;
+import java.util.function.Supplier;
 
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,8 +18,16 @@ import java.util.stream.Stream;
 
 /** Reads the tokens of one statement from left to right. */
 final class TokenReader {
+  /** Bounds the recursion of the parser, the planner and the engine. */
+  private static final int MAX_DEPTH = 100;
+
+  private static final int MAX_PARAMETERS = 65_535;
+  private static final Token END = new Token(Token.Kind.SYMBOL, ";");
+
   private final List<Token> tokens;
   private int position;
+  private int depth;
+  private int parameterCount;
 
   TokenReader(List<Token> tokens) {
     this.tokens = tokens;
@@ -25,9 +39,77 @@ final class TokenReader {
 
   /** Whether the next tokens are the keywords or symbols {@code texts}. */
   boolean isAt(String... texts) {
-    return position + texts.length <= tokens.size()
-        && IntStream.range(0, texts.length)
-            .allMatch(index -> tokens.get(position + index).matches(texts[index]));
+    for (int index = 0; index < texts.length; index++) {
+      if (!peekToken(index).matches(texts[index])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the token that follows the next one by {@code offset}, or a semicolon at the end. */
+  Token peekToken(int offset) {
+    return position + offset < tokens.size() ? tokens.get(position + offset) : END;
+  }
+
+  /** Whether the next token is a quoted name, or a word that is not reserved. */
+  boolean isAtIdentifier() {
+    Token token = peekToken(0);
+    return token.kind() == Token.Kind.QUOTED_NAME
+        || (token.kind() == Token.Kind.WORD && !token.matchesAny(Identifiers.RESERVED_WORDS));
+  }
+
+  String readIdentifier() {
+    if (!isAtIdentifier()) {
+      throw readToken().createSyntaxError();
+    }
+    return readName();
+  }
+
+  /** Returns the index of the parameter that is the next token. */
+  int readParameter() {
+    String text = readToken().text();
+    Integer number = Ints.tryParse(text);
+    if (number == null || number < 1 || number > MAX_PARAMETERS) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%s", text);
+    }
+    parameterCount = Math.max(parameterCount, number);
+    return number - 1;
+  }
+
+  /** Returns the greatest number of a parameter that has been read. */
+  int getParameterCount() {
+    return parameterCount;
+  }
+
+  /** Runs {@code parser} one level deeper in the syntax tree. */
+  <T> T readNested(Supplier<T> parser) {
+    int initialDepth = depth;
+    increaseDepth();
+    T tree = parser.get();
+    depth = initialDepth;
+    return tree;
+  }
+
+  /** Counts a level of a left-deep tree, until the enclosing {@link #readNested} returns. */
+  void increaseDepth() {
+    RowLimits.checkLimit("the nesting depth of the statement", ++depth, MAX_DEPTH);
+  }
+
+  /** Reads one or more elements that commas separate. */
+  <T> List<T> readElements(Supplier<T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    do {
+      elements.add(elementReader.get());
+    } while (skip(","));
+    return elements;
+  }
+
+  <T> T readParenthesized(Supplier<T> parser) {
+    expect("(");
+    T tree = readNested(parser);
+    expect(")");
+    return tree;
   }
 
   /** Skips the sequence {@code texts} if it is next, and returns whether it was. */
@@ -42,7 +124,7 @@ final class TokenReader {
 
   @CanIgnoreReturnValue
   boolean skipAnyOf(String... alternatives) {
-    return Stream.of(alternatives).anyMatch(this::skip);
+    for (String alternative : alternatives) { if (skip(alternative)) { return true; } } return false;
   }
 
   void expect(String... texts) {
@@ -97,15 +179,6 @@ final class TokenReader {
     List<String> names = new ArrayList<>();
     readList(() -> names.add(readName()));
     return names;
-  }
-
-  /** Reads up to the end of the statement, or to an unmatched closing parenthesis. */
-  List<Token> readNestedStatement() {
-    int start = position;
-    for (int depth = 0; !isAtEnd() && (depth > 0 || !isAt(")")); ) {
-      depth += readToken().getDepthChange();
-    }
-    return tokens.subList(start, position);
   }
 
   /** An unexpected word is taken for a clause that PostgreSQL has and this server lacks. */

@@ -36,7 +36,7 @@ public final class Columns {
   }
 
   /** A view has no key. Its first column stands in for the one that a schema requires. */
-  static Columns ofView(List<Field> fields) {
+  public static Columns ofView(List<Field> fields) {
     return new Columns(
         new Schema(Lists.transform(fields, Field::name), List.of(0), List.of(0)), fields);
   }
@@ -75,9 +75,7 @@ public final class Columns {
     return matches.getFirst();
   }
 
-  public Field resolveField(String name) {
-    return fields.get(resolveColumn(name));
-  }
+  
 
   /** Resolves the column list of a write or a COPY. An empty list stands for every column. */
   public List<Integer> resolveDistinctColumns(List<String> names) {

@@ -1,9 +1,10 @@
 package dev.fdrepair.sql.relation;
+import java.util.Optional;
 
 import com.google.common.collect.Streams;
 import java.util.List;
 
-/** What a SELECT reads. Methods block. */
+/** What one statement reads. Methods block. */
 public interface Relation {
   Columns getColumns();
 
@@ -16,4 +17,20 @@ public interface Relation {
       return Streams.stream(rows.iterator()).count();
     }
   }
+
+  /** Whether this is a table, which has a primary key and may be of any size. */
+  default boolean isTable() {
+    return false;
+  }
+
+  /** Returns nothing if {@code selection} has few rows, or if only {@link #readRows} sees them. */
+  default Optional<ShardedTable> findShardedTable(Selection selection) {
+    return Optional.empty();
+  }
+
+  /** Makes all further reads, however late, see the present version and pending writes. */
+  default void retainVersion() {}
+
+  /** Ends the statement's reads. */
+  default void close() {}
 }

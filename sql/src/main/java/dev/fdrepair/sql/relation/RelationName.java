@@ -21,7 +21,7 @@ public record RelationName(String schema, String name) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a read-only view", this);
     }
     if (schema.equals("pg_catalog") || schema.equals("information_schema")) {
-      throw SqlException.ofUnsupported("the catalog " + this, "use psql's \\dt and \\d");
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "the schema %s is read-only", schema);
     }
     throw new SqlException(
         SqlState.UNDEFINED_TABLE,

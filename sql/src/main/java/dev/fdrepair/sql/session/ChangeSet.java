@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.session;
+import dev.fdrepair.sql.type.SqlState;
 
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Schema;
@@ -11,7 +12,9 @@ import java.util.List;
  * to one shard, so that the number of shards does not decide whether a statement is accepted.
  */
 public final class ChangeSet {
-  static final String AUTOCOMMIT_ADVICE =
+  public static final int MAX_CHANGE_COUNT = RowLimits.MAX_MUTATIONS_PER_WRITE;
+
+ static final String AUTOCOMMIT_ADVICE =
       "commit each write by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off";
 
   private static final long CHANGE_OVERHEAD_BYTES = 500;
@@ -31,6 +34,15 @@ public final class ChangeSet {
     this.schema = table.columns().getSchema();
   }
 
+  public static void checkChangeCount(long changeCount) {
+    if (changeCount > MAX_CHANGE_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can change %d rows; narrow the statement, or use COPY FROM or `fdrepair load`",
+          MAX_CHANGE_COUNT);
+    }
+  }
+
   public void addChange(RowChange change) {
     if (!changes.isEmpty()
         && !change.getPartitionKey(schema).equals(changes.getFirst().getPartitionKey(schema))) {
@@ -40,10 +52,7 @@ public final class ChangeSet {
           "use COPY, or " + AUTOCOMMIT_ADVICE);
     }
     long newByteCount = byteCount + change.getByteCount(schema);
-    RowLimits.checkLimit(
-        "the number of row changes in the transaction",
-        changes.size() + 1L,
-        RowLimits.MAX_MUTATIONS_PER_WRITE);
+    checkChangeCount(changes.size() + 1L);
     RowLimits.checkLimit(
         "the size of the transaction in bytes", newByteCount, RowLimits.MAX_WRITE_BYTES);
     changes.add(change);

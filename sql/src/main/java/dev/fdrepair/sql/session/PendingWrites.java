@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.session;
+import com.google.common.collect.ImmutableListMultimap;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -61,13 +62,10 @@ final class PendingWrites {
     }
   }
 
-  Set<Key> getChangedKeys(OpenTable table) {
-    return writesTo(table) ? changesByKey.keySet() : Set.of();
-  }
+  
 
-  ListMultimap<Key, RowChange> getChangesByKey() {
-    return changesByKey;
-  }
+  /** Returns a view that later changes may alter. */
+  ListMultimap<Key, RowChange> getChangesByKey(OpenTable table) { return writesTo(table) ? changesByKey : ImmutableListMultimap.of(); }
 
   /** Returns {@code storedRow} after the pending changes, or null if it then does not exist. */
   @Nullable List<@Nullable Value> applyChanges(OpenTable table, Key key, @Nullable Row storedRow) {
@@ -89,9 +87,7 @@ final class PendingWrites {
       List<Mutation> mutations =
           Lists.transform(changes.getChanges(), change -> change.toMutation(schema));
       if (!writer.apply(changes.getTable(), mutations).isApplied()) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access due to concurrent update; nothing was written");
+        throw new WriteConflictException();
       }
     }
   }

@@ -22,8 +22,11 @@ public final class Portal implements AutoCloseable {
   private boolean hasLostRows;
 
   public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
+    if (parameters.size() < parsed.parameterCount()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parsed.parameterCount());
+    }
     this.statement = parsed.statement();
-    this.arguments = parsed.bindParameters(parameters);
+    this.arguments = parameters;
     this.resultFormats = resultFormats;
   }
 

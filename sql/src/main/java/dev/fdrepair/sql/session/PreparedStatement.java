@@ -1,4 +1,10 @@
 package dev.fdrepair.sql.session;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.sql.plan.Planner;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
@@ -11,31 +17,42 @@ import org.jspecify.annotations.Nullable;
 /** The result of a Parse message. */
 public final class PreparedStatement {
   private final ParsedStatement parsed;
-  private final List<Integer> parameterOids;
-  private final BitSet untypedParameters;
+  private final List<SqlType> declaredTypes;
+  private @Nullable List<SqlType> inferredTypes;
   private @Nullable List<Field> describedFields;
 
-  /** {@code parameterOids} has the type of every parameter. */
-  public PreparedStatement(
-      ParsedStatement parsed, List<Integer> parameterOids, BitSet untypedParameters) {
-    this.untypedParameters = untypedParameters;
+  /** {@code declaredTypes} has UNKNOWN for each parameter whose type the client has left open. */
+  public PreparedStatement(ParsedStatement parsed, List<SqlType> declaredTypes) {
     this.parsed = parsed;
-    this.parameterOids = parameterOids;
+    this.declaredTypes = declaredTypes;
   }
 
-  public List<Integer> getParameterOids() {
-    return parameterOids;
+  /** A parameter in the text format needs no more, because each execution infers its type. */
+  public List<SqlType> getDeclaredTypes() {
+    return declaredTypes;
   }
 
-  /** Whether the client has left the type of the parameter with {@code index} to the server. */
-  public boolean isUntyped(int index) {
-    return untypedParameters.get(index);
+  /** Returns the type of every parameter. The first call checks the statement's names and types. */
+  @CanIgnoreReturnValue
+  public List<SqlType> inferTypes(Session session) {
+    if (inferredTypes == null) {
+      Map<Integer, SqlType> typesByIndex = session.inferParameterTypes(parsed.statement(), createNullArguments(declaredTypes));
+      inferredTypes =
+          IntStream.range(0, declaredTypes.size())
+              .mapToObj(index -> declaredTypes.get(index) == SqlType.UNKNOWN ? typesByIndex.getOrDefault(index, SqlType.TEXT) : declaredTypes.get(index))
+              .toList();
+    }
+    return inferredTypes;
+  }
+
+  public static List<Datum> createNullArguments(List<SqlType> types) {
+    return Lists.transform(types, type -> new Datum(null, type));
   }
 
   public Portal bindPortal(List<Datum> parameters, FormatCodes resultFormats) {
     return new Portal(
         parsed.statement() instanceof Query query
-            ? parsed.withStatement(new StableQuery(query))
+            ? new ParsedStatement(new StableQuery(query), parsed.parameterCount())
             : parsed,
         parameters,
         resultFormats);
@@ -67,8 +84,7 @@ public final class PreparedStatement {
     }
 
     @Override
-    public List<Field> describeResult(Session session, List<Datum> arguments) {
-      describedFields = query.describeResult(session, arguments);
+    public List<Field> describeResult(Session session, Planner planner) { describedFields = query.describeResult(session, planner);
       return describedFields;
     }
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.session;
+import dev.fdrepair.sql.plan.Planner;
 
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
@@ -8,7 +9,7 @@ import java.util.List;
 public interface Query extends Statement {
 
   @Override
-  List<Field> describeResult(Session session, List<Datum> arguments);
+  List<Field> describeResult(Session session, Planner planner);
 
   @Override
   Result.Rows execute(Session session, List<Datum> arguments);

@@ -72,7 +72,7 @@ public record RowChange(Kind kind, Key key, EncodedCells cells, @Nullable Filter
   }
 
   /** Returns {@code row} after the change, or null if it then does not exist. */
-  @Nullable List<@Nullable Value> applyTo(Schema schema, @Nullable List<@Nullable Value> row) {
+  public @Nullable List<@Nullable Value> applyTo(Schema schema, @Nullable List<@Nullable Value> row) {
     if (kind == Kind.DELETE || (kind == Kind.UPDATE && row == null)) {
       return null;
     }
@@ -98,7 +98,7 @@ public record RowChange(Kind kind, Key key, EncodedCells cells, @Nullable Filter
         + key.values().stream().mapToLong(value -> 1L + value.getLength()).sum();
   }
 
-  SqlException createDuplicateKeyError() {
+  public SqlException createDuplicateKeyError() {
     return new SqlException(
         SqlState.UNIQUE_VIOLATION,
         "duplicate key value violates the primary key: %s already exists",

@@ -1,4 +1,11 @@
 package dev.fdrepair.sql.session;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
+import dev.fdrepair.sql.plan.Planner;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.Map;
+import java.util.Set;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -32,7 +39,10 @@ import org.jspecify.annotations.Nullable;
  * writes must call {@link #checkWriteAccess}.
  */
 public final class Session implements AutoCloseable {
-  public static final String DATABASE_NAME = "fdrepair";
+  /** A statement that is its own transaction is repeated this long after conflicts. */
+  private static final Duration CONFLICT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_BACKOFF_MILLIS = 100;
 
   /** The errors that a dropped table's id or schema can cause. Each precedes any write. */
   private static final ImmutableSet<SqlState> STALE_TABLE_STATES =
@@ -44,7 +54,7 @@ public final class Session implements AutoCloseable {
           SqlState.SYNTAX_ERROR,
           SqlState.NOT_NULL_VIOLATION,
           SqlState.INVALID_COLUMN_REFERENCE,
-          SqlState.CARDINALITY_VIOLATION,
+          SqlState.CARDINALITY_VIOLATION, SqlState.GROUPING_ERROR,
           SqlState.FEATURE_NOT_SUPPORTED);
 
   /** The table caches of 100 sessions then take a tenth of the heap. */
@@ -52,7 +62,8 @@ public final class Session implements AutoCloseable {
 
   private static final Duration TABLE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
-  private final FdRepairClient client;
+  private final FragmentExecutor executor;
+ private final FdRepairClient client;
   private final Path spoolDirectory;
   private final Role role;
   private final Settings initialSettings;
@@ -68,11 +79,12 @@ public final class Session implements AutoCloseable {
 
   private long tableCacheHitCount;
 
-  /** The table that the running statement has opened. A statement names at most one. */
-  private @Nullable OpenTable statementTable;
+  /** The tables that the running statement has opened. */
+  private final List<OpenTable> statementTables = new ArrayList<>();
 
-  public Session(
-      FdRepairClient client,
+  private int processId;
+
+  public Session(FragmentExecutor executor,
       Path spoolDirectory,
       Role role,
       Settings initialSettings,
@@ -80,11 +92,29 @@ public final class Session implements AutoCloseable {
     this.memory = new SessionMemory(account);
     this.statements = NamedObjects.forStatements(memory);
     this.portals = NamedObjects.forPortals(memory);
-    this.client = client;
+    this.executor = executor;
+ this.client = executor.client();
     this.spoolDirectory = spoolDirectory;
     this.role = role;
     this.initialSettings = initialSettings;
     this.transaction = new Transaction(client, cancellation, initialSettings);
+  }
+
+  FragmentExecutor getExecutor() {
+    return executor;
+  }
+
+  /** Sets the first half of the cancel key, which pg_backend_pid returns. */
+  public void setProcessId(int newProcessId) {
+    processId = newProcessId;
+  }
+
+  int getProcessId() {
+    return processId;
+  }
+
+  public Planner createPlanner(List<Datum> arguments) {
+    return new Planner(new StatementContext(this), arguments, false);
   }
 
   public FdRepairClient getClient() {
@@ -112,8 +142,7 @@ public final class Session implements AutoCloseable {
   /** Releases what only the current message needed. */
   public void endMessage() {
     memory.endMessage(transaction.estimateHeapBytes());
-    if (statementTable != null) {
-      statementTable = null;
+    if (!statementTables.isEmpty()) { statementTables.clear();
       trimTableCache();
     }
   }
@@ -174,8 +203,7 @@ public final class Session implements AutoCloseable {
   public OpenTable openTable(RelationName name) {
     transaction.getWrites().checkNoOperation();
     OpenTable usedTable = transaction.findUsedTable(name.getTableName());
-    statementTable = usedTable != null ? usedTable : openCachedTable(name);
-    return statementTable;
+    statementTables.add(usedTable != null ? usedTable : openCachedTable(name)); return statementTables.getLast();
   }
 
   private OpenTable openCachedTable(RelationName name) {
@@ -192,10 +220,46 @@ public final class Session implements AutoCloseable {
     tablesByName.clear();
   }
 
-  public Relation openRelation(RelationName name) {
-    return View.findView(name)
-        .map(view -> view.openRelation(client, memory.getMessageAccount()))
-        .orElseGet(() -> new TableReader(transaction, openTable(name)));
+  public Relation openReader(OpenTable table) {
+    return new TableReader(transaction, table);
+  }
+
+  /**
+   * Runs a write that may read first. If it is the whole transaction, commits it, and repeats it
+   * after a conflict with another write or a new table version.
+   */
+  public <T> T runAtomically(Supplier<T> write) {
+    if (!transaction.isSingleStatement()) {
+      return write.get();
+    }
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    long deadlineNanos = scheduler.getNanoTime() + CONFLICT_TIMEOUT.toNanos();
+    long initialBytes = memory.getMessageAccount().getReservedBytes();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        T result = write.get();
+        transaction.commitStatement();
+        return result;
+      } catch (WriteConflictException | FdRepairException failure) {
+        transaction.discardStatement();
+        boolean isConflict = !(failure instanceof FdRepairException cause) || cause.getCode() == ErrorCode.VERSION_EXPIRED;
+        if (!isConflict || scheduler.getNanoTime() > deadlineNanos) {
+          throw failure;
+        }
+        memory.getMessageAccount().forceResizeTo(initialBytes);
+        scheduler.sleep(Duration.ofMillis(client.getEnvironment().random().nextInt(Math.min(2 * attempt, MAX_BACKOFF_MILLIS))));
+      }
+    }
+  }
+
+  /** Adds a change to the transaction whose condition the statement has found to hold. */
+  public void addCheckedChange(OpenTable table, RowChange change) {
+    transaction.getWrites().addChange(table, change);
+  }
+
+  /** Returns a new set of those of {@code keys} whose rows exist for the transaction. */
+  public Set<Key> findExistingKeys(OpenTable table, List<Key> keys) {
+    return new TableWriter(transaction, table).findExistingKeys(keys);
   }
 
   /** Makes {@code changes} in the transaction, and returns the number whose conditions held. */
@@ -254,15 +318,26 @@ public final class Session implements AutoCloseable {
 
   /** A description reaches no shard, so the controller must confirm a cached table. */
   List<Field> describeResult(Statement statement, List<Datum> arguments) {
+    if (!(statement instanceof Query)) {
+      return List.of();
+    }
     long initialHitCount = tableCacheHitCount;
-    List<Field> fields = retryIfTableIsStale(() -> statement.describeResult(this, arguments));
-    if (statementTable == null
-        || tableCacheHitCount == initialHitCount
-        || !isKnownToBeDropped(statementTable)) {
+    Supplier<List<Field>> describer = () -> statement.describeResult(this, new Planner(new StatementContext(this), arguments, true));
+    List<Field> fields = retryIfTableIsStale(describer);
+    if (tableCacheHitCount == initialHitCount || statementTables.stream().noneMatch(this::isKnownToBeDropped)) {
       return fields;
     }
     clearTableCache();
-    return statement.describeResult(this, arguments);
+    return describer.get();
+  }
+
+  /** Returns the types that the statement gives to its untyped parameters, by index. */
+  Map<Integer, SqlType> inferParameterTypes(Statement statement, List<Datum> arguments) {
+    return retryIfTableIsStale(() -> {
+      var planner = new Planner(new StatementContext(this), arguments, true);
+      var _ = statement.describeResult(this, planner);
+      return planner.getParameterTypes();
+    });
   }
 
   /** False if the controller does not answer, because row requests work without it. */
@@ -284,9 +359,7 @@ public final class Session implements AutoCloseable {
       memory.admitTransactionGrowth();
     }
     Result result = retryIfTableIsStale(() -> statement.execute(this, arguments));
-    if (statementTable != null) {
-      transaction.addUsedTable(statementTable);
-    }
+    statementTables.forEach(transaction::addUsedTable);
     return result;
   }
 
@@ -304,22 +377,17 @@ public final class Session implements AutoCloseable {
   private <T> T retryIfTableIsStale(Supplier<T> action) {
     long initialHitCount = tableCacheHitCount;
     int initialWriteCount = transaction.getWrites().size();
-    statementTable = null;
-    try {
+    statementTables.clear(); try {
       return action.get();
     } catch (SqlException | FdRepairException failure) {
       boolean mayBeStale = STALE_TABLE_STATES.contains(SqlException.from(failure).getState());
-      if (statementTable != null && transaction.findUsedTable(statementTable.getName()) != null) {
-        if (mayBeStale) {
-          transaction.fetchCurrentTable(statementTable);
-        }
-        throw SqlException.translateMissingTable(failure, statementTable.getName());
+      if (mayBeStale) {
+        statementTables.stream().filter(table -> transaction.findUsedTable(table.getName()) != null).forEach(transaction::fetchCurrentTable);
       }
       if (tableCacheHitCount == initialHitCount || !mayBeStale) {
         throw failure;
       }
-      transaction.getWrites().truncate(initialWriteCount);
-      clearTableCache();
+      transaction.getWrites().truncate(initialWriteCount); clearTableCache(); statementTables.clear();
       return action.get();
     }
   }

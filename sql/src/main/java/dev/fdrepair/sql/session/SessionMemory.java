@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.session;
+import dev.fdrepair.core.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 import dev.fdrepair.core.memory.MemoryAccount;
 
@@ -7,7 +10,8 @@ import dev.fdrepair.core.memory.MemoryAccount;
  * statement or a portal has taken it over. Only the session's thread uses an instance.
  */
 public final class SessionMemory {
-  private static final long MIN_TRANSACTION_GROWTH_BYTES = 1 << 10;
+  private static final long CELL_OVERHEAD_BYTES = 64;
+ private static final long MIN_TRANSACTION_GROWTH_BYTES = 1 << 10;
 
   private final MemoryAccount connectionAccount;
   private final MemoryAccount pendingWriteAccount;
@@ -22,6 +26,12 @@ public final class SessionMemory {
   /** Returns the account for the current message, its syntax tree and the rows that it reads. */
   public MemoryAccount getMessageAccount() {
     return messageAccount;
+  }
+
+  /** Reserves the memory of a row that the current message keeps, and returns the row. */
+  public List<@Nullable Value> reserveRow(List<@Nullable Value> row) {
+    messageAccount.reserveBytes(row.stream().mapToLong(cell -> CELL_OVERHEAD_BYTES + (cell == null ? 0 : 2L * cell.getLength())).sum());
+    return row;
   }
 
   /** Returns the current message's account, which the caller must close, and opens a new one. */

@@ -1,17 +1,21 @@
 package dev.fdrepair.sql.session;
+import dev.fdrepair.sql.plan.Planner;
 
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import java.util.List;
 
-/** A parsed statement without its literals. It is immutable, and all sessions share it. */
+/** A parsed statement. Its arguments are the values of its parameters. Immutable. */
 @FunctionalInterface
 public interface Statement {
   /** Blocks until the statement has had its effect, or its rows can be iterated. */
   Result execute(Session session, List<Datum> arguments);
 
-  /** Returns the columns of the result, or none if it is not {@link Result.Rows}. */
-  default List<Field> describeResult(Session session, List<Datum> arguments) {
+  /**
+   * Binds the statement with {@code planner}, which only describes. Returns the columns of the
+   * result, or none if it is not {@link Result.Rows}.
+   */
+  default List<Field> describeResult(Session session, Planner planner) {
     return List.of();
   }
 

@@ -1,7 +1,8 @@
 package dev.fdrepair.sql.session;
-
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
@@ -15,6 +16,7 @@ import dev.fdrepair.sql.relation.Columns;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.relation.Selection;
+import dev.fdrepair.sql.relation.ShardedTable;
 import dev.fdrepair.sql.type.SqlException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,13 +24,32 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one version of a table per call, with the transaction's pending writes. */
-record TableReader(Transaction transaction, OpenTable table) implements Relation {
+/** Reads one version of a table for one statement, with the transaction's pending writes. */
+final class TableReader implements Relation {
+  private final Transaction transaction;
+  private final OpenTable table;
+  private ListMultimap<Key, RowChange> changesByKey;
+  private @Nullable TableView view;
+  private boolean isRetained;
+
+  TableReader(Transaction transaction, OpenTable table) {
+    this.transaction = transaction;
+    this.table = table;
+    this.changesByKey = transaction.getWrites().getChangesByKey(table);
+  }
+
   @Override
   public Columns getColumns() {
     return table.columns();
+  }
+
+  @Override
+  public boolean isTable() {
+    return true;
   }
 
   @Override
@@ -37,9 +58,8 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
     if (keys.isEmpty()) {
       return scanRows(selection.filter(), columns, limit);
     }
-    if (selection.isKeyOnly() && getChangedKeys().isEmpty()) {
-      Collection<Row> rows =
-          fetchRows(keys.get(), getColumns().getNames(columns).toArray(String[]::new)).values();
+    if (selection.isKeyOnly() && changesByKey.isEmpty()) {
+      Collection<Row> rows = fetchRows(keys.get(), getColumns().getNames(columns).toArray(String[]::new)).values();
       return RowStream.of(Iterators.transform(rows.iterator(), Row::values)).limitRows(limit);
     }
     return RowStream.of(lookUpRows(keys.get(), columns, selection.filter())).limitRows(limit);
@@ -51,15 +71,48 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
       return Relation.super.countRows(selection);
     }
     Filter filter = selection.filter();
-    try (TableView view = transaction.openView(table)) {
-      if (getChangedKeys().isEmpty()) {
-        return view.count(filter);
-      }
-      try (RowStream rows = scanChangedShard(view, filter, List.of())) {
-        return view.withoutShard(getChangedShard()).count(filter)
-            + Streams.stream(rows.iterator()).count();
-      }
+    if (changesByKey.isEmpty()) {
+      return getView().count(filter);
     }
+    try (RowStream rows = scanChangedShards(filter, List.of())) {
+      return getUnchangedShards().count(filter) + Streams.stream(rows.iterator()).count();
+    }
+  }
+
+  @Override
+  public Optional<ShardedTable> findShardedTable(Selection selection) {
+    boolean isLocal =
+        !changesByKey.isEmpty()
+            || findKeys(selection).isPresent()
+            || table.table().tryIndexLookup(new Scan(getColumns().getSchema().getKeyNames(), selection.filter(), Long.MAX_VALUE)).isPresent();
+    return isLocal ? Optional.empty() : Optional.of(new ShardedTable(table.table(), getView()));
+  }
+
+  @Override
+  public void retainVersion() {
+    if (!isRetained) {
+      var _ = getView();
+      changesByKey = ImmutableListMultimap.copyOf(changesByKey);
+      isRetained = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (view != null) {
+      view.close();
+    }
+  }
+
+  private TableView getView() {
+    if (view == null) {
+      view = transaction.openView(table);
+    }
+    return view;
+  }
+
+  private boolean allowsLiveRead() {
+    return view == null && transaction.allowsLiveRead(table);
   }
 
   private Optional<List<Key>> findKeys(Selection selection) {
@@ -68,42 +121,27 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
 
   private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {
     var scan = new Scan(getColumns().getNames(columns), filter, limit);
-    if (getChangedKeys().isEmpty() && transaction.allowsLiveRead(table)) {
-      Optional<List<Row>> rows = table.table().tryIndexLookup(scan);
-      if (rows.isPresent()) {
-        return RowStream.of(Iterators.transform(rows.get().iterator(), Row::values));
-      }
+    if (!changesByKey.isEmpty()) {
+      return scanChangedShards(filter, columns).concatRows(streamRows(getUnchangedShards().scan(scan))).limitRows(limit);
     }
-    TableView view = transaction.openView(table);
-    try {
-      RowStream rows =
-          getChangedKeys().isEmpty()
-              ? streamRows(view.scan(scan))
-              : scanChangedShard(view, filter, columns)
-                  .concatRows(streamRows(view.withoutShard(getChangedShard()).scan(scan)))
-                  .limitRows(limit);
-      return rows.withCloseAction(view::close);
-    } catch (RuntimeException failure) {
-      view.close();
-      throw failure;
-    }
+    Optional<List<Row>> rows = allowsLiveRead() ? table.table().tryIndexLookup(scan) : Optional.empty();
+    return rows.isPresent() ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values)) : streamRows(getView().scan(scan));
   }
 
-  /**
-   * Reads the changed rows and their shard's other rows in one scan, so atomic writes are whole.
-   */
-  private RowStream scanChangedShard(TableView view, Filter filter, List<Integer> columns) {
-    var overlay =
-        new PendingOverlay(
-            getColumns().getSchema(), transaction.getWrites().getChangesByKey(), filter, columns);
-    RowStream storedRows = streamRows(view.scanShard(getChangedShard(), overlay.getScan()));
-    return new RowStream(
-        getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter),
-        storedRows::close);
+  /** Reads the changed rows and their shards' other rows in one scan, so atomic writes are whole. */
+  private RowStream scanChangedShards(Filter filter, List<Integer> columns) {
+    var overlay = new PendingOverlay(getColumns().getSchema(), changesByKey, filter, columns);
+    RowStream storedRows = streamRows(getView().withShards(findChangedShards()::contains).scan(overlay.getScan()));
+    return new RowStream(getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter), storedRows::close);
   }
 
-  private int getChangedShard() {
-    return table.table().getShard(getChangedKeys().getFirst());
+  private TableView getUnchangedShards() {
+    Set<Integer> changedShards = findChangedShards();
+    return getView().withShards(shard -> !changedShards.contains(shard));
+  }
+
+  private Set<Integer> findChangedShards() {
+    return changesByKey.keySet().stream().map(table.table()::getShard).collect(Collectors.toSet());
   }
 
   private RowStream streamRows(RowCursor cursor) {
@@ -122,13 +160,12 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
   }
 
   /** Fetches whole rows, applies the pending writes, and evaluates the filter on this node. */
-  private Iterator<List<@Nullable Value>> lookUpRows(
-      List<Key> keys, List<Integer> columns, Filter filter) {
+  private Iterator<List<@Nullable Value>> lookUpRows(List<Key> keys, List<Integer> columns, Filter filter) {
     Map<Key, Row> storedRows = fetchRows(keys);
     List<List<@Nullable Value>> rows = new ArrayList<>();
     for (Key key : keys) {
-      List<@Nullable Value> row =
-          transaction.getWrites().applyChanges(table, key, storedRows.get(key));
+      Row storedRow = storedRows.get(key);
+      List<@Nullable Value> row = RowChange.applyAll(changesByKey.get(key), getColumns().getSchema(), storedRow == null ? null : storedRow.values());
       if (row != null) {
         rows.add(row);
       }
@@ -138,15 +175,6 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
 
   /** A read of one row without a pin does not involve the controller. */
   private Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
-    if (keys.size() == 1 && transaction.allowsLiveRead(table)) {
-      return table.fetchRow(keys.getFirst(), columns);
-    }
-    try (TableView view = transaction.openView(table)) {
-      return view.getAll(keys, columns);
-    }
-  }
-
-  private List<Key> getChangedKeys() {
-    return List.copyOf(transaction.getWrites().getChangedKeys(table));
+    return keys.size() == 1 && allowsLiveRead() ? table.fetchRow(keys.getFirst(), columns) : getView().getAll(keys, columns);
   }
 }

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.session;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -58,6 +61,14 @@ record TableWriter(Transaction transaction, OpenTable table) {
       }
     }
     return appliedCount;
+  }
+
+  /** Returns those of {@code keys} whose rows exist after the pending writes. */
+  Set<Key> findExistingKeys(List<Key> keys) {
+    Map<Key, Row> storedRows = fetchRows(keys);
+    return keys.stream()
+        .filter(key -> transaction.getWrites().applyChanges(table, key, storedRows.get(key)) != null)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** A write does not pin a version, so a pass cannot fail a transaction that has no SELECT. */

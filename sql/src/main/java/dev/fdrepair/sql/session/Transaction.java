@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * statement is the whole transaction.
  */
 public final class Transaction {
-  private static final int MAX_SAVEPOINTS = 10_000;
+  public static final String READ_ONLY_PARAMETER = "transaction_read_only";
+
+ private static final int MAX_SAVEPOINTS = 10_000;
   private static final long SAVEPOINT_OVERHEAD_BYTES = 128;
 
   /** The states that ReadyForQuery reports. */
@@ -44,9 +46,7 @@ public final class Transaction {
       long sequence,
       int writeCount,
       boolean hasSkippedChange,
-      Settings settings,
-      boolean isReadOnly,
-      long totalBytes) {}
+      Settings settings, Settings sessionSettings, boolean isReadOnly, long totalBytes) {}
 
   private final AdminClient admin;
   private final Cancellation cancellation;
@@ -61,6 +61,10 @@ public final class Transaction {
   private State state = State.IMPLICIT;
   private Settings committedSettings;
   private Settings settings;
+
+  /** Like {@link #settings}, without those of SET LOCAL. */
+  private Settings sessionSettings;
+
   private boolean isReadOnly;
   private boolean isAtEndOfBatch;
   private boolean hasSkippedChange;
@@ -72,6 +76,7 @@ public final class Transaction {
 
     this.committedSettings = settings;
     this.settings = settings;
+ this.sessionSettings = settings;
     this.isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
   }
 
@@ -83,8 +88,17 @@ public final class Transaction {
     return settings;
   }
 
-  public void setSettings(Settings newSettings) {
+  public void resetSettings(Settings newSettings) {
     settings = newSettings;
+    sessionSettings = newSettings;
+  }
+
+  /** A setting that {@code isLocal} lasts until the transaction ends. */
+  public void assignSetting(Setting setting, String value, boolean isLocal) {
+    settings = settings.withValue(setting, value);
+    if (!isLocal) {
+      sessionSettings = sessionSettings.withValue(setting, value);
+    }
   }
 
   public boolean isReadOnly() {
@@ -121,9 +135,7 @@ public final class Transaction {
             name,
             ++savepointSequence,
             writes.size(),
-            hasSkippedChange,
-            settings,
-            isReadOnly,
+            hasSkippedChange, settings, sessionSettings, isReadOnly,
             getSavepointBytes() + SAVEPOINT_OVERHEAD_BYTES + 2L * name.length()));
   }
 
@@ -138,6 +150,7 @@ public final class Transaction {
     writes.truncate(savepoint.writeCount());
     hasSkippedChange = savepoint.hasSkippedChange();
     settings = savepoint.settings();
+ sessionSettings = savepoint.sessionSettings();
     isReadOnly = savepoint.isReadOnly();
     state = State.EXPLICIT;
     return savepoint.sequence();
@@ -220,7 +233,7 @@ public final class Transaction {
   }
 
   /** A change whose condition failed requires the versions that were read, as a write does. */
-  void recordSkippedChange() {
+  public void recordSkippedChange() {
     hasSkippedChange = true;
   }
 
@@ -240,31 +253,42 @@ public final class Transaction {
     state = State.FAILED;
   }
 
+  /** Commits the writes of a statement that is the whole transaction, and keeps its settings. */
+  void commitStatement() {
+    if (writes.size() > 0) {
+      cancellation.beginWrite();
+      writes.commit(this::writeMutations);
+    }
+    discardStatement();
+  }
+
+  void discardStatement() {
+    writes.truncate(0);
+    versions.releaseAll();
+    hasSkippedChange = false;
+  }
+
   /** Ends the transaction, also if its writes fail. */
   void commit() {
     try {
-      if (writes.size() > 0) {
-        cancellation.beginWrite();
-        writes.commit(this::writeMutations);
-      } else if (hasSkippedChange && !versions.isEmpty()) {
+      if (writes.size() == 0 && hasSkippedChange && !versions.isEmpty()) {
         usedTablesByName.values().forEach(this::checkCurrent);
       }
-      committedSettings = settings;
+      commitStatement();
+      committedSettings = sessionSettings;
     } finally {
       rollBack();
     }
   }
 
   void rollBack() {
-    writes.truncate(0);
-    versions.releaseAll();
+    discardStatement();
     usedTablesByName.clear();
-    hasSkippedChange = false;
     savepoints.clear();
     endActions.forEach(Runnable::run);
     endActions.clear();
     state = State.IMPLICIT;
-    settings = committedSettings;
+    resetSettings(committedSettings);
     isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
   }
 

@@ -1,136 +1,219 @@
 package dev.fdrepair.sql.statement;
-
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.rpc.Role;
+import dev.fdrepair.sql.plan.Planner;
+import dev.fdrepair.sql.plan.QueryPlan;
 import dev.fdrepair.sql.relation.Columns;
-import dev.fdrepair.sql.relation.RelationName;
+import dev.fdrepair.sql.relation.RowStream;
+import dev.fdrepair.sql.relation.Selection;
 import dev.fdrepair.sql.session.ChangeSet;
 import dev.fdrepair.sql.session.OpenTable;
-import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.RowChange;
 import dev.fdrepair.sql.session.Session;
-import dev.fdrepair.sql.session.Settings;
-import dev.fdrepair.sql.session.Statement;
+import dev.fdrepair.sql.session.WriteConflictException;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
-import dev.fdrepair.sql.type.Operand;
+import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
- * INSERT ... VALUES.
+ * INSERT.
  *
  * @param columnNames empty for the table's first columns
  */
-public record InsertStatement(
-    RelationName target,
-    List<String> columnNames,
-    List<List<Operand>> rows,
-    @Nullable OnConflict onConflict)
-    implements Statement {
+public record InsertStatement(WriteTarget target, List<String> columnNames, QueryTree source, @Nullable OnConflict onConflict)
+    implements WriteStatement {
   /**
    * ON CONFLICT.
    *
    * @param keyNames the conflict target, or empty if there is none
    * @param assignments null for DO NOTHING
    */
-  public record OnConflict(
-      List<String> keyNames, @Nullable Assignments assignments, @Nullable WhereClause where) {}
+  public record OnConflict(List<String> keyNames, @Nullable Assignments assignments, Expression where) {}
 
-  @Override
-  public Result execute(Session session, List<Datum> arguments) {
-    session.checkWriteAccess("INSERT", Role.WRITER);
-    OpenTable table = session.openTable(target);
-    Columns columns = table.columns();
-    checkConflictTarget(columns);
-    List<Integer> targetColumns = resolveTargetColumns(columns);
-    var changes = new ChangeSet(table);
-    Set<Key> keys = new HashSet<>();
-    for (List<Operand> row : rows) {
-      Map<Integer, @Nullable Value> cells = evaluateRow(row, targetColumns, arguments);
-      Key key = columns.extractKey(targetColumns, new ArrayList<>(cells.values()));
-      if (onConflict != null && onConflict.assignments() != null && !keys.add(key)) {
-        throw new SqlException(
-            SqlState.CARDINALITY_VIOLATION,
-            "ON CONFLICT DO UPDATE cannot affect the row %s a second time",
-            key);
-      }
-      createChanges(columns, key, cells, arguments, session.getTransaction().getSettings())
-          .forEach(changes::addChange);
+  /** A row that the statement proposes. {@code cells} has its listed non-key columns. */
+  private record NewRow(Key key, Map<Integer, @Nullable Value> cells) {
+    RowChange toChange(RowChange.Kind kind) {
+      return new RowChange(kind, key, cells, null);
     }
-    return new Result.Completion("INSERT 0 " + session.changeRows(changes));
+
+    Map<String, @Nullable Value> toNamedCells(Schema schema) {
+      List<@Nullable Value> row = requireNonNull(toChange(RowChange.Kind.PUT).applyTo(schema, null));
+      Map<String, @Nullable Value> cellsByName = new LinkedHashMap<>();
+      for (int column = 0; column < row.size(); column++) {
+        cellsByName.put(schema.getColumnName(column), row.get(column));
+      }
+      return cellsByName;
+    }
   }
 
-  private List<Integer> resolveTargetColumns(Columns columns) {
-    List<Integer> targetColumns = columns.resolveDistinctColumns(columnNames);
-    return columnNames.isEmpty()
-        ? targetColumns.subList(0, Math.min(targetColumns.size(), rows.getFirst().size()))
-        : targetColumns;
+  @Override
+  public String getCommand() {
+    return "INSERT 0";
+  }
+
+  @Override
+  public List<Field> describeResult(Session session, Planner planner) {
+    OpenTable table = session.openTable(target.name());
+    var _ = table.columns().resolveDistinctColumns(columnNames);
+    if (source.body() instanceof QueryTree.Values values) {
+      values.rows().forEach(row -> {
+        var _ = planner.evaluateCells(row);
+      });
+    } else {
+      var _ = planner.planQuery(source);
+    }
+    RowChanger updater = findUpdater(session, table);
+    if (updater != null) {
+      Map<String, @Nullable Value> excludedRow = new HashMap<>();
+      table.columns().getSchema().columnNames().forEach(name -> excludedRow.put(name, null));
+      var _ = updater.planChange(planner, requireNonNull(onConflict).where(), excludedRow);
+    }
+    return List.of();
+  }
+
+  @Override
+  public int writeRows(Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
+    checkConflictTarget(table.columns());
+    List<NewRow> rows = evaluateRows(session, arguments, table.columns());
+    RowChanger updater = findUpdater(session, table);
+    var changes = new ChangeSet(table);
+    for (NewRow row : rows) {
+      List<RowChange> alternatives = returning == null ? createChanges(row, updater, arguments) : List.of();
+      if (alternatives.isEmpty()) {
+        return writeAfterReads(session, arguments, table, rows, returning);
+      }
+      alternatives.forEach(changes::addChange);
+    }
+    return session.changeRows(changes);
+  }
+
+  private @Nullable RowChanger findUpdater(Session session, OpenTable table) {
+    return onConflict == null || onConflict.assignments() == null
+        ? null
+        : new RowChanger(session, table, target.alias(), RowChange.Kind.UPDATE, onConflict.assignments());
   }
 
   private void checkConflictTarget(Columns columns) {
     List<Integer> keyColumns = columns.getSchema().keyColumns();
     if (onConflict != null
         && !onConflict.keyNames().isEmpty()
-        && !Set.copyOf(columns.resolveDistinctColumns(onConflict.keyNames()))
-            .equals(Set.copyOf(keyColumns))) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "ON CONFLICT must name the primary key %s",
-          columns.getNames(keyColumns));
+        && !Set.copyOf(columns.resolveDistinctColumns(onConflict.keyNames())).equals(Set.copyOf(keyColumns))) {
+      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "ON CONFLICT must name the primary key %s", columns.getNames(keyColumns));
     }
   }
 
-  private static Map<Integer, @Nullable Value> evaluateRow(
-      List<Operand> row, List<Integer> targetColumns, List<Datum> arguments) {
-    if (row.size() != targetColumns.size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR,
-          "INSERT has %d expressions for %d target columns",
-          row.size(),
-          targetColumns.size());
+  private List<NewRow> evaluateRows(Session session, List<Datum> arguments, Columns columns) {
+    List<List<@Nullable Value>> values = new ArrayList<>();
+    try (Planner planner = session.createPlanner(arguments)) {
+      if (source.body() instanceof QueryTree.Values list && source.equals(QueryTree.of(list))) {
+        list.rows().forEach(row -> values.add(planner.evaluateCells(row)));
+      } else {
+        try (RowStream stream = planner.planQuery(source).castToText().readRows()) {
+          stream.limitRows(ChangeSet.MAX_CHANGE_COUNT + 1L).iterator().forEachRemaining(row -> values.add(session.getMemory().reserveRow(row)));
+        }
+      }
     }
-    Map<Integer, @Nullable Value> cells = new LinkedHashMap<>();
-    for (int index = 0; index < row.size(); index++) {
-      cells.put(
-          targetColumns.get(index), Value.ofNullable(row.get(index).evaluate(arguments).text()));
+    ChangeSet.checkChangeCount(values.size());
+    List<Integer> targetColumns = columns.resolveDistinctColumns(columnNames);
+    if (columnNames.isEmpty() && !values.isEmpty()) {
+      targetColumns = targetColumns.subList(0, Math.min(targetColumns.size(), values.getFirst().size()));
     }
-    return cells;
+    List<NewRow> rows = new ArrayList<>();
+    Set<Key> keys = new HashSet<>();
+    for (List<@Nullable Value> cells : values) {
+      rows.add(createRow(columns, targetColumns, cells));
+      if (onConflict != null && onConflict.assignments() != null && !keys.add(rows.getLast().key())) {
+        throw new SqlException(SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE cannot affect the row %s a second time", rows.getLast().key());
+      }
+    }
+    return rows;
   }
 
-  /** Returns changes of which at most one applies. */
-  private List<RowChange> createChanges(
-      Columns columns,
-      Key key,
-      Map<Integer, @Nullable Value> proposedRow,
-      List<Datum> arguments,
-      Settings settings) {
-    Map<Integer, @Nullable Value> insertedCells = new LinkedHashMap<>(proposedRow);
-    columns.getSchema().keyColumns().forEach(insertedCells::remove);
-    if (onConflict == null) {
-      return List.of(new RowChange(RowChange.Kind.INSERT, key, insertedCells, null));
+  private static NewRow createRow(Columns columns, List<Integer> targetColumns, List<@Nullable Value> cells) {
+    if (cells.size() != targetColumns.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has %d expressions for %d target columns", cells.size(), targetColumns.size());
     }
-    var insertion = new RowChange(RowChange.Kind.INSERT_IF_ABSENT, key, insertedCells, null);
-    if (onConflict.assignments() == null) {
-      return List.of(insertion);
+    Map<Integer, @Nullable Value> cellsByColumn = new LinkedHashMap<>();
+    for (int index = 0; index < cells.size(); index++) {
+      cellsByColumn.put(targetColumns.get(index), cells.get(index));
     }
-    Map<Integer, @Nullable Value> updatedCells =
-        onConflict.assignments().evaluateCells(columns, key, proposedRow, arguments);
-    Filter condition =
-        onConflict.where() == null
-            ? null
-            : onConflict.where().toFilter(columns, arguments, settings);
-    if (condition == null && updatedCells.equals(insertedCells)) {
-      return List.of(new RowChange(RowChange.Kind.PUT, key, insertedCells, null));
+    columns.getSchema().keyColumns().forEach(cellsByColumn::remove);
+    return new NewRow(columns.extractKey(targetColumns, cells), cellsByColumn);
+  }
+
+  /** Returns changes of which at most one applies, or none if the row must be read first. */
+  private List<RowChange> createChanges(NewRow row, @Nullable RowChanger updater, List<Datum> arguments) {
+    if (updater == null) {
+      return List.of(row.toChange(onConflict == null ? RowChange.Kind.INSERT : RowChange.Kind.INSERT_IF_ABSENT));
     }
-    return List.of(new RowChange(RowChange.Kind.UPDATE, key, updatedCells, condition), insertion);
+    Columns columns = updater.table().columns();
+    Expression where = requireNonNull(onConflict).where();
+    try (Planner planner = updater.session().createPlanner(arguments)) {
+      QueryPlan plan = updater.planChange(planner, where, row.toNamedCells(columns.getSchema()));
+      Optional<List<@Nullable Value>> values = plan.findConstants();
+      Optional<Selection> selection = plan.findSelection();
+      if (values.isEmpty() || selection.isEmpty()) {
+        return List.of();
+      }
+      Map<Integer, @Nullable Value> cells = updater.assignments().assignCells(columns, row.key(), values.get());
+      Filter condition = where.equals(Expression.TRUE) ? null : selection.get().filter();
+      return condition == null && cells.equals(row.cells())
+          ? List.of(row.toChange(RowChange.Kind.PUT))
+          : List.of(new RowChange(RowChange.Kind.UPDATE, row.key(), cells, condition), row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
+    }
+  }
+
+  private int writeAfterReads(Session session, List<Datum> arguments, OpenTable table, List<NewRow> rows, @Nullable ReturnedRows returning) {
+    Schema schema = table.columns().getSchema();
+    RowChanger updater = findUpdater(session, table);
+    Set<Key> existingKeys = session.findExistingKeys(table, Lists.transform(rows, NewRow::key));
+    int rowCount = 0;
+    for (NewRow row : rows) {
+      if (existingKeys.add(row.key())) {
+        RowChange insertion = row.toChange(RowChange.Kind.INSERT);
+        session.addCheckedChange(table, insertion);
+        rowCount++;
+        if (returning != null) {
+          returning.rows().add(requireNonNull(insertion.applyTo(schema, null)));
+        }
+      } else if (onConflict == null) {
+        throw row.toChange(RowChange.Kind.INSERT).createDuplicateKeyError();
+      } else if (updater != null) {
+        try (Planner planner = session.createPlanner(arguments)) {
+          QueryPlan plan = updater.planChange(planner, restrictToKey(onConflict.where(), schema, row.key()), row.toNamedCells(schema));
+          int updatedCount = updater.changeSelectedRows(plan, returning);
+          if (updatedCount == 0 && session.findExistingKeys(table, List.of(row.key())).isEmpty()) {
+            throw new WriteConflictException();
+          }
+          rowCount += updatedCount;
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  private static Expression restrictToKey(Expression condition, Schema schema, Key key) {
+    List<Expression> conjuncts = Lists.newArrayList(condition);
+    for (int index = 0; index < key.values().size(); index++) {
+      conjuncts.add(
+          Expression.call("=", new Expression.Name(List.of(), schema.getKeyNames().get(index)), Expression.ofString(key.values().get(index).toString())));
+    }
+    return new Expression.Call("and", conjuncts);
   }
 }

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.statement;
+import dev.fdrepair.sql.plan.Planner;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.syntax.QueryTree;
 
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.session.Portal;
@@ -10,7 +13,6 @@ import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.session.Transaction;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
-import dev.fdrepair.sql.type.Operand;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements that only concern the session: transaction control, settings and cursors. */
 public final class SessionStatements {
-  private static final String READ_ONLY_PARAMETER = "transaction_read_only";
+  
 
   private SessionStatements() {}
 
@@ -45,18 +47,10 @@ public final class SessionStatements {
   }
 
   /** A null {@code value} restores the one with which the session started. */
-  public static Statement ofAssignment(String tag, Setting setting, @Nullable String value) {
+  public static Statement ofAssignment(String tag, Setting setting, @Nullable String value, boolean isLocal) {
     return ofAction(
         tag,
-        session -> {
-          Transaction transaction = session.getTransaction();
-          transaction.setSettings(
-              transaction
-                  .getSettings()
-                  .withValue(
-                      setting,
-                      value == null ? session.getInitialSettings().getValue(setting) : value));
-        });
+        session -> session.getTransaction().assignSetting(setting, value == null ? session.getInitialSettings().getValue(setting) : value, isLocal));
   }
 
   public static Statement ofResetAll() {
@@ -78,12 +72,9 @@ public final class SessionStatements {
   }
 
   public static Statement ofShow(String name) {
-    if (name.equals(READ_ONLY_PARAMETER)) {
-      return selectValue(name, transaction -> transaction.isReadOnly() ? "on" : "off");
-    }
-    Setting setting = Setting.forName(name);
-    return selectValue(
-        setting.getSqlName(), transaction -> transaction.getSettings().getValue(setting));
+    String columnName = name.equals(Transaction.READ_ONLY_PARAMETER) ? name : Setting.forName(name).getSqlName();
+    var item = new QueryTree.Item(Expression.call("current_setting", Expression.ofString(name)), columnName);
+    return new SelectStatement(QueryTree.ofSelect(List.of(item), null, Expression.TRUE));
   }
 
   public static Statement ofDeclare(String cursor, Query query) {
@@ -106,15 +97,7 @@ public final class SessionStatements {
   }
 
   private static void resetSettings(Session session) {
-    session.getTransaction().setSettings(session.getInitialSettings());
-  }
-
-  private static Statement selectValue(String name, Function<Transaction, String> getter) {
-    var output =
-        new Output.Constant(
-            name, (session, _) -> Datum.ofText(getter.apply(session.getTransaction())));
-    return new SelectStatement(
-        List.of(output), null, WhereClause.ofConstant(true), Operand.ofConstant(Datum.NULL));
+    session.getTransaction().resetSettings(session.getInitialSettings());
   }
 
   /** A statement that ends the failed state of a transaction. */
@@ -137,7 +120,7 @@ public final class SessionStatements {
     }
 
     @Override
-    public List<Field> describeResult(Session session, List<Datum> arguments) {
+    public List<Field> describeResult(Session session, Planner planner) {
       return session.getPortals().getOrThrow(cursor).getOpenRows().fields();
     }
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.type;
+import java.util.function.UnaryOperator;
 
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.client.table.wire.RowLimits;
@@ -21,15 +22,12 @@ public final class ArrayText {
   /** What PostgreSQL ignores around an unquoted element. Other control characters are data. */
   private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
+  private static final CharMatcher QUOTED_CHARACTERS = WHITESPACE.or(CharMatcher.anyOf("{},\"\\"));
+
   private ArrayText() {}
 
-  /** Returns the elements. A NULL array compares like one NULL element. */
-  public static List<Datum> parseElements(Datum array) {
-    String text = array.text();
-    if (text == null) {
-      return List.of(Datum.NULL);
-    }
-    List<Datum> elements = new ArrayList<>();
+  public static List<@Nullable String> parseElements(String text) {
+    List<@Nullable String> elements = new ArrayList<>();
     Matcher matcher = ELEMENT.matcher(text);
     int position = 1;
     while (!text.equals("{}") && (elements.isEmpty() || position < text.length())) {
@@ -37,22 +35,32 @@ public final class ArrayText {
         throw new SqlException(
             SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal at offset %d", position);
       }
-      elements.add(new Datum(decodeElement(matcher), array.isNumber()));
+      elements.add(decodeElement(matcher));
       RowLimits.checkLimit("the number of array elements", elements.size(), MAX_ELEMENTS);
       position = matcher.end();
     }
     return elements;
   }
 
-  public static String formatElements(List<Datum> elements) {
+  public static String formatElements(List<@Nullable String> elements) {
     var text = new StringJoiner(",", "{", "}");
-    for (Datum element : elements) {
-      text.add(
-          element.text() == null
-              ? "NULL"
-              : '"' + element.text().replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+    for (String element : elements) {
+      text.add(element == null ? "NULL" : quoteElement(element));
     }
     return text.toString();
+  }
+
+  /** Applies {@code function} to the elements of {@code array} that are not NULL. */
+  public static String mapElements(String array, UnaryOperator<String> function) {
+    List<@Nullable String> elements = parseElements(array);
+    elements.replaceAll(element -> element == null ? null : function.apply(element));
+    return formatElements(elements);
+  }
+
+  private static String quoteElement(String element) {
+    return element.isEmpty() || element.equalsIgnoreCase("null") || QUOTED_CHARACTERS.matchesAnyOf(element)
+        ? '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
+        : element;
   }
 
   private static @Nullable String decodeElement(Matcher element) {

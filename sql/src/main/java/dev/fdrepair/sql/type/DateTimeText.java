@@ -1,4 +1,6 @@
 package dev.fdrepair.sql.type;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,8 +20,7 @@ import java.util.Locale;
 
 /** PostgreSQL's ISO format of dates and times, which has microseconds. */
 public final class DateTimeText {
-  /** The origin of the binary formats. */
-  public static final Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
+  
 
   private static final DateTimeFormatter INPUT =
       new DateTimeFormatterBuilder()
@@ -42,35 +43,58 @@ public final class DateTimeText {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
-  private static final DateTimeFormatter TIMESTAMP_WITH_ZONE =
+  private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder()
-          .appendPattern("uuuu-MM-dd HH:mm:ss")
+          .appendPattern("HH:mm:ss")
           .appendFraction(ChronoField.MICRO_OF_SECOND, 0, 6, true)
-          .appendOffset("+HH:mm:ss", "+00")
           .toFormatter(Locale.ROOT);
+
+  private static final DateTimeFormatter OFFSET =
+      new DateTimeFormatterBuilder().appendOffset("+HH:mm:ss", "+00").toFormatter(Locale.ROOT);
 
   private DateTimeText() {}
 
   /** Parses a date or a timestamp. Without an offset, it is a local time in {@code zone}. */
   public static Instant parseInstant(String text, ZoneId zone) {
+    return parseLocal(text)
+        .atZone(requireNonNullElse(parseFields(text).query(TemporalQueries.zone()), zone))
+        .withLaterOffsetAtOverlap()
+        .toInstant();
+  }
+
+  /** Parses a date or a timestamp, and ignores its offset. */
+  public static LocalDateTime parseLocal(String text) {
+    TemporalAccessor fields = parseFields(text);
+    return LocalDate.from(fields)
+        .atTime(requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT));
+  }
+
+  static LocalTime parseTime(String text) {
+    return parseLocal(LocalDate.EPOCH + " " + text.strip()).toLocalTime();
+  }
+
+  public static String formatInstant(Instant instant, ZoneId zone) {
+    OffsetDateTime time = instant.atZone(zone).toOffsetDateTime();
+    return formatLocal(time.toLocalDateTime()) + OFFSET.format(time);
+  }
+
+  public static String formatLocal(LocalDateTime time) {
+    return time.toLocalDate() + " " + formatTime(time.toLocalTime());
+  }
+
+  static String formatTime(LocalTime time) {
+    return TIME.format(time);
+  }
+
+  private static TemporalAccessor parseFields(String text) {
     try {
-      TemporalAccessor fields = INPUT.parse(text.strip());
-      return LocalDate.from(fields)
-          .atTime(requireNonNullElse(fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT))
-          .atZone(requireNonNullElse(fields.query(TemporalQueries.zone()), zone))
-          .withLaterOffsetAtOverlap()
-          .toInstant();
+      return INPUT.parse(text.strip());
     } catch (DateTimeException _) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "invalid input syntax for a date or timestamp: \"%s\"; use the form 2026-01-31 10:00:00+00",
+          "invalid input syntax for a date or time: \"%s\"; use the form 2026-01-31 10:00:00+00",
           text);
     }
-  }
-
-  /** The texts of one zone without daylight saving time have the order of their instants. */
-  public static String formatInstant(Instant instant, ZoneId zone) {
-    return TIMESTAMP_WITH_ZONE.format(instant.atZone(zone));
   }
 
   /** Parses a value of the setting TimeZone. As in POSIX, GMT+5 is west of Greenwich. */

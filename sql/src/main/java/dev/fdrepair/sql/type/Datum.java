@@ -1,22 +1,35 @@
 package dev.fdrepair.sql.type;
-
+import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The value of a literal or a parameter.
  *
- * @param text the value as the client wrote it, or null for NULL
- * @param isNumber whether it is a numeric literal or has a numeric parameter type
+ * @param text the text format, or null for NULL. A numeric literal is as the client wrote it.
  */
-public record Datum(@Nullable String text, boolean isNumber) {
-  public static final Datum NULL = ofText(null);
+public record Datum(@Nullable String text, SqlType type) {
+  public static final Datum NULL = new Datum(null, SqlType.UNKNOWN);
 
   public static Datum ofText(@Nullable String text) {
-    return new Datum(text, false);
+    return new Datum(text, SqlType.TEXT);
   }
 
-  public static Datum ofNumber(@Nullable String text) {
-    return new Datum(text, true);
+  public static Datum ofBoolean(boolean flag) {
+    return new Datum(SqlType.formatBoolean(flag), SqlType.BOOLEAN);
+  }
+
+  /** Gives a numeric literal the narrowest type that PostgreSQL would. */
+  public static Datum ofNumber(String text) {
+    Long number = Longs.tryParse(text);
+    if (number == null) {
+      return new Datum(text, SqlType.NUMERIC);
+    }
+    return new Datum(text, number == number.intValue() ? SqlType.INTEGER : SqlType.BIGINT);
+  }
+
+  /** Returns the result of a cast to text, which is what a cell stores. */
+  public @Nullable String toCellText() {
+    return text != null && type == SqlType.BOOLEAN ? Boolean.toString(SqlType.parseBoolean(text)) : text;
   }
 
   public int getLength() {

@@ -9,7 +9,7 @@ import java.nio.channels.ClosedByInterruptException;
 import org.jspecify.annotations.Nullable;
 
 /** An error for the SQL client. Its message can contain cell values, so it is never logged. */
-public final class SqlException extends RuntimeException {
+public class SqlException extends RuntimeException {
   private final SqlState state;
 
   @FormatMethod
@@ -45,6 +45,10 @@ public final class SqlException extends RuntimeException {
             && cause.getCode() == ErrorCode.TABLE_NOT_FOUND
         ? ofReplacedTable(table)
         : failure;
+  }
+
+  public static SqlException ofDivisionByZero() {
+    return new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
   }
 
   public static SqlException ofCancellation() {

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.wire;
+import dev.fdrepair.sql.type.SqlType;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.parse.SqlParser;
@@ -17,16 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Handles Parse, Bind, Describe, Execute and Close. */
-record ExtendedQueries(
-    SqlParser parser,
-    Session session,
-    PortalRunner runner,
-    MessageWriter output,
-    boolean isJdbcClient) {
-  /** pgjdbc sends a java.sql.Date without a type, and with the offset of the client's zone. */
-  private static final Pattern JDBC_DATE =
-      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d) [+-]\\d\\d(?::\\d\\d){0,2}");
-
+record ExtendedQueries(Session session, PortalRunner runner, MessageWriter output, boolean isJdbcClient) {
   private record Target(boolean isStatement, String name) {
     static Target parse(Message message) {
       byte kind = message.readByte();
@@ -53,63 +45,53 @@ record ExtendedQueries(
   private void parseStatement(Message message) {
     String name = message.readString();
     String sql = message.readString();
-    List<Integer> oids = message.readList(message::readInt);
+    List<SqlType> types = message.readList(() -> Parameters.resolveOid(message.readInt()));
     message.expectEnd();
     if (name.isEmpty()) {
       session.getStatements().remove(name);
     }
     List<ParsedStatement> statements =
-        parser.parseStatements(sql, session.getMemory().getMessageAccount());
+        SqlParser.parseStatements(sql, session.getMemory().getMessageAccount());
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     ParsedStatement parsed = statements.getFirst();
-    while (oids.size() < parsed.parameterCount()) {
-      oids.add(0);
+    while (types.size() < parsed.parameterCount()) {
+      types.add(SqlType.UNKNOWN);
     }
-    var untypedParameters = new BitSet();
-    for (int index = 0; index < oids.size(); index++) {
-      untypedParameters.set(index, oids.get(index) == 0);
+    var statement = new PreparedStatement(parsed, types);
+    // An execution that follows at once reports the same errors, and needs no second binding.
+    if (runner.input().peekMessage().type() != Message.BIND) {
+      statement.inferTypes(session);
     }
-    oids.replaceAll(ParameterType::resolveOid);
-    session.getStatements().add(name, new PreparedStatement(parsed, oids, untypedParameters));
+    session.getStatements().add(name, statement);
     output.writeMessage(Response.PARSE_COMPLETE);
   }
 
   private void bindPortal(Message message) {
     String portalName = message.readString();
     PreparedStatement statement = session.getStatements().getOrThrow(message.readString());
-    List<Datum> parameters = readParameters(message, statement.getParameterOids());
-    for (int index = 0; isJdbcClient && index < parameters.size(); index++) {
-      String text = parameters.get(index).text();
-      if (statement.isUntyped(index) && text != null) {
-        Matcher date = JDBC_DATE.matcher(text);
-        if (date.matches()) {
-          parameters.set(index, Datum.ofText(date.group(1)));
-        }
-      }
-    }
+    List<Datum> parameters = readParameters(message, statement);
     FormatCodes resultFormats = readFormats(message);
     message.expectEnd();
     session.getPortals().add(portalName, statement.bindPortal(parameters, resultFormats));
     output.writeMessage(Response.BIND_COMPLETE);
   }
 
-  private static List<Datum> readParameters(Message message, List<Integer> oids) {
-    boolean[] isBinary = readFormats(message).expandFlags(oids.size());
+  private List<Datum> readParameters(Message message, PreparedStatement statement) {
+    List<SqlType> types = statement.getDeclaredTypes();
+    boolean[] isBinary = readFormats(message).expandFlags(types.size());
     int count = message.readUnsignedShort();
-    if (count != oids.size()) {
+    if (count != types.size()) {
       throw new SqlException(
-          SqlState.PROTOCOL_VIOLATION,
-          "the Bind message has %d parameters, but the statement requires %d",
-          count,
-          oids.size());
+          SqlState.PROTOCOL_VIOLATION, "the Bind message has %d parameters, but the statement requires %d", count, types.size());
     }
     List<Datum> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      parameters.add(
-          ParameterType.decodeParameter(oids.get(index), isBinary[index], message.readValue()));
+      SqlType type = isBinary[index] && types.get(index) == SqlType.UNKNOWN ? statement.inferTypes(session).get(index) : types.get(index);
+      Datum parameter = Parameters.decodeParameter(type, isBinary[index], message.readValue(), session.getTransaction().getSettings().timeZone());
+      parameters.add(isJdbcClient ? Parameters.removeJdbcDateOffset(parameter) : parameter);
     }
     return parameters;
   }
@@ -130,14 +112,14 @@ record ExtendedQueries(
       return;
     }
     PreparedStatement statement = session.getStatements().getOrThrow(target.name());
-    List<Integer> oids = statement.getParameterOids();
+    List<SqlType> types = statement.inferTypes(session);
     output.writeMessage(
         Response.PARAMETER_DESCRIPTION,
-        body -> oids.forEach(body.writeShort(oids.size())::writeInt));
-    runner.describePortal(
-        statement.bindPortal(
-            Lists.transform(oids, oid -> ParameterType.decodeParameter(oid, false, null)),
-            FormatCodes.TEXT));
+        body -> {
+          body.writeShort(types.size());
+          types.forEach(type -> body.writeInt(type.getOid()));
+        });
+    runner.describePortal(statement.bindPortal(PreparedStatement.createNullArguments(statement.getDeclaredTypes()), FormatCodes.TEXT));
   }
 
   private void executePortal(Message message) {

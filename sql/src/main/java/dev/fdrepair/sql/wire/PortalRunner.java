@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.wire;
+import dev.fdrepair.sql.session.Setting;
 
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
@@ -76,7 +77,10 @@ record PortalRunner(
     boolean isSuccess = false;
     try {
       session.getTransaction().beginStatement(isLastOfBatch);
-      session.getCancellation().runCancellably(statement);
+      session
+          .getCancellation()
+          .runCancellably(
+              statement, session.getTransaction().getSettings().getDuration(Setting.STATEMENT_TIMEOUT), session.getClient().getEnvironment().scheduler());
       isSuccess = true;
     } finally {
       observer.recordRequest(REQUEST_NAME, System.nanoTime() - startNanos, isSuccess);

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.wire;
+import dev.fdrepair.sql.session.Setting;
+import dev.fdrepair.sql.session.Settings;
+import org.jspecify.annotations.Nullable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -28,12 +31,18 @@ final class QueryLoop {
   /** COMMIT, ROLLBACK and CLOSE release memory, so they must run when there is none. */
   private static final int MAX_UNREFUSED_BYTES = 64;
 
-  private final SqlParser parser;
+  private static final List<Setting> REPORTED_SETTINGS =
+      List.of(
+          Setting.APPLICATION_NAME, Setting.CLIENT_ENCODING, Setting.DATE_STYLE, Setting.DEFAULT_TRANSACTION_READ_ONLY, Setting.IN_HOT_STANDBY,
+          Setting.INTEGER_DATETIMES, Setting.INTERVAL_STYLE, Setting.IS_SUPERUSER, Setting.SERVER_ENCODING, Setting.SERVER_VERSION,
+          Setting.STANDARD_CONFORMING_STRINGS, Setting.TIME_ZONE);
+
   private final Session session;
   private final MessageQueue input;
   private final MessageWriter output;
   private final PortalRunner runner;
   private final ExtendedQueries extendedQueries;
+ private @Nullable Settings reportedSettings;
 
   QueryLoop(
       SqlServer server,
@@ -41,12 +50,12 @@ final class QueryLoop {
       MessageQueue input,
       MessageWriter output,
       boolean isJdbcClient) {
-    this.parser = server.getParser();
+    
     this.session = session;
     this.input = input;
     this.output = output;
     this.runner = new PortalRunner(session, input, output, server.getContext().observer());
-    this.extendedQueries = new ExtendedQueries(parser, session, runner, output, isJdbcClient);
+    this.extendedQueries = new ExtendedQueries(session, runner, output, isJdbcClient);
   }
 
   /** Logs an internal error without its message, which could contain a cell value. */
@@ -62,7 +71,10 @@ final class QueryLoop {
   }
 
   /** Returns when the input ends. Throws if the connection cannot continue. */
-  void serveBatches() {
+  void serveBatches(long cancelKey) {
+    reportSettings();
+    reportParameter("session_authorization", session.getRole().getUserName());
+    output.writeMessage(Response.BACKEND_KEY_DATA, body -> body.writeLong(cancelKey));
     do {
       reportReadiness();
     } while (serveBatch());
@@ -120,7 +132,7 @@ final class QueryLoop {
       maxScannedBytes = Integer.MAX_VALUE;
       String sql = message.readString();
       message.expectEnd();
-      return parser.parseStatements(sql, session.getMemory().getMessageAccount());
+      return SqlParser.parseStatements(sql, session.getMemory().getMessageAccount());
     } catch (RuntimeException refusal) {
       if (TransactionScanner.leavesTransactionOpen(message.decodePrefix(maxScannedBytes))) {
         session.getTransaction().begin();
@@ -164,7 +176,31 @@ final class QueryLoop {
     }
   }
 
+  /** Reports each setting that drivers track, if it has changed since the last call. */
+  private void reportSettings() {
+    Settings settings = session.getTransaction().getSettings();
+    if (settings.equals(reportedSettings)) {
+      return;
+    }
+    for (Setting setting : REPORTED_SETTINGS) {
+      if (reportedSettings == null || !reportedSettings.getValue(setting).equals(settings.getValue(setting))) {
+        reportParameter(setting.getSqlName(), settings.getValue(setting));
+      }
+    }
+    reportedSettings = settings;
+  }
+
+  private void reportParameter(String name, String value) {
+    output.writeMessage(
+        Response.PARAMETER_STATUS,
+        body -> {
+          MessageWriter.writeString(body, name);
+          MessageWriter.writeString(body, value);
+        });
+  }
+
   private void reportReadiness() {
+    reportSettings();
     session.drainNotices().forEach(output::writeNotice);
     Transaction.State state = session.getTransaction().getState();
     char status =
@@ -175,8 +211,11 @@ final class QueryLoop {
         };
     output.writeMessage(Response.READY_FOR_QUERY, body -> body.writeByte(status));
     output.flush();
-    if (state == Transaction.State.IMPLICIT) {
-      input.setTimeout(Duration.ZERO);
+    boolean isInTransaction = state != Transaction.State.IMPLICIT;
+    Duration timeout =
+        session.getTransaction().getSettings().getDuration(isInTransaction ? Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT : Setting.IDLE_SESSION_TIMEOUT);
+    if (!isInTransaction || (timeout.isPositive() && timeout.compareTo(SqlConnection.STALL_TIMEOUT) < 0)) {
+      input.setTimeout(timeout);
     }
   }
 }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.wire;
+import dev.fdrepair.sql.type.BinaryFormat;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.session.FormatCodes;
@@ -38,7 +39,7 @@ record RowEncoder(List<Field> fields, boolean[] isBinary) {
         body.writeInt(Message.NULL_LENGTH);
       } else {
         byte[] bytes =
-            isBinary[index] ? fields.get(index).type().encodeBinary(cell) : cell.getBytes();
+            isBinary[index] ? BinaryFormat.encodeValue(cell, fields.get(index).type()) : cell.getBytes();
         body.writeInt(bytes.length).writeBytes(bytes);
       }
     }

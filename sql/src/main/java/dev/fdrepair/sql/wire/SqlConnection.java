@@ -20,16 +20,6 @@ final class SqlConnection implements Runnable {
 
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(20);
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
-  private static final List<Setting> REPORTED_SETTINGS =
-      List.of(
-          Setting.SERVER_VERSION,
-          Setting.SERVER_ENCODING,
-          Setting.CLIENT_ENCODING,
-          Setting.DATE_STYLE,
-          Setting.INTERVAL_STYLE,
-          Setting.TIME_ZONE,
-          Setting.INTEGER_DATETIMES,
-          Setting.STANDARD_CONFORMING_STRINGS);
 
   private final SqlServer server;
   private final Channel channel;
@@ -85,24 +75,15 @@ final class SqlConnection implements Runnable {
     Role role = request.getRole();
     server.getAuthenticator().authenticateRole(role, input, output);
     decoder.allowLargeMessages();
-    return new Session(
-        context.client(), context.spoolDirectory(), role, request.createSettings(), memory);
+    return new Session(server.getExecutor(), context.spoolDirectory(), role, request.createSettings(), memory);
   }
 
   private void serveSession(Session session, StartupRequest request) {
     long cancelKey = server.registerSession(session);
     try (session) {
       channel.closeFuture().addListener(_ -> session.getCancellation().cancelStatement());
-      for (Setting setting : REPORTED_SETTINGS) {
-        output.writeMessage(
-            Response.PARAMETER_STATUS,
-            body -> {
-              MessageWriter.writeString(body, setting.getSqlName());
-              MessageWriter.writeString(body, session.getInitialSettings().getValue(setting));
-            });
-      }
-      output.writeMessage(Response.BACKEND_KEY_DATA, body -> body.writeLong(cancelKey));
-      new QueryLoop(server, session, input, output, request.isFromJdbcDriver()).serveBatches();
+      session.setProcessId((int) (cancelKey >>> Integer.SIZE));
+      new QueryLoop(server, session, input, output, request.isFromJdbcDriver()).serveBatches(cancelKey);
     } finally {
       server.unregisterSession(cancelKey);
     }

@@ -1,4 +1,8 @@
 package dev.fdrepair.sql.wire;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
+import dev.fdrepair.sql.fragment.FragmentService;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.client.FdRepairClient;
@@ -26,13 +30,13 @@ public final class SqlServer {
    * The parts of the node that the server uses.
    *
    * @param client has the node's privileges
-   * @param spoolDirectory holds the data of each COPY FROM until it is loaded
+   * @param spoolDirectory holds the data of each COPY FROM until it is loaded, and what the engine spills
    */
   public record Context(
       Listeners listeners, FdRepairClient client, Path spoolDirectory, RequestObserver observer) {}
 
   private final Context context;
-  private final SqlParser parser = new SqlParser();
+  private final FragmentExecutor executor;
   private final ScramAuthenticator authenticator;
   private final SecureRandom random = new SecureRandom();
   private final int sessionLimit =
@@ -46,15 +50,18 @@ public final class SqlServer {
 
   private final Map<Long, Session> sessionsByCancelKey = new HashMap<>();
 
-  private SqlServer(Context context) {
+  private SqlServer(Context context, FragmentExecutor executor) {
+ this.executor = executor;
     this.context = context;
     this.authenticator = new ScramAuthenticator(context.listeners()::listClientPasswords);
   }
 
   /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
-  public static void start(Context context) {
-
-    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context));
+  public static void start(Context context, Dispatcher dispatcher) {
+    var engine = new Engine(context.spoolDirectory().resolve("sql-scratch"), context.client().getEnvironment().memory().getHeapBytes());
+    var executor = new FragmentExecutor(context.client(), engine);
+    new FragmentService(executor).registerHandlers(dispatcher);
+    Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, executor));
     context
         .listeners()
         .bindPort(
@@ -66,9 +73,7 @@ public final class SqlServer {
     return context;
   }
 
-  SqlParser getParser() {
-    return parser;
-  }
+  FragmentExecutor getExecutor() { return executor; }
 
   ScramAuthenticator getAuthenticator() {
     return authenticator;

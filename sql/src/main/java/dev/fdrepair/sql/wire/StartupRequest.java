@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.wire;
+import dev.fdrepair.sql.catalog.Catalog;
 
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.session.Session;
@@ -81,12 +82,12 @@ record StartupRequest(int version, Map<String, String> parameters) {
   }
 
   private static void checkDatabase(String name) {
-    if (!name.equals(Session.DATABASE_NAME)) {
+    if (!name.equals(Catalog.DATABASE_NAME)) {
       throw new SqlException(
           SqlState.INVALID_CATALOG_NAME,
           "database \"%s\" does not exist; the only database is \"%s\"",
           name,
-          Session.DATABASE_NAME);
+          Catalog.DATABASE_NAME);
     }
   }
 

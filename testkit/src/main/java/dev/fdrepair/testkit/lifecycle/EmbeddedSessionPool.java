@@ -1,4 +1,6 @@
 package dev.fdrepair.testkit.lifecycle;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
@@ -20,14 +22,15 @@ import java.util.Queue;
 public final class EmbeddedSessionPool {
   private static final int SESSION_COUNT = 4;
 
-  private final SqlParser parser = new SqlParser();
+  
   private final Queue<Session> idleSessions = new ArrayDeque<>();
 
   public EmbeddedSessionPool(FdRepairClient client) {
     for (int index = 0; index < SESSION_COUNT; index++) {
       idleSessions.add(
           new Session(
-              client,
+// The statements are point writes, which never start the engine.
+ new FragmentExecutor(client, new Engine(Path.of("sql-scratch"), 0)),
               Path.of(""),
               Role.WRITER,
               Settings.DEFAULTS,
@@ -55,7 +58,7 @@ public final class EmbeddedSessionPool {
   private void executeStatement(Session session, String sql) {
     try (var portal =
         new Portal(
-            parser.parseStatements(sql, MemoryAccount.createUnlimited()).getFirst(),
+            SqlParser.parseStatements(sql, MemoryAccount.createUnlimited()).getFirst(),
             List.of(),
             FormatCodes.TEXT)) {
       session.getTransaction().beginStatement(/* isLastOfBatch= */ true);

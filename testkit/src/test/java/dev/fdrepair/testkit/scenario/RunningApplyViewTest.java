@@ -1,4 +1,6 @@
 package dev.fdrepair.testkit.scenario;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,10 +54,11 @@ class RunningApplyViewTest {
   private List<String> selectCells(String query) {
     MemoryAccount memory = MemoryAccount.createUnlimited();
     try (var session =
-            new Session(fixture.client, Path.of(""), Role.READER, Settings.DEFAULTS, memory);
+            new Session(
+new FragmentExecutor(fixture.client, new Engine(Path.of("sql-scratch"), 0)), Path.of(""), Role.READER, Settings.DEFAULTS, memory);
         var portal =
             new Portal(
-                new SqlParser().parseStatements(query, memory).getFirst(),
+                SqlParser.parseStatements(query, memory).getFirst(),
                 List.of(),
                 FormatCodes.TEXT)) {
       var rows = (Result.Rows) portal.execute(session);

@@ -1,0 +1,51 @@
+# Queries whose columns, rows and error codes must equal PostgreSQL's.
+SELECT 1, 007, -2147483649, 1.50, 1e3, 'a', NULL, true, 7 / 2, -7 % 3, 7 / 2.0, 2 ^ 10
+SELECT (1 / 3.0)::numeric(10, 4)::text, round(2.5)::text, round(12.5, 2)::text, 1e20::float8::text, 0.1::float4::text
+SELECT 2.5::int, 2.5::float8::int, 0.1::float8::numeric::text, 'abcdef'::varchar(3), 't'::boolean::text
+SELECT substr('hello', -1, 3), substr('hello', 0), trim(leading 'x' FROM 'xxa'), reverse('abc'), concat_ws('-', 1, NULL, 'a')
+SELECT rpad('a', 3), translate('abc', 'ab', 'x'), strpos('abc', ''), ascii('a'), chr(65), octet_length('é'), repeat('ab', 2)
+SELECT timestamptz '2026-07-01 10:00' + interval '1 day', timestamp '2026-01-31 10:00' AT TIME ZONE 'UTC', date '2026-01-31' + interval '1' month
+SELECT (timestamptz '2026-07-01 10:00' - timestamptz '2026-01-01')::text, age(timestamp '2026-03-05', timestamp '2024-01-01')::text
+SELECT extract(epoch FROM timestamptz '2026-01-01 00:00:01.5+00'), extract(dow FROM date '2026-01-31'), date_part('second', time '10:00:01.25')
+SELECT to_date('31/01/2026', 'DD/MM/YYYY'), to_char(timestamp '2026-01-31 15:04:05', 'Dy Mon DD "at" HH24:MI'), make_date(2026, 2, 28)
+SELECT now() > '2020-01-01', current_date - current_date, current_schema(), pg_typeof(1.5)::text
+SELECT ARRAY['a b', NULL, 'NULL', '', 'x"y'], (ARRAY[4, 5])[2], cardinality('{1,2}'::int[]), string_to_array('a,b', ',')
+SELECT * FROM unnest(ARRAY['a', 'b']) WITH ORDINALITY t(letter, number)
+SELECT * FROM (VALUES (1, 'a'), (2.5, NULL)) t
+SELECT n FROM generate_series(1, 10, 3) n ORDER BY n DESC OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 5) SELECT sum(n) FROM r
+WITH east AS (SELECT state FROM states WHERE region = 'east') SELECT count(*) FROM claims, east e WHERE claims.state = e.state
+SELECT state FROM claims EXCEPT SELECT state FROM states INTERSECT SELECT 'MA'
+(SELECT id FROM claims ORDER BY id LIMIT 2) UNION ALL (SELECT state FROM states) ORDER BY 1 DESC LIMIT 5
+SELECT * FROM claims JOIN states USING (state) WHERE id < '0020'
+SELECT state, count(id), count(region) FROM claims FULL JOIN states USING (state) GROUP BY state
+SELECT a.id, b.id FROM claims a JOIN claims b ON a.amount = b.amount AND a.id < b.id
+SELECT s.state, t.id FROM states s, LATERAL (SELECT id FROM claims WHERE state = s.state ORDER BY id LIMIT 1) t WHERE s.rate > '1' ORDER BY 1
+SELECT id, name, count(*) FROM claims WHERE id < '0009' GROUP BY id
+SELECT state, array_agg(DISTINCT units ORDER BY units) FROM claims GROUP BY state ORDER BY 1
+SELECT stddev(units::int), percentile_cont(0.5) WITHIN GROUP (ORDER BY amount::numeric) FROM claims
+SELECT count(*), sum(units::int), max(name) FROM claims WHERE false
+SELECT count(*) FROM claims WHERE id LIKE 'none%' GROUP BY state
+SELECT 1 FROM claims HAVING count(*) > 1
+SELECT id, lag(name, 2, '?') OVER (ORDER BY id), count(*) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM claims
+SELECT id FROM claims WHERE name LIKE ANY (ARRAY['Sm%', 'l_']) AND units <> ALL ('{1,2}')
+SELECT state, (SELECT max(id) FROM claims WHERE claims.state = states.state) FROM states
+SELECT 'claims'::regclass::text, 'int4'::regtype::text, to_regclass('absent'), format_type(1184, NULL)
+SELECT column_name::text, data_type::text, is_nullable::text FROM information_schema.columns WHERE table_name = 'claims' ORDER BY ordinal_position
+SELECT column_name::text FROM information_schema.table_constraints JOIN information_schema.key_column_usage USING (constraint_name) WHERE table_constraints.table_name = 'states'
+SELECT tablename::text, indexname::text FROM pg_indexes WHERE tablename = 'states'
+SELECT 1 / 0
+SELECT sum(1 / (units::int - 3)) FROM claims
+SELECT 2147483647 + 1
+SELECT amount::int FROM claims
+SELECT max(name::numeric) FROM claims
+SELECT name::date FROM claims
+SELECT sum(amount) FROM claims
+SELECT name, count(*) FROM claims
+SELECT state FROM claims, states
+SELECT id FROM claims WHERE state = (SELECT state FROM states)
+SELECT DISTINCT state FROM claims ORDER BY id
+SELECT id FROM claims ORDER BY 2
+SELECT id FROM claims UNION SELECT 1
+SELECT absent FROM claims
+SELECT * FROM pg_catalog.absent

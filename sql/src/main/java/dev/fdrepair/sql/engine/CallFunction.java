@@ -1,0 +1,49 @@
+package dev.fdrepair.sql.engine;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.duckdb.DuckDBColumnType;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBLogicalType;
+import org.duckdb.DuckDBReadableVector;
+import org.duckdb.DuckDBScalarFunction;
+import org.duckdb.DuckDBWritableVector;
+
+/**
+ * The scalar function that calls one of a query's {@link TextFunctions}. Its arguments are that
+ * function's name and arguments. If one is NULL, so is the result.
+ */
+final class CallFunction implements DuckDBScalarFunction {
+  static final String NAME = "fdrepair_call";
+
+  static void register(Connection connection) throws SQLException {
+    try (var builder = DuckDBFunctions.scalarFunction();
+        var text = DuckDBLogicalType.of(DuckDBColumnType.VARCHAR)) {
+      builder.withName(NAME).withVarArgs(text).withReturnType(String.class).withVectorizedFunction(new CallFunction()).register(connection);
+    }
+  }
+
+  @Override
+  public void apply(DuckDBDataChunkReader input, DuckDBWritableVector output) {
+    Execution execution = Execution.CURRENT.get();
+    List<DuckDBReadableVector> vectors = LongStream.range(0, input.columnCount()).mapToObj(input::vector).toList();
+    for (long row = 0; row < input.rowCount(); row++) {
+      List<String> cells = new ArrayList<>(vectors.size());
+      for (DuckDBReadableVector vector : vectors) {
+        cells.add(vector.getString(row));
+      }
+      String result =
+          cells.contains(null)
+              ? null
+              : execution.runCallback(() -> execution.getQuery().functions().callFunction(cells.getFirst(), cells.subList(1, cells.size())));
+      if (result == null) {
+        output.setNull(row);
+      } else {
+        output.setString(row, result);
+      }
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fdrepair.sql.engine;
+import dev.fdrepair.sql.type.SqlType;
+import dev.fdrepair.sql.type.TextDecoding;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The words of DuckDB's dialect. A user's text enters it only through {@link #quoteText}. */
+public final class EngineSql {
+  /** The fraction digits of every numeric value in the engine. */
+  public static final int NUMERIC_SCALE = 18;
+
+  private EngineSql() {}
+
+  public static String quoteText(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw TextDecoding.createEncodingError();
+    }
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** Returns the table whose columns {@code c0, c1, ...} are the text of an input. */
+  public static String formatScan(int inputIndex) {
+    return ScanFunction.NAME + "(" + inputIndex + ")";
+  }
+
+  /** Returns the call of one of the query's {@link TextFunctions}. */
+  public static String formatCall(String name, List<String> arguments) {
+    return arguments.stream()
+        .map(argument -> ", CAST(" + argument + " AS VARCHAR)")
+        .collect(Collectors.joining("", CallFunction.NAME + "(" + quoteText(name), ")"));
+  }
+
+  public static String formatCast(String operand, SqlType type) {
+    return "CAST(" + operand + " AS " + formatType(type) + ")";
+  }
+
+  public static String formatType(SqlType type) {
+    return switch (type.getCategory()) {
+      case STRING -> "VARCHAR";
+      case NUMBER -> type == SqlType.NUMERIC ? "DECIMAL(38, " + NUMERIC_SCALE + ")" : type.getCatalogName();
+      case OBJECT_ID -> "BIGINT";
+      case BOOLEAN, DATE, TIME, INTERVAL -> type.getCatalogName();
+      case RECORD -> "STRUCT(x BIGINT, n INTEGER)";
+      case ARRAY -> formatType(type.getElementType()) + "[]";
+    };
+  }
+
+  static String formatZone(ZoneId zone) {
+    return quoteText(
+        zone.normalized() instanceof ZoneOffset offset
+            ? "GMT" + (offset.getTotalSeconds() == 0 ? "" : offset.getId())
+            : zone.getId());
+  }
+}

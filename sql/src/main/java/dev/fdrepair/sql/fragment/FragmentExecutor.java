@@ -1,0 +1,73 @@
+package dev.fdrepair.sql.fragment;
+import com.google.common.collect.Iterators;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.ChunkCursor;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.proto.ColumnChunk;
+import dev.fdrepair.client.table.proto.RowChunk;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.wire.CellReader;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.sql.engine.BatchReader;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.engine.EngineQuery;
+import dev.fdrepair.sql.engine.PureFunctions;
+import dev.fdrepair.sql.fragment.proto.Fragment;
+import dev.fdrepair.sql.relation.RowStream;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Executes a fragment on this node. Its scan is local if this node leads the shard. */
+public record FragmentExecutor(FdRepairClient client, Engine engine) {
+  RowStream execute(Fragment fragment, MemoryAccount memory) {
+    Table table = client.openTable(fragment.getTable()).withResultMemory(() -> memory);
+    Map<Integer, EngineQuery.Input> inputs = new HashMap<>();
+    fragment
+        .getSmallInputsMap()
+        .forEach((index, rows) ->
+            inputs.put(
+                index,
+                new EngineQuery.Input(
+                    rows.getColumnCount(), columns -> BatchReader.ofRows(RowStream.of(RowLists.decodeRows(rows)), columns))));
+    inputs.put(
+        fragment.getScanIndex(),
+        new EngineQuery.Input(table.getSchema().getColumnCount(), columns -> scanShard(table, fragment.getScan(), columns)));
+    return engine.execute(new EngineQuery(fragment.getSql(), inputs, ZoneId.of(fragment.getTimeZone()), PureFunctions::callFunction));
+  }
+
+  private static BatchReader scanShard(Table table, ScanRequest scan, List<Integer> columns) {
+    ChunkCursor chunks = table.scanChunks(scan.toBuilder().addAllColumns(columns).build());
+    return new BatchReader(Iterators.concat(Iterators.transform(chunks, FragmentExecutor::decodeChunk)), chunks::close);
+  }
+
+  /** Only a chunk without columns, which is a count, can exceed a batch. */
+  private static Iterator<BatchReader.Batch> decodeChunk(RowChunk chunk) {
+    List<byte[][]> columns = chunk.getColumnsList().stream().map(FragmentExecutor::decodeColumn).toList();
+    return IntStream.iterate(chunk.getRowCount(), remaining -> remaining > 0, remaining -> remaining - BatchReader.MAX_BATCH_ROWS)
+        .mapToObj(remaining -> new BatchReader.Batch(Math.min(remaining, BatchReader.MAX_BATCH_ROWS), columns))
+        .iterator();
+  }
+
+  private static byte[][] decodeColumn(ColumnChunk chunk) {
+    var reader = new CellReader(chunk.getCells());
+    byte[][] cells = new byte[chunk.getCellCount()][];
+    for (int index = 0; index < cells.length; index++) {
+      Value cell = reader.readCell();
+      cells[index] = cell == null ? null : cell.getBytes();
+    }
+    byte[] cellIndexes = chunk.getCellIndexes().toByteArray();
+    if (cellIndexes.length == 0) {
+      return cells;
+    }
+    byte[][] rows = new byte[cellIndexes.length][];
+    for (int row = 0; row < rows.length; row++) {
+      rows[row] = cells[Byte.toUnsignedInt(cellIndexes[row])];
+    }
+    return rows;
+  }
+}

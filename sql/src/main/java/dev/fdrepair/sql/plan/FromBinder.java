@@ -1,0 +1,190 @@
+package dev.fdrepair.sql.plan;
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.sql.engine.EngineSql;
+import dev.fdrepair.sql.relation.Columns;
+import dev.fdrepair.sql.relation.MemoryRelation;
+import dev.fdrepair.sql.relation.Relation;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.syntax.QueryTree;
+import dev.fdrepair.sql.type.Field;
+import dev.fdrepair.sql.type.Identifiers;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the items of FROM. */
+record FromBinder(Planner planner) {
+  /**
+   * Merges a subquery that only projects and filters into its parent, so that the shards can
+   * evaluate both.
+   */
+  FromClause bindClause(QueryTree.@Nullable From from, Scope scope) {
+    return from == null ? FromClause.EMPTY : bindItem(from, scope, List.of(), true);
+  }
+
+  FromClause bindBlock(Block block, QueryTree.Alias alias, boolean mayMerge) {
+    if (!mayMerge
+        || !block.isProjection()
+        || block.hasRange()
+        || block.outputs().stream().anyMatch(output -> output.contains(term -> term.hasKind(Operator.Kind.VOLATILE) || term instanceof Term.Subquery))) {
+      return wrapBlock(block, alias);
+    }
+    FromClause from = block.from();
+    return new FromClause(
+        from.sql(), from.sources(), from.preservedSources(), from.joinConditions(), block.conjuncts(), nameColumns(alias, block.names(), block.outputs()));
+  }
+
+  FromClause wrapBlock(Block block, QueryTree.Alias alias) {
+    return wrapSql("(" + planner.translate(block) + ")", alias, block.names(), block.outputs());
+  }
+
+  /** {@code sql} yields the columns {@code c0, c1, ...} with the types of {@code outputs}. */
+  FromClause wrapSql(String sql, QueryTree.Alias alias, List<String> names, List<Term> outputs) {
+    Source source = planner.createSource();
+    return FromClause.ofSource(source, () -> sql + " " + source.getAlias(), nameColumns(alias, names, source.createColumns(outputs)));
+  }
+
+  FromClause bindRelation(Relation relation, QueryTree.Alias alias) {
+    ScanSource scan = planner.createScan(relation);
+    List<String> names = scan.getSchema().columnNames();
+    List<Term> columns = new ArrayList<>(names.size());
+    for (int index = 0; index < names.size(); index++) {
+      columns.add(scan.getColumn(index));
+    }
+    return FromClause.ofSource(scan, scan::toSql, nameColumns(alias, names, columns));
+  }
+
+  /** {@code precedingColumns} are those that a lateral item can see. */
+  private FromClause bindItem(QueryTree.From from, Scope scope, List<Scope.Entry> precedingColumns, boolean isOnlyItem) {
+    planner.countStep();
+    return switch (from) {
+      case QueryTree.TableReference table -> {
+        Scope.CommonTable commonTable = table.schema() == null ? scope.findCommonTable(table.name()) : null;
+        yield commonTable != null
+            ? commonTable.bindReference(table.alias(), scope, isOnlyItem)
+            : bindRelation(planner.openRelation(table.schema(), table.name()), table.alias());
+      }
+      case QueryTree.DerivedTable derived ->
+          bindBlock(
+              new QueryBinder(planner).bindTypedQuery(derived.query(), derived.isLateral() ? new Scope(scope, precedingColumns) : scope),
+              derived.alias(),
+              isOnlyItem);
+      case QueryTree.FunctionTable function -> bindFunction(function, new Scope(scope, precedingColumns));
+      case QueryTree.Join join -> {
+        FromClause left = bindItem(join.left(), scope, precedingColumns, false);
+        yield bindJoin(join, left, bindItem(join.right(), scope, concatLists(precedingColumns, left.columns()), false), scope);
+      }
+    };
+  }
+
+  private FromClause bindFunction(QueryTree.FunctionTable function, Scope scope) {
+    var expressions = new ExpressionBinder(planner, scope);
+    Expression.Call call = function.call();
+    if (call.name().equals("pg_get_keywords")) {
+      Columns columns = Columns.ofView(List.of(Field.ofText("word")));
+      return bindRelation(
+          new MemoryRelation(columns, () -> Identifiers.RESERVED_WORDS.stream().map(SqlType::formatRow).toList()), function.alias());
+    }
+    Term value;
+    String rows;
+    if (call.name().equals("generate_series")) {
+      List<Term> bounds = planner.getCasts().unifyTypes(expressions.bindAll(call.arguments()));
+      if (bounds.size() < 2 || bounds.size() > 3 || !bounds.getFirst().type().isInteger()) {
+        throw Functions.createUndefinedError(call.name(), bounds);
+      }
+      value = bounds.getFirst();
+      rows =
+          "SELECT %s AS c0 FROM %s series(n)"
+              .formatted(EngineSql.formatCast("n", value.type()), Operator.of("generate_series($*)").apply(value.type(), bounds).toSql());
+    } else {
+      value = expressions.bind(call);
+      rows = "SELECT " + value.toSql() + " AS c0";
+    }
+    String name = function.alias().name();
+    return function.hasOrdinality()
+        ? wrapSql(
+            "(SELECT c0, row_number() OVER () AS c1 FROM (" + rows + "))",
+            function.alias(),
+            List.of(name, "ordinality"),
+            List.of(value, new Term.Constant(null, SqlType.BIGINT)))
+        : wrapSql("(" + rows + ")", function.alias(), List.of(name), List.of(value));
+  }
+
+  private FromClause bindJoin(QueryTree.Join join, FromClause left, FromClause right, Scope scope) {
+    List<Scope.Entry> columns = concatLists(left.columns(), right.columns());
+    checkDistinctAliases(left, right);
+    List<Term> conjuncts =
+        new ArrayList<>(Comparisons.splitConjuncts(new ExpressionBinder(planner, new Scope(scope, columns)).bindCondition(join.condition(), "ON")));
+    for (int index = 0; index < join.usingNames().size(); index++) {
+      var name = new Expression.Name(List.of(), join.usingNames().get(index));
+      Scope.Entry leftColumn = new Scope(null, left.columns()).resolveColumn(name);
+      Scope.Entry rightColumn = new Scope(null, right.columns()).resolveColumn(name);
+      conjuncts.add(new Comparisons(planner.getCasts()).bindComparison("=", leftColumn.useTerm(), rightColumn.useTerm()));
+      columns.replaceAll(entry ->
+          entry.equals(leftColumn) || entry.equals(rightColumn) ? new Scope.Entry(entry.table(), entry.name(), entry.term(), true) : entry);
+      columns.add(index, new Scope.Entry(null, leftColumn.name(), mergeColumns(join.kind(), leftColumn.term(), rightColumn.term()), false));
+    }
+    boolean keepsLeft = join.kind() == QueryTree.Join.Kind.LEFT || join.kind() == QueryTree.Join.Kind.FULL;
+    boolean keepsRight = join.kind() == QueryTree.Join.Kind.RIGHT || join.kind() == QueryTree.Join.Kind.FULL;
+    for (Term conjunct : conjuncts) {
+      QueryBinder.checkRowLevel(conjunct, "ON");
+      if (!keepsLeft) {
+        left.pushCondition(conjunct);
+      }
+      if (!keepsRight) {
+        right.pushCondition(conjunct);
+      }
+    }
+    Term condition = Comparisons.combine(Operator.AND, conjuncts);
+    return new FromClause(
+        () ->
+            Operator.of("$0 " + join.kind() + (right.sources().size() > 1 ? " JOIN ($1) ON $2" : " JOIN $1 ON $2"))
+                .formatCall(List.of(left.sql().get(), right.sql().get(), conjuncts.isEmpty() ? "true" : condition.toSql())),
+        concatLists(left.sources(), right.sources()),
+        concatLists(keepsRight ? List.of() : left.preservedSources(), keepsLeft ? List.of() : right.preservedSources()),
+        concatLists(concatLists(left.joinConditions(), right.joinConditions()), conjuncts),
+        List.of(),
+        columns);
+  }
+
+  private Term mergeColumns(QueryTree.Join.Kind kind, Term left, Term right) {
+    return switch (kind) {
+      case INNER, LEFT -> left;
+      case RIGHT -> right;
+      case FULL -> Operator.of("coalesce($*)").apply(left.type(), planner.getCasts().unifyTypes(List.of(left, right)));
+    };
+  }
+
+  private static void checkDistinctAliases(FromClause left, FromClause right) {
+    Set<@Nullable String> leftAliases = new HashSet<>();
+    left.columns().forEach(entry -> leftAliases.add(entry.table()));
+    for (Scope.Entry entry : right.columns()) {
+      if (!Strings.isNullOrEmpty(entry.table()) && leftAliases.contains(entry.table())) {
+        throw new SqlException(SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", entry.table());
+      }
+    }
+  }
+
+  private static List<Scope.Entry> nameColumns(QueryTree.Alias alias, List<String> names, List<Term> terms) {
+    if (alias.columnNames().size() > terms.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE, "table \"%s\" has %d columns, but %d names", alias.name(), terms.size(), alias.columnNames().size());
+    }
+    List<Scope.Entry> columns = new ArrayList<>(terms.size());
+    for (int index = 0; index < terms.size(); index++) {
+      columns.add(new Scope.Entry(alias.name(), (index < alias.columnNames().size() ? alias.columnNames() : names).get(index), terms.get(index), false));
+    }
+    return columns;
+  }
+
+  private static <T> List<T> concatLists(List<T> first, List<T> second) {
+    return Lists.newArrayList(Iterables.concat(first, second));
+  }
+}

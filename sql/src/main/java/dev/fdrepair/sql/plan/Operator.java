@@ -1,0 +1,107 @@
+package dev.fdrepair.sql.plan;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.sql.engine.EngineSql;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A function in the engine's dialect.
+ *
+ * @param template has {@code $0, $1, ...} for the operands, and {@code $*} for those that follow
+ *     the last numbered one, joined by {@code separator}. It never contains a user's text.
+ * @param mergeTemplate combines the shards' results of a {@link Kind#MERGEABLE_AGGREGATE}
+ */
+record Operator(String template, String separator, Kind kind, String mergeTemplate) {
+  static final Operator AND = new Operator("($*)", " AND ", Kind.SCALAR, "");
+  static final Operator OR = new Operator("($*)", " OR ", Kind.SCALAR, "");
+  static final Operator NOT = of("(NOT $0)");
+  static final Operator IS_NULL = of("($0 IS NULL)");
+  static final Operator IN = of("($0 IN ($*))");
+  static final Operator LESS = of("($0 < $1)");
+  static final Operator COUNT_ROWS = ofAggregate("count(*)", "coalesce(sum($0), 0)");
+
+  /** Text as a number, and NULL if it is none. */
+  static final Operator TRY_NUMERIC = of("TRY_CAST($0 AS " + EngineSql.formatType(SqlType.NUMERIC) + ")");
+
+  static final Operator TRY_DOUBLE = of("TRY_CAST($0 AS DOUBLE)");
+
+  /** These two limits bound the generated text, and the recursion of the engine. */
+  private static final int MAX_WEIGHT = 400_000;
+
+  private static final int MAX_DEPTH = 120;
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\$(\\d+|\\*)");
+
+  enum Kind {
+    /** Depends only on its operands and the time zone, so any node can evaluate it. */
+    SCALAR,
+    /** Depends on the session. */
+    SESSION,
+    VOLATILE,
+    /** A window function, or one that returns several rows. */
+    MULTI_ROW,
+    AGGREGATE,
+    MERGEABLE_AGGREGATE,
+    /** Ignores duplicates, so the shards send its operands as further group keys. */
+    DISTINCT_AGGREGATE;
+
+    boolean isAggregate() {
+      return this == AGGREGATE || this == MERGEABLE_AGGREGATE || this == DISTINCT_AGGREGATE;
+    }
+  }
+
+  static Operator of(String template) {
+    return of(template, Kind.SCALAR);
+  }
+
+  static Operator of(String template, Kind kind) {
+    return new Operator(template, ", ", kind, "");
+  }
+
+  static Operator ofAggregate(String template, String mergeTemplate) {
+    return new Operator(template, ", ", Kind.MERGEABLE_AGGREGATE, mergeTemplate);
+  }
+
+  /** Returns {@code $first, ...} for {@code count} operands. */
+  static List<String> listPlaceholders(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj(index -> "$" + index).toList();
+  }
+
+  Term.Call apply(SqlType type, Term... operands) {
+    return apply(type, List.of(operands));
+  }
+
+  Term.Call apply(SqlType type, List<Term> operands) {
+    long weight = 1;
+    int depth = 0;
+    int scale = 0;
+    for (Term operand : operands) {
+      weight += operand.weight();
+      depth = Math.max(depth, operand.depth() + 1);
+      scale = type == SqlType.NUMERIC || type == SqlType.NUMERIC_ARRAY ? Math.max(scale, operand.scale()) : 0;
+    }
+    RowLimits.checkLimit("the size of an expanded expression", weight, MAX_WEIGHT);
+    RowLimits.checkLimit("the nesting depth of an expanded expression", depth, MAX_DEPTH);
+    return new Term.Call(this, operands, type, scale, weight, depth);
+  }
+
+  String formatCall(List<String> operandView) {
+    List<String> operands = List.copyOf(operandView);
+    var sql = new StringBuilder();
+    Matcher placeholder = PLACEHOLDER.matcher(template);
+    int nextIndex = 0;
+    while (placeholder.find()) {
+      placeholder.appendReplacement(sql, "");
+      if (placeholder.group(1).equals("*")) {
+        sql.append(String.join(separator, operands.subList(nextIndex, operands.size())));
+      } else {
+        nextIndex = Integer.parseInt(placeholder.group(1)) + 1;
+        sql.append(operands.get(nextIndex - 1));
+      }
+      Planner.checkSqlLength(sql.length());
+    }
+    return placeholder.appendTail(sql).toString();
+  }
+}

@@ -1,0 +1,22 @@
+package dev.fdrepair.sql.plan;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
+import dev.fdrepair.sql.relation.Relation;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a session supplies for one statement. */
+public interface PlanContext {
+  /** A null {@code schema} selects the search path. */
+  Relation openRelation(@Nullable String schema, String name);
+
+  ZoneId getTimeZone();
+
+  /** Calls a function that {@code functions.txt} defines as {@code session}. */
+  @Nullable String callSessionFunction(String name, List<String> arguments);
+
+  FragmentExecutor getExecutor();
+
+  MemoryAccount getMemory();
+}

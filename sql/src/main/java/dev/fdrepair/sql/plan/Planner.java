@@ -1,0 +1,230 @@
+package dev.fdrepair.sql.plan;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.engine.EngineQuery;
+import dev.fdrepair.sql.engine.PureFunctions;
+import dev.fdrepair.sql.relation.Relation;
+import dev.fdrepair.sql.relation.RelationName;
+import dev.fdrepair.sql.relation.RowStream;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.syntax.QueryTree;
+import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The state of binding and running one statement. Closing it ends the statement's reads. */
+public final class Planner implements AutoCloseable {
+  /** An item of WITH, BETWEEN and a simple CASE bind a part of the text repeatedly. */
+  private static final int MAX_STEPS = 300_000;
+
+  private static final int MAX_QUERY_DEPTH = 32;
+  private static final int MAX_SCANS = 100;
+  private static final int MAX_SQL_LENGTH = 4 << 20;
+
+  /** Counts a parameter once for each reference to it. */
+  private static final int MAX_TOTAL_VALUE_LENGTH = 8 << 20;
+
+  /** A step beyond those that the statement's tokens have paid for. */
+  private static final int HEAP_BYTES_PER_STEP = 100;
+
+  private static final int STEPS_PER_RESERVATION = 4_096;
+
+  private final PlanContext context;
+  private final List<Datum> parameters;
+  private final boolean isDescribing;
+  private final Casts casts;
+  private final Map<List<@Nullable String>, Relation> relationsByName = new HashMap<>();
+  private final List<ScanSource> scans = new ArrayList<>();
+  private @Nullable Inputs inputs;
+  private int sourceCount;
+  private int stepCount;
+  private int queryDepth;
+  private long totalValueLength;
+
+  /** A planner that {@code isDescribing} reads no row and calls no function. */
+  public Planner(PlanContext context, List<Datum> parameters, boolean isDescribing) {
+    this.context = context;
+    this.parameters = parameters;
+    this.isDescribing = isDescribing;
+    this.casts = new Casts(context);
+  }
+
+  public QueryPlan planQuery(QueryTree query) {
+    return new QueryPlan(this, new QueryBinder(this).bindTypedQuery(query, Scope.createRoot()));
+  }
+
+  /**
+   * Plans a select list and a condition on {@code relation}.
+   *
+   * @param excludedRow the columns that the qualifier {@code excluded} has, with their values
+   */
+  public QueryPlan planProjection(
+      Relation relation, String alias, List<QueryTree.Item> items, Expression where, Map<String, @Nullable Value> excludedRow) {
+    List<Scope.Entry> excludedColumns = new ArrayList<>();
+    excludedRow.forEach((name, value) ->
+        excludedColumns.add(new Scope.Entry("excluded", name, new Term.Constant(Objects.toString(value, null), SqlType.TEXT), true)));
+    FromClause from = new FromBinder(this).bindRelation(relation, new QueryTree.Alias(alias, List.of()));
+    Block block =
+        new SelectBinder(this, from, new Scope(null, excludedColumns))
+            .bindSelect(new QueryTree.Select(false, List.of(), items, null, where, List.of(), null), List.of());
+    block.outputs().forEach(output -> QueryBinder.checkRowLevel(output, "SET or RETURNING"));
+    return new QueryPlan(this, block.mapResultTerms(casts::resolveUnknown));
+  }
+
+  /** Returns the cells that {@code values} store. A numeric literal stays as it was written. */
+  public List<@Nullable Value> evaluateCells(List<Expression> values) {
+    List<Term> terms = new ExpressionBinder(this, Scope.createRoot()).bindAll(values);
+    terms.replaceAll(term -> casts.cast(term, SqlType.TEXT));
+    return isDescribing ? Collections.nCopies(terms.size(), null) : evaluateTerms(terms);
+  }
+
+  /** Returns the types that binding has given to the untyped parameters, by index. */
+  public Map<Integer, SqlType> getParameterTypes() {
+    return casts.getParameterTypes();
+  }
+
+  @Override
+  public void close() {
+    scans.forEach(scan -> scan.getRelation().close());
+  }
+
+  static void checkSqlLength(int length) {
+    RowLimits.checkLimit("the length of the translated query", length, MAX_SQL_LENGTH);
+  }
+
+  boolean isDescribing() {
+    return isDescribing;
+  }
+
+  Casts getCasts() {
+    return casts;
+  }
+
+  Inputs getInputs() {
+    if (inputs == null) {
+      inputs = new Inputs(context);
+    }
+    return inputs;
+  }
+
+  void countStep() {
+    RowLimits.checkLimit("the size of the expanded statement", ++stepCount, MAX_STEPS);
+    if (stepCount % STEPS_PER_RESERVATION == 0) {
+      context.getMemory().reserveBytes(STEPS_PER_RESERVATION * HEAP_BYTES_PER_STEP);
+    }
+  }
+
+  void enterQuery() {
+    RowLimits.checkLimit("the nesting depth of subqueries and set operations", ++queryDepth, MAX_QUERY_DEPTH);
+  }
+
+  void leaveQuery() {
+    queryDepth--;
+  }
+
+  Term bindParameter(int index) {
+    Datum datum = parameters.get(index);
+    Term constant = createConstant(datum, datum.type() == SqlType.UNKNOWN ? index : -1);
+    // Only the engine knows the canonical text of an interval.
+    return datum.type() == SqlType.INTERVAL ? Operator.of("$0").apply(SqlType.INTERVAL, constant) : constant;
+  }
+
+  Term createConstant(Datum datum, int parameterIndex) {
+    totalValueLength += datum.getLength();
+    RowLimits.checkLimit("the total length of the statement's values", totalValueLength, MAX_TOTAL_VALUE_LENGTH);
+    return new Term.Constant(datum, parameterIndex);
+  }
+
+  Source createSource() {
+    return new Source(sourceCount++);
+  }
+
+  Relation openRelation(@Nullable String schema, String name) {
+    return relationsByName.computeIfAbsent(
+        Arrays.asList(RelationName.TABLE_SCHEMA.equals(schema) && !name.startsWith("pg_") ? null : schema, name), _ -> context.openRelation(schema, name));
+  }
+
+  ScanSource createScan(Relation relation) {
+    RowLimits.checkLimit("the number of references to tables and views", scans.size() + 1L, MAX_SCANS);
+ scans.add(new ScanSource(sourceCount++, relation));
+    return scans.getLast();
+  }
+
+  @Nullable String callFunction(String name, List<String> arguments) {
+    return Functions.isPure(name) ? PureFunctions.callFunction(name, arguments) : context.callSessionFunction(name, arguments);
+  }
+
+  List<@Nullable Value> evaluateTerms(List<Term> terms) {
+    if (terms.stream().allMatch(Term.Constant.class::isInstance)) {
+      return terms.stream().<@Nullable Value>map(term -> Value.ofNullable(((Term.Constant) term).text())).toList();
+    }
+    terms.forEach(term -> QueryBinder.checkRowLevel(term, "VALUES or LIMIT"));
+    try (RowStream rows = execute(Block.ofProjection(FromClause.EMPTY, List.of(), terms))) {
+      return rows.iterator().next();
+    }
+  }
+
+  /** Returns the SQL that the session's node runs for {@code block}. */
+  String translate(Block block) {
+    return divideBlock(block).toSql();
+  }
+
+  /** Returns the rows of {@code block}, in PostgreSQL's text formats. */
+  RowStream execute(Block block) {
+    retainVersions();
+    RowStream directRows = DirectRead.tryRead(block);
+    if (directRows != null) {
+      return directRows;
+    }
+    Block finalStage = divideBlock(block);
+    if (finalStage.isProjection() && finalStage.from().sources().size() == 1) {
+      getInputs().markStreamed(finalStage.from().sources().getFirst());
+    }
+    FromClause result = new FromBinder(this).wrapSql("(" + finalStage.toSql() + ")", new QueryTree.Alias("", List.of()), block.names(), block.outputs());
+    String sql = Block.ofProjection(result, List.of(), result.columns().stream().map(column -> Casts.toEngineText(column.term())).toList()).toSql();
+    scans.forEach(getInputs()::addScan);
+    context.getMemory().reserveBytes(2L * sql.length());
+    List<Term> outputs = block.outputs();
+    return context
+        .getExecutor()
+        .engine()
+        .execute(new EngineQuery(sql, getInputs().toMap(), context.getTimeZone(), this::callFunction))
+        .mapRows(row -> formatRow(row, outputs));
+  }
+
+  private Block divideBlock(Block block) {
+    if (isDescribing) {
+      return block;
+    }
+    retainVersions();
+    return Pushdown.divideBlock(this, block);
+  }
+
+  /**
+   * A statement with several scans reads each table in one version. So does a subquery, after which
+   * further scans may be bound.
+   */
+  private void retainVersions() {
+    if (scans.size() > 1 || queryDepth > 0) {
+      scans.forEach(scan -> scan.getRelation().retainVersion());
+    }
+  }
+
+  private static List<@Nullable Value> formatRow(List<@Nullable Value> row, List<Term> outputs) {
+    for (int index = 0; index < row.size(); index++) {
+      Term output = outputs.get(index);
+      Value cell = row.get(index);
+      if (cell != null && !output.type().isString()) {
+        row.set(index, Value.of(PureFunctions.formatValue(cell.toString(), output.type(), output.scale())));
+      }
+    }
+    return row;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.fdrepair.sql.plan;
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.relation.RowStream;
+import dev.fdrepair.sql.relation.Selection;
+import dev.fdrepair.sql.syntax.QueryTree;
+import dev.fdrepair.sql.type.Field;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/** A bound query. Its rows can be read until its planner is closed. */
+public final class QueryPlan {
+  private final Planner planner;
+  private final Block block;
+
+  QueryPlan(Planner planner, Block block) {
+    this.planner = planner;
+    this.block = block;
+  }
+
+  public List<Field> getFields() {
+    List<Field> fields = new ArrayList<>(block.outputs().size());
+    for (int index = 0; index < block.outputs().size(); index++) {
+      fields.add(new Field(block.names().get(index), block.outputs().get(index).type()));
+    }
+    return fields;
+  }
+
+  public RowStream readRows() {
+    return planner.execute(block);
+  }
+
+  /** Returns the plan of the cells that this plan's values store. */
+  public QueryPlan castToText() {
+    Block input = block.isDistinct() ? selectAll() : block;
+    return new QueryPlan(planner, input.withOutputs(input.outputs().stream().map(output -> planner.getCasts().cast(output, SqlType.TEXT)).toList()));
+  }
+
+  /** Returns the outputs if all are constant. */
+  public Optional<List<@Nullable Value>> findConstants() {
+    return block.outputs().stream().allMatch(Term.Constant.class::isInstance) ? Optional.of(planner.evaluateTerms(block.outputs())) : Optional.empty();
+  }
+
+  /** Returns the rows of a {@link Planner#planProjection}, if a shard's filter finds exactly those. */
+  public Optional<Selection> findSelection() {
+    return block.conjuncts().isEmpty() ? Optional.of(getScan().getSelection()) : Optional.empty();
+  }
+
+  /** Returns the columns that a {@link Planner#planProjection} names. */
+  public List<Integer> listReferencedColumns() {
+    return getScan().listReferencedColumns();
+  }
+
+  /** Returns a {@link Planner#planProjection} that has these columns after its outputs. */
+  public QueryPlan appendColumns(List<Integer> columns, long limit) {
+    List<Term> outputs = new ArrayList<>(block.outputs());
+    columns.forEach(column -> outputs.add(getScan().getColumn(column)));
+    return new QueryPlan(planner, Block.ofProjection(block.from(), block.conjuncts(), outputs).withRange(limit, 0));
+  }
+
+  private Block selectAll() {
+    FromClause rows = new FromBinder(planner).wrapBlock(block, new QueryTree.Alias("", List.of()));
+    return Block.ofProjection(rows, List.of(), Lists.transform(rows.columns(), Scope.Entry::term));
+  }
+
+  private ScanSource getScan() {
+    return requireNonNull(block.from().findOnlyScan());
+  }
+}

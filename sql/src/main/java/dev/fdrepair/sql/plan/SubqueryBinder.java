@@ -1,0 +1,96 @@
+package dev.fdrepair.sql.plan;
+import dev.fdrepair.sql.relation.RowStream;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.syntax.QueryTree;
+import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Binds a subquery of an expression. If it is uncorrelated and the enclosing query reads a table,
+ * it runs at once, so that the shards can evaluate the expression with its values.
+ */
+final class SubqueryBinder {
+  private static final int MAX_INLINED_VALUES = 20_000;
+  private static final int MAX_INLINED_CHARACTERS = 1 << 20;
+
+  private final Planner planner;
+  private final Block block;
+  private final boolean isCorrelated;
+  private final boolean runsFirst;
+
+  SubqueryBinder(Planner planner, Scope scope, QueryTree query) {
+    Scope boundary = scope.createChild();
+    this.planner = planner;
+    this.block = new QueryBinder(planner).bindTypedQuery(query, boundary);
+    this.isCorrelated = boundary.isCorrelated();
+    this.runsFirst = !isCorrelated && !planner.isDescribing() && scope.readsTable();
+  }
+
+  Term bindValue(Expression.Subquery.Kind kind) {
+    if (kind == Expression.Subquery.Kind.EXISTS) {
+      return runsFirst
+          ? new Term.Constant(Datum.ofBoolean(!fetchValues(0).isEmpty()))
+          : Operator.of("EXISTS ($0)").apply(SqlType.BOOLEAN, toTerm(block));
+    }
+    Term output = getOnlyOutput();
+    if (kind == Expression.Subquery.Kind.ARRAY) {
+      return Operator.of("ARRAY($0)").apply(output.type().getArrayType(), toTerm(block));
+    }
+    if (!runsFirst || !hasLiteral(output.type())) {
+      return Operator.of("($0)").apply(output.type(), toTerm(block));
+    }
+    List<Term> values = fetchValues(1);
+    if (values.size() > 1) {
+      throw new SqlException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+    }
+    return values.isEmpty() ? new Term.Constant(null, output.type()) : values.getFirst();
+  }
+
+  /** {@code operator} is one of {@link Comparisons#OPERATORS}. */
+  Term bindQuantified(String operator, boolean isAll, Term left) {
+    var comparisons = new Comparisons(planner.getCasts());
+    Term output = getOnlyOutput();
+    if (runsFirst && hasLiteral(output.type()) && operator.equals(isAll ? "<>" : "=")) {
+      List<Term> values = fetchValues(MAX_INLINED_VALUES);
+      if (values.size() <= MAX_INLINED_VALUES && values.stream().mapToLong(value -> ((Term.Constant) value).datum().getLength()).sum() <= MAX_INLINED_CHARACTERS) {
+        Term membership = comparisons.bindMembership(left, values);
+        return isAll ? Comparisons.negate(membership) : membership;
+      }
+    }
+    FromClause rows = new FromBinder(planner).wrapBlock(block, new QueryTree.Alias("", List.of()));
+    List<Term> operands = comparisons.unifyOperands(left, rows.columns().getFirst().term(), false);
+    return Operator.of("($0 %s %s ($1))".formatted(operator, isAll ? "ALL" : "ANY"))
+        .apply(SqlType.BOOLEAN, operands.getFirst(), toTerm(Block.ofProjection(rows, List.of(), List.of(operands.getLast()))));
+  }
+
+  private static boolean hasLiteral(SqlType type) {
+    return !type.isNamedObjectId() && !type.isArray() && type != SqlType.RECORD;
+  }
+
+  /** Returns the first column of at most one more than {@code maxCount} rows. */
+  private List<Term> fetchValues(int maxCount) {
+    SqlType type = block.outputs().getFirst().type();
+    List<Term> values = new ArrayList<>();
+    try (RowStream rows = planner.execute(block.withRange(Math.min(block.limit(), maxCount + 1L), block.offset()))) {
+      rows.iterator().forEachRemaining(row -> values.add(planner.createConstant(new Datum(Objects.toString(row.getFirst(), null), type), -1)));
+    }
+    return values;
+  }
+
+  private Term getOnlyOutput() {
+    if (block.outputs().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return block.outputs().getFirst();
+  }
+
+  private Term toTerm(Block query) {
+    Term output = query.outputs().getFirst();
+    return new Term.Subquery(planner.translate(query), output.type(), output.scale(), isCorrelated);
+  }
+}

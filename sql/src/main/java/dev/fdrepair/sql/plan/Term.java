@@ -1,0 +1,143 @@
+package dev.fdrepair.sql.plan;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
+import dev.fdrepair.sql.engine.EngineSql;
+import dev.fdrepair.sql.type.ArrayText;
+import dev.fdrepair.sql.type.Datum;
+import dev.fdrepair.sql.type.SqlType;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A typed expression with resolved names. Equal terms have equal values. */
+sealed interface Term {
+  Constant TRUE = new Constant(Datum.ofBoolean(true));
+  Constant FALSE = new Constant(Datum.ofBoolean(false));
+
+  SqlType type();
+
+  /** Returns the least number of fraction digits with which a numeric value is printed. */
+  default int scale() {
+    return 0;
+  }
+
+  default List<Term> operands() {
+    return List.of();
+  }
+
+  /** Returns the size of the tree, in which a shared operand counts each time it is used. */
+  default long weight() {
+    return 1;
+  }
+
+  default int depth() {
+    return 0;
+  }
+
+  String toSql();
+
+  /** Returns this term and all terms below it. */
+  default Iterable<Term> listTerms() {
+    return Traverser.<Term>forTree(Term::operands).depthFirstPreOrder(this);
+  }
+
+  default boolean contains(Predicate<Term> predicate) {
+    return Iterables.any(listTerms(), predicate::test);
+  }
+
+  default boolean hasKind(Operator.Kind kind) {
+    return this instanceof Call call && call.operator().kind() == kind;
+  }
+
+  default boolean isAggregate() {
+    return this instanceof Call call && call.operator().kind().isAggregate();
+  }
+
+  /** {@code parameterIndex} is that of a parameter whose type is still unknown, or -1. */
+  record Constant(Datum datum, int parameterIndex) implements Term {
+    private static final int CHARACTERS_PER_WEIGHT = 32;
+
+    Constant(Datum datum) {
+      this(datum, -1);
+    }
+
+    Constant(@Nullable String text, SqlType type) {
+      this(new Datum(text, type));
+    }
+
+    @Nullable String text() {
+      return datum.text();
+    }
+
+    @Override
+    public SqlType type() {
+      return datum.type();
+    }
+
+    @Override
+    public int scale() {
+      String text = text();
+      return type() == SqlType.NUMERIC && text != null ? Math.clamp(new BigDecimal(text).scale(), 0, EngineSql.NUMERIC_SCALE) : 0;
+    }
+
+    @Override
+    public long weight() {
+      return 1 + datum.getLength() / CHARACTERS_PER_WEIGHT;
+    }
+
+    @Override
+    public String toSql() {
+      String text = text();
+      return EngineSql.formatCast(
+          text != null && type().isArray()
+              ? ArrayText.parseElements(text).stream().map(Constant::formatLiteral).collect(Collectors.joining(", ", "[", "]"))
+              : formatLiteral(text),
+          type());
+    }
+
+    private static String formatLiteral(@Nullable String text) {
+      return text == null ? "NULL" : EngineSql.quoteText(text);
+    }
+  }
+
+  /** A column of an item of FROM. */
+  record Column(Source source, int index, SqlType type, int scale) implements Term {
+    @Override
+    public String toSql() {
+      return source.getAlias() + ".c" + index;
+    }
+  }
+
+  /** A translated subquery, without parentheses. */
+  record Subquery(String sql, SqlType type, int scale, boolean isCorrelated) implements Term {
+    @Override
+    public long weight() {
+      return 1 + sql.length() / Constant.CHARACTERS_PER_WEIGHT;
+    }
+
+    @Override
+    public String toSql() {
+      return sql;
+    }
+  }
+
+  /** Created by {@link Operator#apply}. */
+  record Call(Operator operator, List<Term> operands, SqlType type, int scale, long weight, int depth) implements Term {
+    Call withScale(int newScale) {
+      return new Call(operator, operands, type, Math.clamp(newScale, 0, EngineSql.NUMERIC_SCALE), weight, depth);
+    }
+
+    Call mapOperands(UnaryOperator<Term> function) {
+      return operator.apply(type, operands.stream().map(function).toList()).withScale(scale);
+    }
+
+    @Override
+    public String toSql() {
+      return operator.formatCall(Lists.transform(operands, Term::toSql));
+    }
+  }
+}
