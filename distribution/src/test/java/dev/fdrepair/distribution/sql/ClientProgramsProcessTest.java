@@ -39,7 +39,9 @@ class ClientProgramsProcessTest {
         CREATE TABLE psql_zips (id text PRIMARY KEY, "Zip Code" text);
         \\copy psql_zips FROM input.csv CSV HEADER
         \\dt psql_*
-        \\d psql_zips
+        \\d+ psql_zips
+        \\di psql_*
+        \\l
         \\set FETCH_COUNT 2
         SELECT count(*) FROM psql_zips WHERE "Zip Code" IS NOT NULL;
         \\copy psql_zips TO output.csv CSV HEADER
@@ -54,7 +56,7 @@ class ClientProgramsProcessTest {
             "(1 row)",
             "id | text | | not null",
             "Zip Code | text",
-            "PRIMARY KEY, hash (id)",
+            "PRIMARY KEY, hash (id)", "psql_zips_pkey | index", "fdrepair | admin | UTF8",
             " 2\n");
     assertThat(Files.readAllLines(directory.resolve("output.csv")))
         .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("input.csv")));
@@ -109,7 +111,8 @@ class ClientProgramsProcessTest {
   void pythonExampleStreamsATable() throws Exception {
     CLUSTER.createDirtyTable("streamed");
     assertThat(runPython("../examples/stream_table.py", getUrl(), "streamed", "city"))
-        .isEqualTo("2\t'Boston'\n1\t'Bostn'\n");
+        .isEqualTo("2\t'Boston'\n1\t'Bostn'\n")
+        .isEqualTo(runPython("../examples/read_in_parallel.py", getUrl(), "streamed", "city"));
   }
 
   private static void requireProgram(String probeCommand) throws IOException, InterruptedException {

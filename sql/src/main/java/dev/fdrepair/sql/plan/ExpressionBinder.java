@@ -98,7 +98,8 @@ final class ExpressionBinder {
       case "not" -> Comparisons.negate(toCondition(operand, "NOT"));
       case "is null" -> Operator.IS_NULL.apply(SqlType.BOOLEAN, operand);
       case "is true" -> Operator.of("coalesce($0, false)").apply(SqlType.BOOLEAN, toCondition(operand, "IS TRUE"));
-      case "pg_typeof" -> new Term.Constant(Integer.toString(operand.type().getOid()), SqlType.REGTYPE);
+      case "fdrepair.in_split" -> Operator.IN_SPLIT.apply(SqlType.BOOLEAN, casts.coerce(operand, SqlType.TEXT, "a split"));
+ case "pg_typeof" -> new Term.Constant(Integer.toString(operand.type().getOid()), SqlType.REGTYPE);
       case "-" -> operand instanceof Term.Constant constant && operand.type().isNumber() ? negateConstant(constant) : null;
       default -> null;
     };

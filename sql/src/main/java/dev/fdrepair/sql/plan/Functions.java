@@ -83,6 +83,9 @@ final class Functions {
         return new Term.Constant(
             texts.contains(null) ? null : planner.callFunction(name, texts.stream().map(Objects::requireNonNull).toList()), type);
       }
+      if (type.isArray() && !planner.isDescribing()) {
+        throw SqlException.ofUnsupported(name + " with an argument that is not constant");
+      }
       return Casts.callJava(name, isSessionFunction ? Operator.Kind.SESSION : Operator.Kind.SCALAR, type, operands.toArray(Term[]::new));
     }
     if (body.startsWith("constant ")) {

@@ -93,6 +93,7 @@ public final class Planner implements AutoCloseable {
   @Override
   public void close() {
     scans.forEach(scan -> scan.getRelation().close());
+ relationsByName.values().forEach(Relation::close);
   }
 
   static void checkSqlLength(int length) {

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** A table or a view in FROM, with the conditions that have been pushed into its scan. */
 final class ScanSource extends Source {
-  private final Relation relation;
+  private Relation relation;
   private final List<Filter> filters = new ArrayList<>();
 
   /** What the shards evaluate in the engine. The query evaluates it again, so it is optional. */
@@ -53,6 +53,20 @@ final class ScanSource extends Source {
   /** Returns the columns that the statement has named so far. */
   List<Integer> listReferencedColumns() {
     return referencedColumns.stream().boxed().toList();
+  }
+
+  /** Restricts the scan to the split that {@code conjunct} names, and returns whether it names one. */
+  boolean pushSplit(Term conjunct) {
+    if (!(conjunct instanceof Term.Call call && call.operator().equals(Operator.IN_SPLIT) && call.operands().getFirst() instanceof Term.Constant token)) {
+      return false;
+    }
+    String text = token.text();
+    if (text == null) {
+      filters.add(Filter.NONE);
+    } else {
+      relation = relation.openSplit(text);
+    }
+    return true;
   }
 
   /** Pushes {@code conjunct} if it tests only this source. Returns whether a filter replaces it. */

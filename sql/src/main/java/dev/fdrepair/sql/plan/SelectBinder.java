@@ -14,14 +14,16 @@ import static java.util.Objects.requireNonNull;
 
 /** Binds the clauses of one SELECT that follow its FROM, and pushes its WHERE into the scans. */
 final class SelectBinder {
-  private final FromClause from;
+  private final Planner planner;
+ private final FromClause from;
   private final Scope scope;
   private final ExpressionBinder expressions;
   private final List<String> names = new ArrayList<>();
   private final List<Term> outputs = new ArrayList<>();
 
   SelectBinder(Planner planner, FromClause from, Scope outerScope) {
-    this.from = from;
+    this.planner = planner;
+ this.from = from;
     this.scope = new Scope(outerScope, from.columns());
     this.expressions = new ExpressionBinder(planner, scope);
   }
@@ -30,7 +32,8 @@ final class SelectBinder {
     select.items().forEach(this::bindItem);
     List<Term> conjuncts = new ArrayList<>(from.conjuncts());
     for (Term conjunct : Comparisons.splitConjuncts(expressions.bindCondition(select.where(), "WHERE"))) {
-      if (!from.pushCondition(conjunct)) {
+      ScanSource scan = from.findOnlyScan();
+ if ((scan == null || planner.isDescribing() || !scan.pushSplit(conjunct)) && !from.pushCondition(conjunct)) {
         QueryBinder.checkRowLevel(conjunct, "WHERE");
         conjuncts.add(conjunct);
       }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.relation;
+import dev.fdrepair.sql.type.SqlException;
 import java.util.Optional;
 
 import com.google.common.collect.Streams;
@@ -33,4 +34,9 @@ public interface Relation {
 
   /** Ends the statement's reads. */
   default void close() {}
+
+  /** Returns the part of this relation that {@code fdrepair.in_split(token)} selects. */
+  default Relation openSplit(String token) {
+    throw SqlException.ofUnsupported("fdrepair.in_split on a view");
+  }
 }

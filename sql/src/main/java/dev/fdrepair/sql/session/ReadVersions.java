@@ -1,4 +1,6 @@
 package dev.fdrepair.sql.session;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
 
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.table.TableView;
@@ -40,13 +42,18 @@ final class ReadVersions {
     TableView view = findPinnedView(table).orElse(null);
     if (view == null) {
       view = table.table().pinVersion();
-      firstViewsByTableId.putIfAbsent(table.getId(), view);
+      recordRead(table, view);
       if (!keepsPin) {
         return view;
       }
       pinnedViewsByTableId.put(table.getId(), view);
     }
     return table.table().openView(view.getSelector());
+  }
+
+  /** Only a split can have an earlier version than an earlier read. */
+  void recordRead(OpenTable table, TableView view) {
+    firstViewsByTableId.merge(table.getId(), view, BinaryOperator.minBy(Comparator.comparingLong(TableView::getVersion)));
   }
 
   void releaseAll() {

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.session;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.sql.type.ArrayText;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
@@ -84,8 +87,21 @@ final class StatementContext implements PlanContext {
         yield arguments.get(1);
       }
       case "has_table_privilege", "has_schema_privilege", "has_database_privilege" -> SqlType.formatBoolean(hasPrivilege(arguments.getLast()));
-      default -> catalog.get().callFunction(name, arguments);
+      case "fdrepair.split_table" -> splitTable(arguments.getFirst());
+ default -> catalog.get().callFunction(name, arguments);
     };
+  }
+
+  /** Returns an array of one condition per shard. The version stays pinned for the transaction. */
+  private String splitTable(String name) {
+    session.getTransaction().checkExplicit("fdrepair.split_table");
+    OpenTable table = session.openTable(RelationName.ofTable(name));
+    TableView view = session.getTransaction().openView(table);
+    session.getTransaction().addEndAction(view::close);
+    return ArrayText.formatElements(
+        view.selectShards(Filter.ALL).stream()
+            .<@Nullable String>map(shard -> new TableSplit(view.getSelector(), shard, table.table().getShardCount()).formatCondition())
+            .toList());
   }
 
   private @Nullable String readSetting(String name, boolean mayBeMissing) {

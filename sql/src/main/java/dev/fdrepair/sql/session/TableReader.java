@@ -35,6 +35,7 @@ final class TableReader implements Relation {
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
   private boolean isRetained;
+ private boolean isSplit;
 
   TableReader(Transaction transaction, OpenTable table) {
     this.transaction = transaction;
@@ -89,7 +90,18 @@ final class TableReader implements Relation {
   }
 
   @Override
-  public void retainVersion() {
+  public Relation openSplit(String token) {
+    if (isSplit || !changesByKey.isEmpty()) {
+      throw SqlException.ofUnsupported("fdrepair.in_split beside another one, or after a write to its table");
+    }
+    var split = new TableReader(transaction, table);
+    split.view = TableSplit.parseToken(token).openView(table);
+    split.isSplit = true;
+    transaction.getVersions().recordRead(table, split.view);
+    return split;
+  }
+
+  @Override public void retainVersion() {
     if (!isRetained) {
       var _ = getView();
       changesByKey = ImmutableListMultimap.copyOf(changesByKey);
@@ -116,7 +128,8 @@ final class TableReader implements Relation {
   }
 
   private Optional<List<Key>> findKeys(Selection selection) {
-    return selection.findKeys(getColumns().getSchema());
+    // A lookup would find the rows of other shards too.
+ return isSplit ? Optional.empty() : selection.findKeys(getColumns().getSchema());
   }
 
   private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {

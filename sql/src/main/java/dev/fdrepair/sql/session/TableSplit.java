@@ -1,0 +1,41 @@
+package dev.fdrepair.sql.session;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One shard of one table version, which any connection can read while another keeps it pinned. */
+record TableSplit(ViewSelector view, int shard, int shardCount) {
+  private static final Pattern TOKEN = Pattern.compile("(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9})");
+
+  static TableSplit parseToken(String token) {
+    Matcher parts = TOKEN.matcher(token);
+    if (!parts.matches()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "\"%s\" is not a split that fdrepair.split_table has returned", token);
+    }
+    return new TableSplit(
+        ViewSelector.newBuilder()
+            .setTableId(Long.parseUnsignedLong(parts.group(1), 16))
+            .setVersion(Long.parseLong(parts.group(2)))
+            .setStartTimeMillis(Long.parseLong(parts.group(3)))
+            .build(),
+        Integer.parseInt(parts.group(4)),
+        Integer.parseInt(parts.group(5)));
+  }
+
+  String formatCondition() {
+    return "fdrepair.in_split('%x:%d:%d:%d/%d')".formatted(view.getTableId(), view.getVersion(), view.getStartTimeMillis(), shard, shardCount);
+  }
+
+  TableView openView(OpenTable table) {
+    if (view.getTableId() != table.getId() || shardCount != table.table().getShardCount()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "the split does not belong to the table \"%s\", or that has since been replaced or resharded; call fdrepair.split_table again",
+          table.getName());
+    }
+    return table.table().openView(view).withShards(other -> other == shard);
+  }
+}
