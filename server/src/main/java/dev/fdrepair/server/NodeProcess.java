@@ -180,7 +180,8 @@ public final class NodeProcess implements AutoCloseable {
                 .startTask(
                     "disk-usage", () -> DataFileSizes.measureDirectory(options.dataDirectory())));
     HttpEndpoint.start(listeners, metrics);
-    SqlServer.start(new SqlServer.Context(listeners, client, options.dataDirectory(), metrics), dispatcher);
+    SqlServer.start(
+        new SqlServer.Context(listeners, client, options.dataDirectory(), metrics), dispatcher);
     // Runs first, while the node still serves its clients.
     resources.register(node::drain);
   }

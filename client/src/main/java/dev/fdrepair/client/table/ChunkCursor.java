@@ -1,4 +1,5 @@
 package dev.fdrepair.client.table;
+
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;

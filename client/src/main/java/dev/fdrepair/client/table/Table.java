@@ -1,10 +1,10 @@
 package dev.fdrepair.client.table;
-import dev.fdrepair.client.table.proto.ScanRequest;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;

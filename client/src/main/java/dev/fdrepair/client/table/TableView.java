@@ -52,7 +52,9 @@ public final class TableView implements AutoCloseable {
   }
 
   /** Returns a view whose scans and counts omit {@code shard}. This view must stay open. */
-  public TableView withoutShard(int shard) { return withShards(other -> other != shard); }
+  public TableView withoutShard(int shard) {
+    return withShards(other -> other != shard);
+  }
 
   /** Returns a view whose scans and counts have only some shards. This view must stay open. */
   public TableView withShards(IntPredicate isIncluded) {

@@ -56,7 +56,9 @@ class ClientProgramsProcessTest {
             "(1 row)",
             "id | text | | not null",
             "Zip Code | text",
-            "PRIMARY KEY, hash (id)", "psql_zips_pkey | index", "fdrepair | admin | UTF8",
+            "PRIMARY KEY, hash (id)",
+            "psql_zips_pkey | index",
+            "fdrepair | admin | UTF8",
             " 2\n");
     assertThat(Files.readAllLines(directory.resolve("output.csv")))
         .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("input.csv")));

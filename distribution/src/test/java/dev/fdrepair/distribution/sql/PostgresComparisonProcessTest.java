@@ -1,4 +1,7 @@
 package dev.fdrepair.distribution.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.fdrepair.rpc.Role;
@@ -20,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Runs the same queries on a cluster and on PostgreSQL. {@code -Dsql.queries=N -Dsql.seed=S} select
@@ -45,7 +47,8 @@ class PostgresComparisonProcessTest {
     fdrepair = CLUSTER.connect(0, Role.ADMIN);
     String claims = QUERIES.generateClaims(600);
     for (SqlClient sql : List.of(postgres, fdrepair)) {
-      sql.execute("CREATE TABLE claims (id text PRIMARY KEY, name text, state text, day text, amount text, units text)");
+      sql.execute(
+          "CREATE TABLE claims (id text PRIMARY KEY, name text, state text, day text, amount text, units text)");
       sql.execute("CREATE TABLE states (state text PRIMARY KEY, region text, rate text)");
       sql.copyIn("COPY claims FROM STDIN CSV", claims);
       sql.copyIn("COPY states FROM STDIN CSV", "MA,east,3\nNH,east,1\nTX,south,5\nWY,,2\n");
@@ -76,7 +79,10 @@ class PostgresComparisonProcessTest {
       if (!actual.equals(expected)) {
         differences.add(
             "%n%s%n  expected %s%n  got %s"
-                .formatted(query, Iterables.limit(Sets.difference(Set.copyOf(expected), Set.copyOf(actual)), 2), Iterables.limit(Sets.difference(Set.copyOf(actual), Set.copyOf(expected)), 2)));
+                .formatted(
+                    query,
+                    Iterables.limit(Sets.difference(Set.copyOf(expected), Set.copyOf(actual)), 2),
+                    Iterables.limit(Sets.difference(Set.copyOf(actual), Set.copyOf(expected)), 2)));
       }
     }
     assertThat(differences).isEmpty();
@@ -111,8 +117,17 @@ class PostgresComparisonProcessTest {
         var line = new StringJoiner("|");
         for (int column = 1; column <= columns.getColumnCount(); column++) {
           String text = rows.getString(column);
-          boolean isInexact = columns.getColumnType(column) == Types.NUMERIC || columns.getColumnType(column) == Types.DOUBLE;
-          line.add(text != null && isInexact ? new BigDecimal(text).setScale(9, RoundingMode.HALF_UP).round(PRECISION).stripTrailingZeros().toPlainString() : String.valueOf(text));
+          boolean isInexact =
+              columns.getColumnType(column) == Types.NUMERIC
+                  || columns.getColumnType(column) == Types.DOUBLE;
+          line.add(
+              text != null && isInexact
+                  ? new BigDecimal(text)
+                      .setScale(9, RoundingMode.HALF_UP)
+                      .round(PRECISION)
+                      .stripTrailingZeros()
+                      .toPlainString()
+                  : String.valueOf(text));
         }
         lines.add(line.toString());
       }
@@ -122,7 +137,7 @@ class PostgresComparisonProcessTest {
       lines.addFirst(header.toString());
       return lines;
     } catch (SQLException failure) {
-      return List.of("error " + failure.getSQLState() );
+      return List.of("error " + failure.getSQLState());
     }
   }
 }

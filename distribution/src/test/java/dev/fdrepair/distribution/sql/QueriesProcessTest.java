@@ -1,4 +1,8 @@
 package dev.fdrepair.distribution.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.fdrepair.rpc.Role;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,8 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** What PostgresComparisonProcessTest cannot compare: splits, timeouts, metadata and writes. */
 @Timeout(120)
@@ -26,7 +28,8 @@ class QueriesProcessTest {
   void connect() throws SQLException {
     sql = CLUSTER.connect(0, Role.ADMIN);
     other = CLUSTER.connect(1, Role.ADMIN);
-    sql.execute("CREATE TABLE IF NOT EXISTS totals (owner text, item text, total text, PRIMARY KEY (owner, item)) PARTITION BY HASH (owner)");
+    sql.execute(
+        "CREATE TABLE IF NOT EXISTS totals (owner text, item text, total text, PRIMARY KEY (owner, item)) PARTITION BY HASH (owner)");
   }
 
   @Test
@@ -39,7 +42,9 @@ class QueriesProcessTest {
     List<String> cities = new ArrayList<>();
     for (String condition : conditions) {
       cities.addAll(other.selectRows("SELECT city FROM divided WHERE (" + condition + ")"));
-      cities.addAll(other.selectRows("SELECT max(city) FROM divided WHERE id = 3 AND " + condition + " GROUP BY zip"));
+      cities.addAll(
+          other.selectRows(
+              "SELECT max(city) FROM divided WHERE id = 3 AND " + condition + " GROUP BY zip"));
     }
 
     assertThat(conditions).hasSize(6);
@@ -53,7 +58,8 @@ class QueriesProcessTest {
   void statementTimeoutCancelsAQueryAndALocalOneEnds() throws SQLException {
     sql.execute("BEGIN");
     sql.execute("SET LOCAL statement_timeout = '200ms'");
-    assertThatThrownBy(() -> sql.execute("SELECT sum(n) FROM generate_series(1, 1000000000000) n")).hasMessageContaining("statement timeout");
+    assertThatThrownBy(() -> sql.execute("SELECT sum(n) FROM generate_series(1, 1000000000000) n"))
+        .hasMessageContaining("statement timeout");
     sql.execute("ROLLBACK");
 
     assertThat(sql.selectRows("SHOW statement_timeout")).containsExactly("0");
@@ -64,11 +70,17 @@ class QueriesProcessTest {
     sql.execute("CREATE INDEX IF NOT EXISTS totals_by_total ON totals (total)");
     var metadata = sql.connection().getMetaData();
 
-    assertThat(readColumn(metadata.getTables(null, "public", "tot%", null), "TABLE_NAME")).contains("totals");
-    assertThat(readColumn(metadata.getColumns(null, "public", "totals", "%"), "IS_NULLABLE")).containsExactly("NO", "NO", "YES");
-    assertThat(readColumn(metadata.getPrimaryKeys(null, "public", "totals"), "COLUMN_NAME")).containsExactly("owner", "item");
-    assertThat(readColumn(metadata.getIndexInfo(null, "public", "totals", false, true), "COLUMN_NAME")).containsExactly("owner", "item", "total");
-    assertThat(readColumn(metadata.getImportedKeys(null, "public", "totals"), "PKTABLE_NAME")).isEmpty();
+    assertThat(readColumn(metadata.getTables(null, "public", "tot%", null), "TABLE_NAME"))
+        .contains("totals");
+    assertThat(readColumn(metadata.getColumns(null, "public", "totals", "%"), "IS_NULLABLE"))
+        .containsExactly("NO", "NO", "YES");
+    assertThat(readColumn(metadata.getPrimaryKeys(null, "public", "totals"), "COLUMN_NAME"))
+        .containsExactly("owner", "item");
+    assertThat(
+            readColumn(metadata.getIndexInfo(null, "public", "totals", false, true), "COLUMN_NAME"))
+        .containsExactly("owner", "item", "total");
+    assertThat(readColumn(metadata.getImportedKeys(null, "public", "totals"), "PKTABLE_NAME"))
+        .isEmpty();
     assertThat(readColumn(metadata.getTypeInfo(), "TYPE_NAME")).contains("text");
     assertThat(readColumn(metadata.getSchemas(), "TABLE_SCHEM")).contains("public", "fdrepair");
   }
@@ -90,25 +102,35 @@ class QueriesProcessTest {
     sql.connection().setAutoCommit(false);
     sql.execute("INSERT INTO totals VALUES ('pending', 2, 7)");
 
-    assertThat(sql.selectRows("SELECT sum(total::int) FROM totals WHERE owner LIKE 'pend%'")).containsExactly("12");
+    assertThat(sql.selectRows("SELECT sum(total::int) FROM totals WHERE owner LIKE 'pend%'"))
+        .containsExactly("12");
   }
 
   @Test
   void writesTakeExpressionsConditionsAndReturning() throws SQLException {
-    assertThat(sql.selectRows("INSERT INTO totals SELECT 'w', n, 10 * n FROM generate_series(1, 3) n RETURNING item")).containsExactly("1", "2", "3");
-    assertThat(sql.selectRows("UPDATE totals SET total = total::int + 1 WHERE owner = 'w' AND total LIKE '2%' RETURNING *")).containsExactly("w,2,21");
+    assertThat(
+            sql.selectRows(
+                "INSERT INTO totals SELECT 'w', n, 10 * n FROM generate_series(1, 3) n RETURNING item"))
+        .containsExactly("1", "2", "3");
+    assertThat(
+            sql.selectRows(
+                "UPDATE totals SET total = total::int + 1 WHERE owner = 'w' AND total LIKE '2%' RETURNING *"))
+        .containsExactly("w,2,21");
     assertThat(
             sql.selectRows(
                 "INSERT INTO totals AS t VALUES ('w', 3, 5), ('w', 4, 6) ON CONFLICT (owner, item) DO UPDATE SET total = t.total || excluded.total RETURNING total"))
         .containsExactly("305", "6");
-    sql.assertFailure("22012", "DELETE FROM totals WHERE owner = 'w' RETURNING 1 / (total::int - 6)");
-    assertThat(sql.selectRows("DELETE FROM totals WHERE owner = 'w' AND total > 9 RETURNING total")).containsExactly("10", "21", "305");
+    sql.assertFailure(
+        "22012", "DELETE FROM totals WHERE owner = 'w' RETURNING 1 / (total::int - 6)");
+    assertThat(sql.selectRows("DELETE FROM totals WHERE owner = 'w' AND total > 9 RETURNING total"))
+        .containsExactly("10", "21", "305");
     assertThat(other.selectRows("SELECT item FROM totals WHERE owner = 'w'")).containsExactly("4");
   }
 
   @Test
   void concurrentIncrementsAreAllApplied() throws Exception {
-    String increment = "INSERT INTO totals VALUES ('counter', 1, 1) ON CONFLICT (owner, item) DO UPDATE SET total = totals.total::int + 1";
+    String increment =
+        "INSERT INTO totals VALUES ('counter', 1, 1) ON CONFLICT (owner, item) DO UPDATE SET total = totals.total::int + 1";
     try (var threads = Executors.newFixedThreadPool(2)) {
       List<Future<Integer>> results = new ArrayList<>();
       for (SqlClient client : List.of(sql, other)) {
@@ -123,7 +145,8 @@ class QueriesProcessTest {
       }
       assertThat(results.getFirst().get() + results.getLast().get()).isEqualTo(60);
     }
-    assertThat(sql.selectRows("SELECT total FROM totals WHERE owner = 'counter'")).containsExactly("60");
+    assertThat(sql.selectRows("SELECT total FROM totals WHERE owner = 'counter'"))
+        .containsExactly("60");
   }
 
   private static List<String> readColumn(ResultSet rows, String column) throws SQLException {

@@ -1,4 +1,5 @@
 package dev.fdrepair.distribution.sql;
+
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -10,46 +11,172 @@ import java.util.regex.Pattern;
 /** Generates the tables {@code claims} and {@code states}, and queries with one right result. */
 final class RandomQueries {
   private static final List<String> STATES = List.of("MA", "NH", "TX", "ma", "", "N_");
-  private static final List<String> NAMES = List.of("Smith", "Smyth", "O'Neil", " Lee ", "50%", "a\\b", "li", "\u65e5\u672c", "x,\"y\"", "");
+  private static final List<String> NAMES =
+      List.of(
+          "Smith", "Smyth", "O'Neil", " Lee ", "50%", "a\\b", "li", "\u65e5\u672c", "x,\"y\"", "");
 
   /** A {letter} in a template is an expression of the type with that letter. */
   private static final Map<Character, List<String>> LEAVES =
       Map.of(
-          't', List.of("c.id", "c.name", "c.state", "c.day", "c.amount", "c.name", "c.state", "'Smith'::text", "'MA'::text", "'m'::text"),
-          'i', List.of("c.units::int", "c.id::bigint", "length(c.name)", "c.units::int", "3", "(-7)", "40"),
-          'n', List.of("c.amount::numeric", "c.amount::numeric", "CAST(c.units AS numeric)", "2.5", "100.25", "c.amount::numeric(10, 1)"),
+          't',
+              List.of(
+                  "c.id",
+                  "c.name",
+                  "c.state",
+                  "c.day",
+                  "c.amount",
+                  "c.name",
+                  "c.state",
+                  "'Smith'::text",
+                  "'MA'::text",
+                  "'m'::text"),
+          'i',
+              List.of(
+                  "c.units::int",
+                  "c.id::bigint",
+                  "length(c.name)",
+                  "c.units::int",
+                  "3",
+                  "(-7)",
+                  "40"),
+          'n',
+              List.of(
+                  "c.amount::numeric",
+                  "c.amount::numeric",
+                  "CAST(c.units AS numeric)",
+                  "2.5",
+                  "100.25",
+                  "c.amount::numeric(10, 1)"),
           'd', List.of("c.day::date", "c.day::date", "date '2026-03-01'"),
-          'b', List.of(
-              "c.state = 'MA'", "c.state <> 'TX'", "c.state IN ('NH', 'ma', NULL)", "c.name NOT IN ('li', '')", "c.name IS NULL", "c.id < '0100'",
-              "c.day BETWEEN '2026-02' AND '2026-05'", "c.id IN ('0007', '0008', '0200')", "c.name = ANY (ARRAY['li', 'Smith'])", "c.amount IS NOT NULL"));
+          'b',
+              List.of(
+                  "c.state = 'MA'",
+                  "c.state <> 'TX'",
+                  "c.state IN ('NH', 'ma', NULL)",
+                  "c.name NOT IN ('li', '')",
+                  "c.name IS NULL",
+                  "c.id < '0100'",
+                  "c.day BETWEEN '2026-02' AND '2026-05'",
+                  "c.id IN ('0007', '0008', '0200')",
+                  "c.name = ANY (ARRAY['li', 'Smith'])",
+                  "c.amount IS NOT NULL"));
 
   private static final Map<Character, List<String>> OPERATORS =
       Map.of(
-          't', List.of(
-              "lower({t})", "upper({t})", "trim({t})", "({t} || {t})", "({t} || {i})", "substr({t}, {i}::int)", "substring({t} FROM {i}::int FOR 3)",
-              "left({t}, {i}::int)", "right({t}, 2)", "coalesce({t}, {t})", "nullif({t}, {t})", "replace({t}, 'm', 'mm')", "concat({t}, {i}, {b})",
-              "split_part({t}, '-', 2)", "lpad({t}, 6, '*')", "CASE WHEN {b} THEN {t} ELSE {t} END", "{i}::text", "{d}::text", "greatest({t}, {t})",
-              "to_char({d}, 'YYYY-MM')", "regexp_replace({t}, '[aeiou]', '_', 'g')", "round({n}, 1)::text", "md5({t})", "ltrim({t}, '0')"),
-          'i', List.of(
-              "({i} + {i})", "({i} - {i})", "({i}::bigint * {i})", "({i} / 7)", "({i} % 5)", "abs({i})", "(-{i})", "length({t})", "position('m' IN {t})",
-              "coalesce({i}, 0)", "{n}::bigint", "({d} - {d})", "CASE {t} WHEN 'MA' THEN {i} WHEN 'li' THEN 1 END", "least({i}, {i})", "({b})::int",
-              "(SELECT count(*) FROM states s WHERE s.state = c.state)", "(SELECT max(rate::int) FROM states)"),
-          'n', List.of(
-              "({n} + {n})", "({n} - {i})", "({n} * {i})", "({n} * 1.05)", "({n} / 4)", "round({n}, 1)", "round({n})", "abs({n})", "floor({n})",
-              "trunc({n}, 1)", "coalesce({n}, {i})", "extract(month FROM {d})", "CASE WHEN {b} THEN {n} ELSE 0 END", "({n} % 3)"),
-          'd', List.of("({d} + 3)", "date_trunc('month', {d})::date", "({d} - interval '1 month')::date", "coalesce({d}, {d})"),
-          'b', List.of(
-              "({b} AND {b})", "({b} OR {b})", "(NOT {b})", "({t} = {t})", "({t} < {t})", "({t} >= {t})", "({i} > {i})", "({i} = {i})", "({n} <= {n})",
-              "({n} > {i})", "({d} < {d})", "({t} LIKE 'Sm_th%')", "({t} ILIKE '%m%')", "({t} NOT LIKE '%\\%')", "({t} LIKE '_!_' ESCAPE '!')",
-              "({t} ~ '^[A-Z]')", "({t} IS DISTINCT FROM {t})", "({i} IS NULL)", "({i} BETWEEN 2 AND {i})", "({i} IN (1, 3, {i}))", "(({b}) IS NOT TRUE)",
-              "({t} IN (SELECT state FROM states WHERE region <> 'south'))", "({t} NOT IN (SELECT region FROM states))",
-              "EXISTS (SELECT 1 FROM states s WHERE s.state = c.state AND s.rate::int > 2)", "({n} > (SELECT avg(amount::numeric) FROM claims))",
-              "(({t}, {i}) > ('MA', 3))", "({i} < ALL (SELECT rate::int FROM states))"));
+          't',
+              List.of(
+                  "lower({t})",
+                  "upper({t})",
+                  "trim({t})",
+                  "({t} || {t})",
+                  "({t} || {i})",
+                  "substr({t}, {i}::int)",
+                  "substring({t} FROM {i}::int FOR 3)",
+                  "left({t}, {i}::int)",
+                  "right({t}, 2)",
+                  "coalesce({t}, {t})",
+                  "nullif({t}, {t})",
+                  "replace({t}, 'm', 'mm')",
+                  "concat({t}, {i}, {b})",
+                  "split_part({t}, '-', 2)",
+                  "lpad({t}, 6, '*')",
+                  "CASE WHEN {b} THEN {t} ELSE {t} END",
+                  "{i}::text",
+                  "{d}::text",
+                  "greatest({t}, {t})",
+                  "to_char({d}, 'YYYY-MM')",
+                  "regexp_replace({t}, '[aeiou]', '_', 'g')",
+                  "round({n}, 1)::text",
+                  "md5({t})",
+                  "ltrim({t}, '0')"),
+          'i',
+              List.of(
+                  "({i} + {i})",
+                  "({i} - {i})",
+                  "({i}::bigint * {i})",
+                  "({i} / 7)",
+                  "({i} % 5)",
+                  "abs({i})",
+                  "(-{i})",
+                  "length({t})",
+                  "position('m' IN {t})",
+                  "coalesce({i}, 0)",
+                  "{n}::bigint",
+                  "({d} - {d})",
+                  "CASE {t} WHEN 'MA' THEN {i} WHEN 'li' THEN 1 END",
+                  "least({i}, {i})",
+                  "({b})::int",
+                  "(SELECT count(*) FROM states s WHERE s.state = c.state)",
+                  "(SELECT max(rate::int) FROM states)"),
+          'n',
+              List.of(
+                  "({n} + {n})",
+                  "({n} - {i})",
+                  "({n} * {i})",
+                  "({n} * 1.05)",
+                  "({n} / 4)",
+                  "round({n}, 1)",
+                  "round({n})",
+                  "abs({n})",
+                  "floor({n})",
+                  "trunc({n}, 1)",
+                  "coalesce({n}, {i})",
+                  "extract(month FROM {d})",
+                  "CASE WHEN {b} THEN {n} ELSE 0 END",
+                  "({n} % 3)"),
+          'd',
+              List.of(
+                  "({d} + 3)",
+                  "date_trunc('month', {d})::date",
+                  "({d} - interval '1 month')::date",
+                  "coalesce({d}, {d})"),
+          'b',
+              List.of(
+                  "({b} AND {b})",
+                  "({b} OR {b})",
+                  "(NOT {b})",
+                  "({t} = {t})",
+                  "({t} < {t})",
+                  "({t} >= {t})",
+                  "({i} > {i})",
+                  "({i} = {i})",
+                  "({n} <= {n})",
+                  "({n} > {i})",
+                  "({d} < {d})",
+                  "({t} LIKE 'Sm_th%')",
+                  "({t} ILIKE '%m%')",
+                  "({t} NOT LIKE '%\\%')",
+                  "({t} LIKE '_!_' ESCAPE '!')",
+                  "({t} ~ '^[A-Z]')",
+                  "({t} IS DISTINCT FROM {t})",
+                  "({i} IS NULL)",
+                  "({i} BETWEEN 2 AND {i})",
+                  "({i} IN (1, 3, {i}))",
+                  "(({b}) IS NOT TRUE)",
+                  "({t} IN (SELECT state FROM states WHERE region <> 'south'))",
+                  "({t} NOT IN (SELECT region FROM states))",
+                  "EXISTS (SELECT 1 FROM states s WHERE s.state = c.state AND s.rate::int > 2)",
+                  "({n} > (SELECT avg(amount::numeric) FROM claims))",
+                  "(({t}, {i}) > ('MA', 3))",
+                  "({i} < ALL (SELECT rate::int FROM states))"));
 
   private static final List<String> AGGREGATES =
       List.of(
-          "count(*)", "count({t})", "count(DISTINCT {t})", "sum({i})", "sum({n})", "avg({n})", "avg({i})", "min({t})", "max({n})", "max({d})",
-          "sum(DISTINCT {i})", "count(*) FILTER (WHERE {b})", "bool_or({b})", "string_agg({t}, ',' ORDER BY c.id)", "max({i}) - min({i})",
+          "count(*)",
+          "count({t})",
+          "count(DISTINCT {t})",
+          "sum({i})",
+          "sum({n})",
+          "avg({n})",
+          "avg({i})",
+          "min({t})",
+          "max({n})",
+          "max({d})",
+          "sum(DISTINCT {i})",
+          "count(*) FILTER (WHERE {b})",
+          "bool_or({b})",
+          "string_agg({t}, ',' ORDER BY c.id)",
+          "max({i}) - min({i})",
           "sum(c.amount::float8)");
 
   /** {a} is an aggregate, {v} a value of any type, and {o} a direction. */
@@ -86,8 +213,12 @@ final class RandomQueries {
       csv.append("%04d".formatted(row));
       for (String cell :
           List.of(
-              choose(NAMES), choose(STATES), LocalDate.of(2026, 1, 1).plusDays(random.nextInt(200)).toString(),
-              BigDecimal.valueOf(random.nextInt(-5_000, 100_000), random.nextInt(3)).toPlainString(), Integer.toString(random.nextInt(-3, 12)))) {
+              choose(NAMES),
+              choose(STATES),
+              LocalDate.of(2026, 1, 1).plusDays(random.nextInt(200)).toString(),
+              BigDecimal.valueOf(random.nextInt(-5_000, 100_000), random.nextInt(3))
+                  .toPlainString(),
+              Integer.toString(random.nextInt(-3, 12)))) {
         csv.append(random.nextInt(10) == 0 ? "," : ",\"" + cell.replace("\"", "\"\"") + "\"");
       }
       csv.append('\n');
@@ -100,7 +231,9 @@ final class RandomQueries {
   }
 
   private String expand(String template, int depth) {
-    return PLACEHOLDER.matcher(template).replaceAll(match -> Matcher.quoteReplacement(generate(match.group(1).charAt(0), depth)));
+    return PLACEHOLDER
+        .matcher(template)
+        .replaceAll(match -> Matcher.quoteReplacement(generate(match.group(1).charAt(0), depth)));
   }
 
   private String generate(char type, int depth) {
@@ -108,8 +241,13 @@ final class RandomQueries {
       case 'o' -> choose(List.of("", "DESC", "NULLS FIRST", "DESC NULLS LAST"));
       case 'a' -> expand(choose(AGGREGATES), depth - 1);
       // A bare integer would be a position in ORDER BY.
-      case 'v' -> expand(choose(List.of("{t}", "{t}", "({i} + 0)", "({n} + 0)", "{d}", "({b})")), depth - 1);
-      default -> depth == 0 || random.nextInt(3) == 0 ? "(" + choose(LEAVES.get(type)) + ")" : expand(choose(OPERATORS.get(type)), depth - 1);
+      case 'v' ->
+          expand(
+              choose(List.of("{t}", "{t}", "({i} + 0)", "({n} + 0)", "{d}", "({b})")), depth - 1);
+      default ->
+          depth == 0 || random.nextInt(3) == 0
+              ? "(" + choose(LEAVES.get(type)) + ")"
+              : expand(choose(OPERATORS.get(type)), depth - 1);
     };
   }
 

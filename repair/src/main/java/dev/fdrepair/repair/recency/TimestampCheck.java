@@ -164,7 +164,9 @@ public final class TimestampCheck {
     if (unorderedCount > 0) {
       // Text such as 17/28 may be a date too, so it does not show that 12/28 is the exception.
       long ambiguousCount =
-          unorderedCount > census.getRowCount(CellKind.INVALID) ? census.getRowCount(CellKind.NUMBER_OF_UNKNOWN_UNIT) : 0;
+          unorderedCount > census.getRowCount(CellKind.INVALID)
+              ? census.getRowCount(CellKind.NUMBER_OF_UNKNOWN_UNIT)
+              : 0;
       if (!isRare(unorderedCount, orderedCount - ambiguousCount)) {
         CellKind kind =
             census.getRowCount(CellKind.INVALID) > 0 ? CellKind.INVALID : CellKind.PARTIAL_DATE;

@@ -1,4 +1,8 @@
 package dev.fdrepair.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableBiMap;
 import dev.fdrepair.client.FdRepairClient;
@@ -12,8 +16,6 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 /** The catalog as one statement sees it. It asks the controller for the tables at most once. */
 public final class Catalog {
@@ -21,8 +23,17 @@ public final class Catalog {
   static final String SYSTEM_SCHEMA = "pg_catalog";
   static final String INFORMATION_SCHEMA = "information_schema";
   static final ImmutableBiMap<String, Long> SCHEMA_OIDS =
-      ImmutableBiMap.of(SYSTEM_SCHEMA, 11L, RelationName.TABLE_SCHEMA, 2_200L, INFORMATION_SCHEMA, 2_201L, RelationName.VIEW_SCHEMA, 2_202L);
-  static final ImmutableBiMap<Role, Long> ROLE_OIDS = ImmutableBiMap.of(Role.ADMIN, 10L, Role.WRITER, 3_001L, Role.READER, 3_002L);
+      ImmutableBiMap.of(
+          SYSTEM_SCHEMA,
+          11L,
+          RelationName.TABLE_SCHEMA,
+          2_200L,
+          INFORMATION_SCHEMA,
+          2_201L,
+          RelationName.VIEW_SCHEMA,
+          2_202L);
+  static final ImmutableBiMap<Role, Long> ROLE_OIDS =
+      ImmutableBiMap.of(Role.ADMIN, 10L, Role.WRITER, 3_001L, Role.READER, 3_002L);
 
   private final Supplier<Map<Long, CatalogRelation>> relationsByOid;
 
@@ -32,7 +43,8 @@ public final class Catalog {
 
   /** Returns the full name of a relation of the catalog. Without a schema, it is in pg_catalog. */
   public static Optional<RelationName> findName(@Nullable String schema, String name) {
-    return Optional.of(new RelationName(requireNonNullElse(schema, SYSTEM_SCHEMA), name)).filter(SystemRelation.ALL::containsKey);
+    return Optional.of(new RelationName(requireNonNullElse(schema, SYSTEM_SCHEMA), name))
+        .filter(SystemRelation.ALL::containsKey);
   }
 
   public static boolean isCatalogSchema(@Nullable String schema) {

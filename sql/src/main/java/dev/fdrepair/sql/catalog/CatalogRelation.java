@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.Schemas;
@@ -16,7 +19,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * A row of pg_class: a table, a view or an index.
@@ -25,7 +27,12 @@ import static java.util.Objects.requireNonNull;
  * @param table the table of an index
  */
 record CatalogRelation(
-    long oid, RelationName name, Kind kind, List<Field> fields, List<Integer> keyColumns, @Nullable CatalogRelation table) {
+    long oid,
+    RelationName name,
+    Kind kind,
+    List<Field> fields,
+    List<Integer> keyColumns,
+    @Nullable CatalogRelation table) {
   /** PostgreSQL's first object id for user objects. */
   private static final long FIRST_TABLE_OID = 16_384;
 
@@ -44,10 +51,16 @@ record CatalogRelation(
 
   static Map<Long, CatalogRelation> listRelations(FdRepairClient client) {
     Map<Long, CatalogRelation> relations = new LinkedHashMap<>();
-    SystemRelation.ALL.forEach((name, relation) -> relations.put(relation.oid(), ofView(relation.oid(), name, relation.columns())));
+    SystemRelation.ALL.forEach((name, relation) ->
+        relations.put(relation.oid(), ofView(relation.oid(), name, relation.columns())));
     long viewOid = FIRST_VIEW_OID;
     for (View view : View.values()) {
-      relations.put(viewOid, ofView(viewOid, view.getName(), view.openRelation(client, MemoryAccount.createUnlimited()).getColumns()));
+      relations.put(
+          viewOid,
+          ofView(
+              viewOid,
+              view.getName(),
+              view.openRelation(client, MemoryAccount.createUnlimited()).getColumns()));
       viewOid++;
     }
     for (TableDescriptor table : client.getAdminClient().listTables()) {
@@ -66,7 +79,8 @@ record CatalogRelation(
 
   /** Whether the search path finds the relation without its schema. */
   boolean isVisible() {
-    return name.schema().equals(RelationName.TABLE_SCHEMA) || name.schema().equals(Catalog.SYSTEM_SCHEMA);
+    return name.schema().equals(RelationName.TABLE_SCHEMA)
+        || name.schema().equals(Catalog.SYSTEM_SCHEMA);
   }
 
   String formatName() {
@@ -75,12 +89,19 @@ record CatalogRelation(
 
   /** Returns the names of an index's columns, in parentheses. */
   String formatColumns() {
-    return fields.stream().map(field -> Identifiers.quoteName(field.name())).collect(Collectors.joining(", ", "(", ")"));
+    return fields.stream()
+        .map(field -> Identifiers.quoteName(field.name()))
+        .collect(Collectors.joining(", ", "(", ")"));
   }
 
   String formatIndexDefinition() {
     return "CREATE %sINDEX %s ON %s.%s USING hash %s"
-        .formatted(kind == Kind.PRIMARY_KEY ? "UNIQUE " : "", formatName(), name.schema(), getTable().formatName(), formatColumns());
+        .formatted(
+            kind == Kind.PRIMARY_KEY ? "UNIQUE " : "",
+            formatName(),
+            name.schema(),
+            getTable().formatName(),
+            formatColumns());
   }
 
   private static CatalogRelation ofView(long oid, RelationName name, Columns columns) {
@@ -93,12 +114,21 @@ record CatalogRelation(
     long oid = FIRST_TABLE_OID + 2 * Integer.toUnsignedLong((int) descriptor.getTableId());
     var table =
         new CatalogRelation(
-            oid, RelationName.ofTable(descriptor.getName()), Kind.TABLE, columns.getFields(), columns.getSchema().keyColumns(), null);
+            oid,
+            RelationName.ofTable(descriptor.getName()),
+            Kind.TABLE,
+            columns.getFields(),
+            columns.getSchema().keyColumns(),
+            null);
     relations.put(oid, table);
-    relations.put(oid + 1, table.createIndex(oid + 1, descriptor.getName() + "_pkey", Kind.PRIMARY_KEY, table.keyColumns));
+    relations.put(
+        oid + 1,
+        table.createIndex(
+            oid + 1, descriptor.getName() + "_pkey", Kind.PRIMARY_KEY, table.keyColumns));
     new TreeMap<>(descriptor.getIndexesMap())
         .forEach((name, column) -> {
-          long indexOid = FIRST_INDEX_OID + Math.floorMod(Objects.hash(oid, name), FIRST_INDEX_OID / 2);
+          long indexOid =
+              (long) FIRST_INDEX_OID + Math.floorMod(Objects.hash(oid, name), FIRST_INDEX_OID / 2);
           while (relations.containsKey(indexOid)) {
             indexOid++;
           }
@@ -106,8 +136,14 @@ record CatalogRelation(
         });
   }
 
-  private CatalogRelation createIndex(long indexOid, String indexName, Kind indexKind, List<Integer> columns) {
+  private CatalogRelation createIndex(
+      long indexOid, String indexName, Kind indexKind, List<Integer> columns) {
     return new CatalogRelation(
-        indexOid, RelationName.ofTable(indexName), indexKind, Lists.transform(columns, fields::get), columns, this);
+        indexOid,
+        RelationName.ofTable(indexName),
+        indexKind,
+        Lists.transform(columns, fields::get),
+        columns,
+        this);
   }
 }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.catalog;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.catalog;
+
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.type.Field;
 import java.util.function.Function;
@@ -8,18 +9,31 @@ import java.util.stream.Stream;
 /** The rows of information_schema. */
 record InformationSchema(Catalog catalog) {
   Stream<CatalogRow> listRows(String view) {
-    Stream<CatalogRelation> relations = catalog.streamRelations().filter(relation -> !relation.isIndex());
-    Stream<CatalogRelation> keys = catalog.streamRelations().filter(relation -> relation.kind() == CatalogRelation.Kind.PRIMARY_KEY);
+    Stream<CatalogRelation> relations =
+        catalog.streamRelations().filter(relation -> !relation.isIndex());
+    Stream<CatalogRelation> keys =
+        catalog
+            .streamRelations()
+            .filter(relation -> relation.kind() == CatalogRelation.Kind.PRIMARY_KEY);
     return switch (view) {
       case "schemata" ->
           Catalog.SCHEMA_OIDS.keySet().stream()
               .map(schema ->
-                  new CatalogRow().set("catalog_name", Catalog.DATABASE_NAME).set("schema_name", schema).set("schema_owner", Role.ADMIN.getUserName()));
+                  new CatalogRow()
+                      .set("catalog_name", Catalog.DATABASE_NAME)
+                      .set("schema_name", schema)
+                      .set("schema_owner", Role.ADMIN.getUserName()));
       case "tables" -> relations.map(InformationSchema::describeTable);
-      case "views" -> relations.filter(relation -> relation.kind() == CatalogRelation.Kind.VIEW).map(InformationSchema::describeTable);
-      case "columns" -> relations.flatMap(relation -> describeColumns(relation, InformationSchema::describeTable));
+      case "views" ->
+          relations
+              .filter(relation -> relation.kind() == CatalogRelation.Kind.VIEW)
+              .map(InformationSchema::describeTable);
+      case "columns" ->
+          relations.flatMap(
+              relation -> describeColumns(relation, InformationSchema::describeTable));
       case "table_constraints" -> keys.map(InformationSchema::describeKey);
-      case "key_column_usage", "constraint_column_usage" -> keys.flatMap(key -> describeColumns(key, InformationSchema::describeKey));
+      case "key_column_usage", "constraint_column_usage" ->
+          keys.flatMap(key -> describeColumns(key, InformationSchema::describeKey));
       default -> Stream.empty();
     };
   }
@@ -47,7 +61,8 @@ record InformationSchema(Catalog catalog) {
         .set("enforced", formatFlag(true));
   }
 
-  private static Stream<CatalogRow> describeColumns(CatalogRelation relation, Function<CatalogRelation, CatalogRow> ownerDescriber) {
+  private static Stream<CatalogRow> describeColumns(
+      CatalogRelation relation, Function<CatalogRelation, CatalogRow> ownerDescriber) {
     return IntStream.range(0, relation.fields().size())
         .mapToObj(column -> {
           Field field = relation.fields().get(column);

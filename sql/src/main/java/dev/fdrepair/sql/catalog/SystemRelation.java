@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.catalog;
+
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.relation.Columns;
@@ -26,7 +27,9 @@ record SystemRelation(long oid, Columns columns, Set<String> notNullColumns) {
     return SqlType.formatRow(
         columns.getFields().stream()
             .<@Nullable Object>map(field ->
-                row.get(field.name()) == null && notNullColumns.contains(field.name()) ? getDefault(field.type()) : row.get(field.name()))
+                row.get(field.name()) == null && notNullColumns.contains(field.name())
+                    ? getDefault(field.type())
+                    : row.get(field.name()))
             .toArray());
   }
 
@@ -41,7 +44,8 @@ record SystemRelation(long oid, Columns columns, Set<String> notNullColumns) {
 
   private static Map<RelationName, SystemRelation> readRelations() {
     Map<RelationName, SystemRelation> relations = new LinkedHashMap<>();
-    for (String definition : DefinitionFile.readDefinitions(SystemRelation.class, "system-relations.txt")) {
+    for (String definition :
+        DefinitionFile.readDefinitions(SystemRelation.class, "system-relations.txt")) {
       List<String> words = Splitter.on(' ').splitToList(definition);
       List<Field> fields = new ArrayList<>();
       Set<String> notNullColumns = new HashSet<>();

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.catalog;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.type.SqlType;
@@ -7,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** The rows of pg_catalog. Most of its relations describe features that do not exist here. */
 record SystemRows(Catalog catalog, Map<String, String> settings) {
-  private static final long SYSTEM_SCHEMA_OID = requireNonNull(Catalog.SCHEMA_OIDS.get(Catalog.SYSTEM_SCHEMA));
+  private static final long SYSTEM_SCHEMA_OID =
+      requireNonNull(Catalog.SCHEMA_OIDS.get(Catalog.SYSTEM_SCHEMA));
   private static final long OWNER_OID = requireNonNull(Catalog.ROLE_OIDS.get(Role.ADMIN));
   private static final int DATABASE_OID = 5;
   private static final int DEFAULT_COLLATION_OID = 100;
@@ -25,34 +28,64 @@ record SystemRows(Catalog catalog, Map<String, String> settings) {
     return switch (relation) {
       case "pg_class" -> catalog.streamRelations().map(SystemRows::describeClass);
       case "pg_attribute" ->
-          catalog.streamRelations().flatMap(owner -> IntStream.range(0, owner.fields().size()).mapToObj(column -> describeAttribute(owner, column)));
-      case "pg_index" -> catalog.streamRelations().filter(CatalogRelation::isIndex).map(SystemRows::describeIndex);
-      case "pg_constraint" -> streamRelations(CatalogRelation.Kind.PRIMARY_KEY).map(SystemRows::describeConstraint);
+          catalog
+              .streamRelations()
+              .flatMap(owner ->
+                  IntStream.range(0, owner.fields().size())
+                      .mapToObj(column -> describeAttribute(owner, column)));
+      case "pg_index" ->
+          catalog.streamRelations().filter(CatalogRelation::isIndex).map(SystemRows::describeIndex);
+      case "pg_constraint" ->
+          streamRelations(CatalogRelation.Kind.PRIMARY_KEY).map(SystemRows::describeConstraint);
       case "pg_type" -> Stream.of(SqlType.values()).map(SystemRows::describeType);
       case "pg_namespace" ->
           Catalog.SCHEMA_OIDS.entrySet().stream()
-              .map(schema -> new CatalogRow().set("oid", schema.getValue()).set("nspname", schema.getKey()).set("nspowner", OWNER_OID));
-      case "pg_roles", "pg_user" -> Catalog.ROLE_OIDS.keySet().stream().map(SystemRows::describeRole);
+              .map(schema ->
+                  new CatalogRow()
+                      .set("oid", schema.getValue())
+                      .set("nspname", schema.getKey())
+                      .set("nspowner", OWNER_OID));
+      case "pg_roles", "pg_user" ->
+          Catalog.ROLE_OIDS.keySet().stream().map(SystemRows::describeRole);
       case "pg_database" -> Stream.of(describeDatabase());
       case "pg_am" ->
           Stream.of(
               new CatalogRow().set("oid", HEAP_METHOD_OID).set("amname", "heap").set("amtype", "t"),
-              new CatalogRow().set("oid", HASH_METHOD_OID).set("amname", "hash").set("amtype", "i"));
+              new CatalogRow()
+                  .set("oid", HASH_METHOD_OID)
+                  .set("amname", "hash")
+                  .set("amtype", "i"));
       case "pg_collation" ->
-          Stream.of(new CatalogRow().set("oid", DEFAULT_COLLATION_OID).set("collname", "default").set("collnamespace", SYSTEM_SCHEMA_OID));
+          Stream.of(
+              new CatalogRow()
+                  .set("oid", DEFAULT_COLLATION_OID)
+                  .set("collname", "default")
+                  .set("collnamespace", SYSTEM_SCHEMA_OID));
       case "pg_tablespace" ->
-          Stream.of(new CatalogRow().set("oid", DEFAULT_TABLESPACE_OID).set("spcname", "pg_default").set("spcowner", OWNER_OID));
+          Stream.of(
+              new CatalogRow()
+                  .set("oid", DEFAULT_TABLESPACE_OID)
+                  .set("spcname", "pg_default")
+                  .set("spcowner", OWNER_OID));
       case "pg_settings" ->
-          settings.entrySet().stream().map(setting -> new CatalogRow().set("name", setting.getKey()).set("setting", setting.getValue()));
+          settings.entrySet().stream()
+              .map(setting ->
+                  new CatalogRow()
+                      .set("name", setting.getKey())
+                      .set("setting", setting.getValue()));
       case "pg_tables" ->
-          streamRelations(CatalogRelation.Kind.TABLE).map(table -> describeName(table, "table").set("hasindexes", true));
-      case "pg_views" -> streamRelations(CatalogRelation.Kind.VIEW).map(view -> describeName(view, "view"));
+          streamRelations(CatalogRelation.Kind.TABLE)
+              .map(table -> describeName(table, "table").set("hasindexes", true));
+      case "pg_views" ->
+          streamRelations(CatalogRelation.Kind.VIEW).map(view -> describeName(view, "view"));
       case "pg_indexes" ->
           catalog
               .streamRelations()
               .filter(CatalogRelation::isIndex)
               .map(index ->
-                  describeName(index, "index").set("tablename", index.getTable().name().name()).set("indexdef", index.formatIndexDefinition()));
+                  describeName(index, "index")
+                      .set("tablename", index.getTable().name().name())
+                      .set("indexdef", index.formatIndexDefinition()));
       default -> Stream.empty();
     };
   }
@@ -152,7 +185,9 @@ record SystemRows(Catalog catalog, Map<String, String> settings) {
         .set("typdelim", ",")
         .set("typelem", type.isArray() ? type.getElementType().getOid() : 0)
         .set("typarray", type.findArrayType().map(SqlType::getOid).orElse(0))
-        .set("typinput", type.isArray() && !type.isVector() ? "array_in" : type.getCatalogName() + "in")
+        .set(
+            "typinput",
+            type.isArray() && !type.isVector() ? "array_in" : type.getCatalogName() + "in")
         .set("typtypmod", ABSENT)
         .set("typcollation", getCollation(type));
   }

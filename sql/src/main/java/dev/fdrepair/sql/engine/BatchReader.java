@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import dev.fdrepair.core.Value;
@@ -16,7 +17,10 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** From 1 to {@link #MAX_BATCH_ROWS} rows, with an array of {@code rowCount} cells per column. */
+  /**
+   * From 1 to {@link #MAX_BATCH_ROWS} rows, with an array of {@code rowCount} cells, or nulls, per
+   * column.
+   */
   public record Batch(int rowCount, List<byte[][]> columns) {}
 
   /** Returns a reader of the cells with {@code indexes} in each of {@code rows}. */
@@ -48,9 +52,11 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
     closeAction.run();
   }
 
+  @SuppressWarnings("NullAway") // The driver takes null for a NULL cell.
   private static Batch readBatch(Iterator<List<@Nullable Value>> input, List<Integer> indexes) {
     List<List<@Nullable Value>> rows = new ArrayList<>();
-    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && rows.size() < MAX_BATCH_ROWS && input.hasNext(); ) {
+    for (long byteCount = 0;
+        byteCount < MAX_BATCH_BYTES && rows.size() < MAX_BATCH_ROWS && input.hasNext(); ) {
       rows.add(input.next());
       for (Value cell : rows.getLast()) {
         byteCount += Long.BYTES + (cell == null ? 0 : cell.getLength());

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,14 +23,20 @@ final class CallFunction implements DuckDBScalarFunction {
   static void register(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.scalarFunction();
         var text = DuckDBLogicalType.of(DuckDBColumnType.VARCHAR)) {
-      builder.withName(NAME).withVarArgs(text).withReturnType(String.class).withVectorizedFunction(new CallFunction()).register(connection);
+      builder
+          .withName(NAME)
+          .withVarArgs(text)
+          .withReturnType(String.class)
+          .withVectorizedFunction(new CallFunction())
+          .register(connection);
     }
   }
 
   @Override
   public void apply(DuckDBDataChunkReader input, DuckDBWritableVector output) {
     Execution execution = Execution.CURRENT.get();
-    List<DuckDBReadableVector> vectors = LongStream.range(0, input.columnCount()).mapToObj(input::vector).toList();
+    List<DuckDBReadableVector> vectors =
+        LongStream.range(0, input.columnCount()).mapToObj(input::vector).toList();
     for (long row = 0; row < input.rowCount(); row++) {
       List<String> cells = new ArrayList<>(vectors.size());
       for (DuckDBReadableVector vector : vectors) {
@@ -38,7 +45,11 @@ final class CallFunction implements DuckDBScalarFunction {
       String result =
           cells.contains(null)
               ? null
-              : execution.runCallback(() -> execution.getQuery().functions().callFunction(cells.getFirst(), cells.subList(1, cells.size())));
+              : execution.runCallback(() ->
+                  execution
+                      .getQuery()
+                      .functions()
+                      .callFunction(cells.getFirst(), cells.subList(1, cells.size())));
       if (result == null) {
         output.setNull(row);
       } else {

@@ -1,11 +1,13 @@
 package dev.fdrepair.sql.engine;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import dev.fdrepair.sql.type.SqlException;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import static java.util.Objects.requireNonNull;
 
 /** Translates the patterns of {@code to_char} and {@code to_date} into those of strftime. */
 final class DatePattern {
@@ -29,7 +31,8 @@ final class DatePattern {
 
   /** The letter case of these selects that of the output. */
   private static final ImmutableMap<String, String> NAME_FIELDS =
-      ImmutableMap.of("Mon", "%b", "Dy", "%a", "FMMonth", "%B", "FMDay", "%A", "AM", "%p", "PM", "%p");
+      ImmutableMap.of(
+          "Mon", "%b", "Dy", "%a", "FMMonth", "%B", "FMDay", "%A", "AM", "%p", "PM", "%p");
 
   private static final Pattern ELEMENT =
       Pattern.compile(
@@ -40,18 +43,23 @@ final class DatePattern {
   private DatePattern() {}
 
   static String translatePattern(String pattern) {
-    return ELEMENT.matcher(pattern).replaceAll(element -> Matcher.quoteReplacement(translateElement(element)));
+    return ELEMENT
+        .matcher(pattern)
+        .replaceAll(element -> Matcher.quoteReplacement(translateElement(element)));
   }
 
   private static String translateElement(MatchResult element) {
     String other = element.group("other");
     if (other != null && Character.isLetter(other.charAt(0))) {
       throw SqlException.ofUnsupported(
-          "a date pattern with the letter " + other, "use %s or %s".formatted(FIELDS.keySet(), NAME_FIELDS.keySet()));
+          "a date pattern with the letter " + other,
+          "use %s or %s".formatted(FIELDS.keySet(), NAME_FIELDS.keySet()));
     }
     String literal = other != null ? other : element.group("quoted");
     return literal != null
         ? literal.replace("%", "%%")
-        : requireNonNull(NAME_FIELDS.getOrDefault(element.group(), FIELDS.get(Ascii.toUpperCase(element.group()))));
+        : requireNonNull(
+            NAME_FIELDS.getOrDefault(
+                element.group(), FIELDS.get(Ascii.toUpperCase(element.group()))));
   }
 }

@@ -1,5 +1,5 @@
 package dev.fdrepair.sql.engine;
-import org.duckdb.DuckDBDriver;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.fdrepair.sql.relation.RowStream;
@@ -13,13 +13,14 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's instance of DuckDB, which the first query loads. It stores no table and has no thread:
- * a query runs on its caller's thread, and reads only its {@link EngineQuery#inputs}. Thread-safe.
+ * A node's instance of DuckDB, which the first query loads. It stores no table and has no thread: a
+ * query runs on its caller's thread, and reads only its {@link EngineQuery#inputs}. Thread-safe.
  */
 public final class Engine {
   private static final Logger LOGGER = LoggerFactory.getLogger(Engine.class);
@@ -83,7 +84,8 @@ public final class Engine {
             "autoload_known_extensions", "false",
             "allow_community_extensions", "false",
             "allow_persistent_secrets", "false"));
-    var connection = new DuckDBDriver().connect("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
+    var connection =
+        new DuckDBDriver().connect("jdbc:duckdb:", settings).unwrap(DuckDBConnection.class);
     deleteExtractedLibrary();
     ScanFunction.register(connection);
     CallFunction.register(connection);
@@ -101,7 +103,8 @@ public final class Engine {
   /** Returns the free bytes of the directory's disk. */
   private long clearSpillDirectory() {
     try {
-      MoreFiles.deleteDirectoryContents(Files.createDirectories(spillDirectory), RecursiveDeleteOption.ALLOW_INSECURE);
+      MoreFiles.deleteDirectoryContents(
+          Files.createDirectories(spillDirectory), RecursiveDeleteOption.ALLOW_INSECURE);
       return Files.getFileStore(spillDirectory).getUsableSpace();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -110,8 +113,10 @@ public final class Engine {
 
   /** The driver extracts 70 MB into a temporary file, which a killed process would leave behind. */
   private static void deleteExtractedLibrary() {
-    try (Stream<String> mappings = Files.lines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1)) {
-      for (String mapping : mappings.filter(line -> line.matches(".*/libduckdb_java\\d+\\.so")).toList()) {
+    try (Stream<String> mappings =
+        Files.lines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1)) {
+      for (String mapping :
+          mappings.filter(line -> line.matches(".*/libduckdb_java\\d+\\.so")).toList()) {
         Files.deleteIfExists(Path.of(mapping.substring(mapping.indexOf('/'))));
       }
     } catch (IOException _) {

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import com.google.common.collect.ImmutableMap;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -10,10 +11,8 @@ final class EngineErrors {
   /** The first part that a message contains decides. */
   private static final ImmutableMap<String, SqlState> STATES_BY_MESSAGE_PART =
       ImmutableMap.<String, SqlState>builder()
-          
           .put("Invalid Input Error: Division by zero", SqlState.DIVISION_BY_ZERO)
           .put("Invalid Input Error: More than one row", SqlState.CARDINALITY_VIOLATION)
-          
           .put("Failed to assign UTF-8", SqlState.CHARACTER_NOT_IN_REPERTOIRE)
           .put("Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE)
           .put("date field", SqlState.INVALID_DATETIME_FORMAT)

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,8 @@ import java.util.function.Function;
  *
  * @param inputs what {@link EngineSql#formatScan} reads, by index
  */
-public record EngineQuery(String sql, Map<Integer, Input> inputs, ZoneId timeZone, TextFunctions functions) {
+public record EngineQuery(
+    String sql, Map<Integer, Input> inputs, ZoneId timeZone, TextFunctions functions) {
   /**
    * Rows of text, which the query may read any number of times.
    *

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import dev.fdrepair.sql.type.SqlType;
 import dev.fdrepair.sql.type.TextDecoding;
 import java.time.ZoneId;
@@ -39,7 +40,8 @@ public final class EngineSql {
   public static String formatType(SqlType type) {
     return switch (type.getCategory()) {
       case STRING -> "VARCHAR";
-      case NUMBER -> type == SqlType.NUMERIC ? "DECIMAL(38, " + NUMERIC_SCALE + ")" : type.getCatalogName();
+      case NUMBER ->
+          type == SqlType.NUMERIC ? "DECIMAL(38, " + NUMERIC_SCALE + ")" : type.getCatalogName();
       case OBJECT_ID -> "BIGINT";
       case BOOLEAN, DATE, TIME, INTERVAL -> type.getCatalogName();
       case RECORD -> "STRUCT(x BIGINT, n INTEGER)";

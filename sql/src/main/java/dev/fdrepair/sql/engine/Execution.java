@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.engine;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.SqlException;
@@ -16,7 +19,6 @@ import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** One running query and its unread rows. One thread at a time uses it. */
 final class Execution extends AbstractIterator<List<@Nullable Value>> {
@@ -58,7 +60,9 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
         callEngine(() -> {
           connection = engine.openConnection();
           try (var settings = connection.createStatement()) {
-            settings.execute("SET max_streaming_buffer_size = '256KiB'; SET TimeZone = " + EngineSql.formatZone(query.timeZone()));
+            settings.execute(
+                "SET max_streaming_buffer_size = '256KiB'; SET TimeZone = "
+                    + EngineSql.formatZone(query.timeZone()));
           }
           return connection.prepare(query.sql());
         });
@@ -118,7 +122,8 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
       CHECK_ERROR.invoke(chunks);
       return false;
     }
-    vectors = LongStream.range(0, chunks.chunk().columnCount()).mapToObj(chunks.chunk()::vector).toList();
+    vectors =
+        LongStream.range(0, chunks.chunk().columnCount()).mapToObj(chunks.chunk()::vector).toList();
     chunkRowCount = chunks.chunk().rowCount();
     nextRow = 0;
     return true;
@@ -128,7 +133,7 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
     try {
       T value = ScopedValue.where(CURRENT, this).call(() -> new InterruptibleCall().run(call));
       // The optimizer ignores the failure of a constant that it tries to fold.
- callbackFailure = null;
+      callbackFailure = null;
       return value;
     } catch (RuntimeException failure) {
       throw failure;
@@ -137,7 +142,9 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
       if (cause instanceof ClosedByInterruptException) {
         throw SqlException.ofCancellation();
       }
-      throw callbackFailure != null ? callbackFailure : EngineErrors.translateError(requireNonNull(cause), engine);
+      throw callbackFailure != null
+          ? callbackFailure
+          : EngineErrors.translateError(requireNonNull(cause), engine);
     }
   }
 
@@ -157,9 +164,9 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
       begin();
       try {
         if (!isOpen()) {
- throw new ClosedByInterruptException();
- }
- return call.call();
+          throw new ClosedByInterruptException();
+        }
+        return call.call();
       } finally {
         end(true);
       }

@@ -1,5 +1,10 @@
 package dev.fdrepair.sql.engine;
+
+import com.google.common.base.Joiner;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.sql.type.ArrayText;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions whose result can be a multiple of their input. The engine's memory limit does not
@@ -13,7 +18,8 @@ final class GrowingText {
   /** Throws if a result of {@code resultLength} is long, and longer than {@code input}. */
   static void checkLength(String input, long resultLength) {
     if (resultLength > input.length()) {
-      RowLimits.checkLimit("the length to which a function can expand a text", resultLength, MAX_LENGTH);
+      RowLimits.checkLimit(
+          "the length to which a function can expand a text", resultLength, MAX_LENGTH);
     }
   }
 
@@ -26,9 +32,18 @@ final class GrowingText {
     if (target.isEmpty()) {
       return text;
     }
-    long matchCount = (text.length() - text.replace(target, "").length()) / target.length();
-    checkLength(text, text.length() + matchCount * (replacement.length() - target.length()));
+    long matchCount = ((long) text.length() - text.replace(target, "").length()) / target.length();
+    checkLength(text, text.length() + matchCount * ((long) replacement.length() - target.length()));
     return text.replace(target, replacement);
+  }
+
+  /** {@code array} is the text of an array, or of a vector, which has no braces. */
+  static String joinElements(String array, String delimiter) {
+    List<@Nullable String> elements =
+        ArrayText.parseElements(
+            array.startsWith("{") ? array : "{" + array.replace(' ', ',') + "}");
+    checkLength(array, array.length() + elements.size() * (delimiter.length() - 1L));
+    return Joiner.on(delimiter).skipNulls().join(elements);
   }
 
   /** Truncates {@code text} to {@code length} characters, or extends it with {@code fill}. */

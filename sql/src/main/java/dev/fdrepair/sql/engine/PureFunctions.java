@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import com.google.common.primitives.Ints;
 import dev.fdrepair.sql.type.ArrayText;
 import dev.fdrepair.sql.type.Identifiers;
@@ -23,20 +24,30 @@ public final class PureFunctions {
     String first = arguments.getFirst();
     return switch (name) {
       case "*" -> formatDecimal(new BigDecimal(first).multiply(new BigDecimal(arguments.get(1))));
-      case "/" -> formatDecimal(divideDecimals(new BigDecimal(first), new BigDecimal(arguments.get(1))));
+      case "/" ->
+          formatDecimal(divideDecimals(new BigDecimal(first), new BigDecimal(arguments.get(1))));
       case "round", "trunc" ->
           formatDecimal(
               new BigDecimal(first)
                   .setScale(
-                      Math.clamp(Long.parseLong(arguments.get(1)), -Byte.MAX_VALUE, EngineSql.NUMERIC_SCALE),
+                      Math.clamp(
+                          Long.parseLong(arguments.get(1)),
+                          -Byte.MAX_VALUE,
+                          EngineSql.NUMERIC_SCALE),
                       name.equals("round") ? RoundingMode.HALF_UP : RoundingMode.DOWN));
-      case "format_value" -> formatValue(first, SqlType.valueOf(arguments.get(1)), Integer.parseInt(arguments.get(2)));
+      case "format_value" ->
+          formatValue(first, SqlType.valueOf(arguments.get(1)), Integer.parseInt(arguments.get(2)));
       // The engine's own error() is volatile, and so is refused in a window's ORDER BY.
       case "raise" -> throw new SqlException(SqlState.valueOf(first), "%s", arguments.get(1));
       case "repeat" -> GrowingText.repeat(first, Integer.parseInt(arguments.get(1)));
       case "replace" -> GrowingText.replace(first, arguments.get(1), arguments.get(2));
       case "lpad", "rpad" ->
-          GrowingText.pad(first, Integer.parseInt(arguments.get(1)), arguments.size() > 2 ? arguments.get(2) : " ", name.equals("lpad"));
+          GrowingText.pad(
+              first,
+              Integer.parseInt(arguments.get(1)),
+              arguments.size() > 2 ? arguments.get(2) : " ",
+              name.equals("lpad"));
+      case "array_to_string" -> GrowingText.joinElements(first, arguments.get(1));
       case "check_growth" -> {
         GrowingText.checkLength(first, first.length() * Long.parseLong(arguments.get(1)));
         yield first;
@@ -62,7 +73,11 @@ public final class PureFunctions {
       }
       case INTERVAL -> text.replace("month", "mon");
       case INT2VECTOR, OIDVECTOR -> String.join(" ", ArrayText.parseElements(text));
-      default -> type.isArray() ? ArrayText.mapElements(text, element -> formatValue(element, type.getElementType(), scale)) : text;
+      default ->
+          type.isArray()
+              ? ArrayText.mapElements(
+                  text, element -> formatValue(element, type.getElementType(), scale))
+              : text;
     };
   }
 
@@ -75,14 +90,23 @@ public final class PureFunctions {
     if (divisor.signum() == 0) {
       throw SqlException.ofDivisionByZero();
     }
-    int weight = getWeight(dividend) - getWeight(divisor) - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
+    int weight =
+        getWeight(dividend)
+            - getWeight(divisor)
+            - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
     int scale =
-        Ints.max(0, MIN_QUOTIENT_DIGITS - GROUP_DIGITS * weight, dividend.stripTrailingZeros().scale(), divisor.stripTrailingZeros().scale());
+        Ints.max(
+            0,
+            MIN_QUOTIENT_DIGITS - GROUP_DIGITS * weight,
+            dividend.stripTrailingZeros().scale(),
+            divisor.stripTrailingZeros().scale());
     return dividend.divide(divisor, Math.min(scale, EngineSql.NUMERIC_SCALE), RoundingMode.HALF_UP);
   }
 
   private static int getWeight(BigDecimal number) {
-    return number.signum() == 0 ? 0 : Math.floorDiv(number.precision() - number.scale() - 1, GROUP_DIGITS);
+    return number.signum() == 0
+        ? 0
+        : Math.floorDiv(number.precision() - number.scale() - 1, GROUP_DIGITS);
   }
 
   private static int getFirstGroup(BigDecimal number) {
@@ -92,7 +116,8 @@ public final class PureFunctions {
   /** Returns the LIKE pattern that has a backslash in place of {@code escape}. */
   private static String replaceEscapes(String pattern, String escape) {
     if (escape.codePointCount(0, escape.length()) > 1) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "ESCAPE must have at most one character");
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "ESCAPE must have at most one character");
     }
     var result = new StringBuilder();
     boolean isEscaped = false;

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.engine;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.sql.Connection;
@@ -13,7 +16,6 @@ import org.duckdb.DuckDBTableFunction;
 import org.duckdb.DuckDBTableFunctionBindInfo;
 import org.duckdb.DuckDBTableFunctionCallInfo;
 import org.duckdb.DuckDBTableFunctionInitInfo;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The table function that reads an input. Its columns are {@code c0, c1, ...}, after an empty one,
@@ -27,7 +29,12 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
 
   static void register(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.tableFunction()) {
-      builder.withName(NAME).withParameter(int.class).withProjectionPushdown().withFunction(new ScanFunction()).register(connection);
+      builder
+          .withName(NAME)
+          .withParameter(int.class)
+          .withProjectionPushdown()
+          .withFunction(new ScanFunction())
+          .register(connection);
     }
   }
 
@@ -35,7 +42,8 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
   public Integer bind(DuckDBTableFunctionBindInfo info) {
     int index = info.getParameter(0).getInt();
     info.addResultColumn("empty", boolean.class);
-    int columnCount = requireNonNull(Execution.CURRENT.get().getQuery().inputs().get(index)).columnCount();
+    int columnCount =
+        requireNonNull(Execution.CURRENT.get().getQuery().inputs().get(index)).columnCount();
     for (int column = 0; column < columnCount; column++) {
       info.addResultColumn("c" + column, String.class);
     }
@@ -46,15 +54,24 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
   public OpenScan init(DuckDBTableFunctionInitInfo info) {
     int index = info.<Integer>getBindData();
     List<Integer> columns =
-        LongStream.range(0, info.getColumnCount()).mapToObj(output -> (int) info.getColumnIndex(output) - 1).toList();
-    List<Integer> readColumns = columns.stream().filter(column -> column >= 0).distinct().sorted().toList();
-    return new OpenScan(columns, readColumns, Suppliers.memoize(() -> Execution.CURRENT.get().openInput(index, readColumns)));
+        LongStream.range(0, info.getColumnCount())
+            .mapToObj(output -> (int) info.getColumnIndex(output) - 1)
+            .toList();
+    List<Integer> readColumns =
+        columns.stream().filter(column -> column >= 0).distinct().sorted().toList();
+    return new OpenScan(
+        columns,
+        readColumns,
+        Suppliers.memoize(() -> Execution.CURRENT.get().openInput(index, readColumns)));
   }
 
   @Override
   public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
     OpenScan scan = info.getInitData();
-    BatchReader.Batch batch = Execution.CURRENT.get().runCallback(() -> Iterators.getNext(scan.reader().get().batches(), null));
+    BatchReader.Batch batch =
+        Execution.CURRENT
+            .get()
+            .runCallback(() -> Iterators.getNext(scan.reader().get().batches(), null));
     if (batch == null) {
       scan.reader().get().close();
       return 0;

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.engine;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.fragment;
+
 import com.google.common.collect.Iterators;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.ChunkCursor;
@@ -14,6 +15,7 @@ import dev.fdrepair.sql.engine.Engine;
 import dev.fdrepair.sql.engine.EngineQuery;
 import dev.fdrepair.sql.engine.PureFunctions;
 import dev.fdrepair.sql.fragment.proto.Fragment;
+import dev.fdrepair.sql.fragment.proto.SmallInput;
 import dev.fdrepair.sql.relation.RowStream;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -29,30 +31,51 @@ public record FragmentExecutor(FdRepairClient client, Engine engine) {
     Map<Integer, EngineQuery.Input> inputs = new HashMap<>();
     fragment
         .getSmallInputsMap()
-        .forEach((index, rows) ->
+        .forEach((index, input) ->
             inputs.put(
                 index,
                 new EngineQuery.Input(
-                    rows.getColumnCount(), columns -> BatchReader.ofRows(RowStream.of(RowLists.decodeRows(rows)), columns))));
+                    input.getColumnCount(), columns -> readSmallInput(input, columns))));
     inputs.put(
         fragment.getScanIndex(),
-        new EngineQuery.Input(table.getSchema().getColumnCount(), columns -> scanShard(table, fragment.getScan(), columns)));
-    return engine.execute(new EngineQuery(fragment.getSql(), inputs, ZoneId.of(fragment.getTimeZone()), PureFunctions::callFunction));
+        new EngineQuery.Input(
+            table.getSchema().getColumnCount(),
+            columns -> scanShard(table, fragment.getScan(), columns)));
+    return engine.execute(
+        new EngineQuery(
+            fragment.getSql(),
+            inputs,
+            ZoneId.of(fragment.getTimeZone()),
+            PureFunctions::callFunction));
+  }
+
+  private static BatchReader readSmallInput(SmallInput input, List<Integer> columns) {
+    return BatchReader.ofRows(
+        RowStream.of(RowLists.decodeRows(input.getRows())),
+        columns.stream().map(input.getColumnsList()::indexOf).toList());
   }
 
   private static BatchReader scanShard(Table table, ScanRequest scan, List<Integer> columns) {
     ChunkCursor chunks = table.scanChunks(scan.toBuilder().addAllColumns(columns).build());
-    return new BatchReader(Iterators.concat(Iterators.transform(chunks, FragmentExecutor::decodeChunk)), chunks::close);
+    return new BatchReader(
+        Iterators.concat(Iterators.transform(chunks, FragmentExecutor::decodeChunk)),
+        chunks::close);
   }
 
   /** Only a chunk without columns, which is a count, can exceed a batch. */
   private static Iterator<BatchReader.Batch> decodeChunk(RowChunk chunk) {
-    List<byte[][]> columns = chunk.getColumnsList().stream().map(FragmentExecutor::decodeColumn).toList();
-    return IntStream.iterate(chunk.getRowCount(), remaining -> remaining > 0, remaining -> remaining - BatchReader.MAX_BATCH_ROWS)
-        .mapToObj(remaining -> new BatchReader.Batch(Math.min(remaining, BatchReader.MAX_BATCH_ROWS), columns))
+    List<byte[][]> columns =
+        chunk.getColumnsList().stream().map(FragmentExecutor::decodeColumn).toList();
+    return IntStream.iterate(
+            chunk.getRowCount(),
+            remaining -> remaining > 0,
+            remaining -> remaining - BatchReader.MAX_BATCH_ROWS)
+        .mapToObj(remaining ->
+            new BatchReader.Batch(Math.min(remaining, BatchReader.MAX_BATCH_ROWS), columns))
         .iterator();
   }
 
+  @SuppressWarnings("NullAway") // A batch has null for a NULL cell.
   private static byte[][] decodeColumn(ColumnChunk chunk) {
     var reader = new CellReader(chunk.getCells());
     byte[][] cells = new byte[chunk.getCellCount()][];

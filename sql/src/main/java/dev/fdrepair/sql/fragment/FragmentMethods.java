@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.fragment;
+
 import com.google.protobuf.Empty;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.fragment;
+
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Filter;
@@ -45,9 +46,14 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
   private Iterator<List<@Nullable Value>> pageRows = Collections.emptyIterator();
 
   private FragmentReader(
-      FdRepairClient client, TableView view, Fragment fragment, List<Integer> shards, MemoryAccount memory) {
+      FdRepairClient client,
+      TableView view,
+      Fragment fragment,
+      List<Integer> shards,
+      MemoryAccount memory) {
     int bytesPerShard = fragment.getSerializedSize() + MIN_PAGE_BYTES;
-    this.maxOpenCount = Math.clamp(memory.getLimitBytes() / 4 / bytesPerShard, 1, Math.max(1, shards.size()));
+    this.maxOpenCount =
+        Math.clamp(memory.getLimitBytes() / 4 / bytesPerShard, 1, Math.max(1, shards.size()));
     int pageBytes = Math.clamp(TOTAL_PAGE_BYTES / maxOpenCount, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
     this.client = client;
     this.view = view;
@@ -59,14 +65,20 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
 
   /** Runs {@code fragment}, which names no table yet, on the rows that match {@code filter}. */
   public static RowStream readRows(
-      FdRepairClient client, ShardedTable table, Filter filter, Fragment.Builder fragment, MemoryAccount memory) {
+      FdRepairClient client,
+      ShardedTable table,
+      Filter filter,
+      Fragment.Builder fragment,
+      MemoryAccount memory) {
     fragment
         .setTable(table.table().getDescriptor())
         .getScanBuilder()
         .setView(table.view().getSelector())
         .setFilter(filter.toMessage(table.table().getSchema()))
         .setLimit(Long.MAX_VALUE);
-    var reader = new FragmentReader(client, table.view(), fragment.build(), table.view().selectShards(filter), memory);
+    var reader =
+        new FragmentReader(
+            client, table.view(), fragment.build(), table.view().selectShards(filter), memory);
     return new RowStream(reader, reader::close);
   }
 
@@ -113,7 +125,8 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
         try {
           FragmentPage page = client.getEnvironment().scheduler().await(nextPage);
           if (!page.getErrorState().isEmpty()) {
-            throw new SqlException(SqlState.valueOf(page.getErrorState()), "%s", page.getErrorMessage());
+            throw new SqlException(
+                SqlState.valueOf(page.getErrorState()), "%s", page.getErrorMessage());
           }
           hasReturnedRows |= page.getRows().getRowCount() > 0;
           if (!page.getIsLast()) {
@@ -122,7 +135,8 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
           return page;
         } catch (FdRepairException | SqlException failure) {
           SqlState state = SqlException.from(failure).getState();
-          boolean isTransient = state == SqlState.SERIALIZATION_FAILURE || state == SqlState.INSUFFICIENT_RESOURCES;
+          boolean isTransient =
+              state == SqlState.SERIALIZATION_FAILURE || state == SqlState.INSUFFICIENT_RESOURCES;
           if (!isTransient || hasReturnedRows || attemptCount == MAX_ATTEMPTS) {
             throw SqlException.translateMissingTable(failure, fragment.getTable().getName());
           }
@@ -139,7 +153,13 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
       Attempt closedAttempt = attempt;
       Runnable sender =
           () -> {
-            var _ = closedAttempt.node().thenAccept(node -> client.getTransport().send(node, FragmentMethods.CLOSE, closedAttempt.request()));
+            var _ =
+                closedAttempt
+                    .node()
+                    .thenAccept(node ->
+                        client
+                            .getTransport()
+                            .send(node, FragmentMethods.CLOSE, closedAttempt.request()));
           };
       sender.run();
       Futures.onCompletion(nextPage, (_, _) -> sender.run());
@@ -147,7 +167,9 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
 
     private Attempt createAttempt() {
       return new Attempt(
-          FragmentRequest.newBuilder().setFragmentId(client.getEnvironment().random().nextLong()).build(),
+          FragmentRequest.newBuilder()
+              .setFragmentId(client.getEnvironment().random().nextLong())
+              .build(),
           view.findLeaderAsync(shard));
     }
 
@@ -158,7 +180,10 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
     }
 
     private CompletableFuture<FragmentPage> sendRequest(Attempt target, FragmentRequest request) {
-      return target.node().thenCompose(node -> client.getTransport().call(node, FragmentMethods.READ_PAGE, request, CALL_TIMEOUT));
+      return target
+          .node()
+          .thenCompose(node ->
+              client.getTransport().call(node, FragmentMethods.READ_PAGE, request, CALL_TIMEOUT));
     }
   }
 

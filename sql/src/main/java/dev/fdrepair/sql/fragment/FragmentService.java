@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.fragment;
+
 import com.google.protobuf.Empty;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -47,28 +48,36 @@ public final class FragmentService {
     dispatcher.register(
         FragmentMethods.CLOSE,
         request -> {
-          Optional.ofNullable(fragmentsById.get(request.getFragmentId())).ifPresent(fragment -> fragment.thread.interrupt());
+          Optional.ofNullable(fragmentsById.get(request.getFragmentId()))
+              .ifPresent(fragment -> fragment.thread.interrupt());
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
   }
 
   private CompletableFuture<FragmentPage> readPage(FragmentRequest request) {
-    RunningFragment fragment = request.hasFragment() ? startFragment(request) : fragmentsById.get(request.getFragmentId());
+    RunningFragment fragment =
+        request.hasFragment() ? startFragment(request) : fragmentsById.get(request.getFragmentId());
     if (fragment == null) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
-          "the query must be repeated: a node restarted, or saw no request for %d minutes".formatted(IDLE_TIMEOUT.toMinutes()));
+          "the query must be repeated: a node restarted, or saw no request for %d minutes"
+              .formatted(IDLE_TIMEOUT.toMinutes()));
     }
     var response = new CompletableFuture<FragmentPage>();
     fragment.responses.removeIf(CompletableFuture::isDone);
     fragment.responses.add(response);
-    Scheduler.Timer timer = environment.scheduler().schedule(MAX_WAIT, () -> response.complete(FragmentPage.getDefaultInstance()));
+    Scheduler.Timer timer =
+        environment
+            .scheduler()
+            .schedule(MAX_WAIT, () -> response.complete(FragmentPage.getDefaultInstance()));
     return response.whenComplete((_, _) -> timer.cancel());
   }
 
   private RunningFragment startFragment(FragmentRequest request) {
     var fragment = new RunningFragment(request.getFragmentId(), request.getFragment());
-    fragment.memory.reserveBytes(FRAGMENT_OVERHEAD_BYTES + 2L * (request.getSerializedSize() + request.getFragment().getPageBytes()));
+    fragment.memory.reserveBytes(
+        FRAGMENT_OVERHEAD_BYTES
+            + 2L * (request.getSerializedSize() + request.getFragment().getPageBytes()));
     fragmentsById.put(request.getFragmentId(), fragment);
     boolean hasStarted = false;
     try {
@@ -86,8 +95,10 @@ public final class FragmentService {
     private final long id;
     private final Fragment fragment;
     private final MemoryAccount memory = environment.memory().openAccount(MemoryPool.SQL);
-    private final BlockingQueue<CompletableFuture<FragmentPage>> responses = new LinkedBlockingQueue<>();
-    private final Thread thread = Thread.ofPlatform().daemon().name("sql-fragment").unstarted(this::run);
+    private final BlockingQueue<CompletableFuture<FragmentPage>> responses =
+        new LinkedBlockingQueue<>();
+    private final Thread thread =
+        Thread.ofPlatform().daemon().name("sql-fragment").unstarted(this::run);
 
     RunningFragment(long id, Fragment fragment) {
       this.id = id;
@@ -113,18 +124,25 @@ public final class FragmentService {
     private FragmentPage computePages() throws InterruptedException {
       try (RowStream rows = executor.execute(fragment, memory)) {
         while (true) {
-          FragmentPage.Builder page = FragmentPage.newBuilder().setRows(RowLists.encodeRows(rows.iterator(), fragment.getPageBytes()));
+          FragmentPage.Builder page =
+              FragmentPage.newBuilder()
+                  .setRows(RowLists.encodeRows(rows.iterator(), fragment.getPageBytes()));
           if (!rows.iterator().hasNext()) {
             return page.setIsLast(true).build();
           }
           deliverPage(page.build());
         }
       } catch (RuntimeException failure) {
-        SqlException error = SqlException.from(SqlException.translateMissingTable(failure, fragment.getTable().getName()));
+        SqlException error =
+            SqlException.from(
+                SqlException.translateMissingTable(failure, fragment.getTable().getName()));
         if (error.getState() == SqlState.QUERY_CANCELED) {
           throw new InterruptedException();
         }
-        return FragmentPage.newBuilder().setErrorState(error.getState().name()).setErrorMessage(error.getMessage()).build();
+        return FragmentPage.newBuilder()
+            .setErrorState(error.getState().name())
+            .setErrorMessage(error.getMessage())
+            .build();
       }
     }
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.fragment;
+
 import dev.fdrepair.client.table.wire.CellReader;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.core.Value;
@@ -26,6 +27,8 @@ public final class RowLists {
 
   static Iterator<List<@Nullable Value>> decodeRows(RowList list) {
     var cells = new CellReader(list.getCells());
-    return IntStream.range(0, list.getRowCount()).mapToObj(_ -> cells.readCells(list.getColumnCount())).iterator();
+    return IntStream.range(0, list.getRowCount())
+        .mapToObj(_ -> cells.readCells(list.getColumnCount()))
+        .iterator();
   }
 }

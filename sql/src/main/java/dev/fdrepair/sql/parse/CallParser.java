@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.parse;
+
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlType;
@@ -59,7 +60,8 @@ record CallParser(TokenReader reader, ExpressionParser expressions, QueryParser 
     } else {
       reader.skip("both");
     }
-    List<Expression> arguments = reader.isAt("from") ? new ArrayList<>() : expressions.parseExpressions();
+    List<Expression> arguments =
+        reader.isAt("from") ? new ArrayList<>() : expressions.parseExpressions();
     if (reader.skip("from")) {
       arguments.addFirst(expressions.parseExpression());
     }
@@ -82,12 +84,15 @@ record CallParser(TokenReader reader, ExpressionParser expressions, QueryParser 
       filter = expressions.parseExpression();
       reader.expect(")");
     }
-    Expression.Window window = reader.skip("over") ? reader.readParenthesized(this::parseWindow) : null;
-    return new Expression.Call(name, arguments, new Expression.Modifiers(isDistinct, order, filter, window));
+    Expression.Window window =
+        reader.skip("over") ? reader.readParenthesized(this::parseWindow) : null;
+    return new Expression.Call(
+        name, arguments, new Expression.Modifiers(isDistinct, order, filter, window));
   }
 
   private Expression.Window parseWindow() {
-    List<Expression> partition = reader.skip("partition", "by") ? expressions.parseExpressions() : List.of();
+    List<Expression> partition =
+        reader.skip("partition", "by") ? expressions.parseExpressions() : List.of();
     List<Expression.SortKey> order = queries.parseOrder();
     String frame = "";
     if (reader.isAt("rows") || reader.isAt("range") || reader.isAt("groups")) {
@@ -105,7 +110,10 @@ record CallParser(TokenReader reader, ExpressionParser expressions, QueryParser 
     if (reader.skip("current", "row")) {
       return "current row";
     }
-    String distance = reader.skip("unbounded") ? "unbounded" : Long.toString(SqlType.parseBigint(reader.readValue()));
+    String distance =
+        reader.skip("unbounded")
+            ? "unbounded"
+            : Long.toString(SqlType.parseBigint(reader.readValue()));
     if (reader.skip("preceding")) {
       return distance + " preceding";
     }

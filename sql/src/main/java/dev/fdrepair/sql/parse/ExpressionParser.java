@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.parse;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.sql.syntax.Expression;
@@ -33,7 +34,8 @@ final class ExpressionParser {
   }
 
   Expression parseExpression() {
-    return reader.readNested(() -> parseJunction("or", () -> parseJunction("and", this::parseNegation)));
+    return reader.readNested(
+        () -> parseJunction("or", () -> parseJunction("and", this::parseNegation)));
   }
 
   List<Expression> parseExpressions() {
@@ -96,7 +98,8 @@ final class ExpressionParser {
     return parseRightSide(operator.equals("!=") ? "<>" : operator, left, this::parsePredicate);
   }
 
-  private Expression parseRightSide(String operator, Expression left, Supplier<Expression> operandParser) {
+  private Expression parseRightSide(
+      String operator, Expression left, Supplier<Expression> operandParser) {
     if (!reader.isAt("any", "(") && !reader.isAt("some", "(") && !reader.isAt("all", "(")) {
       return applyOperator(operator, left, operandParser.get());
     }
@@ -112,7 +115,10 @@ final class ExpressionParser {
       Expression lowerBound = parseArithmetic();
       reader.expect("and");
       predicate =
-          Expression.call("and", applyOperator(">=", value, lowerBound), applyOperator("<=", value, parseArithmetic()));
+          Expression.call(
+              "and",
+              applyOperator(">=", value, lowerBound),
+              applyOperator("<=", value, parseArithmetic()));
     } else if (reader.skip("in")) {
       predicate = parseMembership(value);
     } else if (reader.isAt("like") || reader.isAt("ilike")) {
@@ -128,7 +134,9 @@ final class ExpressionParser {
 
   private Expression parsePattern() {
     Expression pattern = parseArithmetic();
-    return reader.skip("escape") ? Expression.call("like_escape", pattern, parseArithmetic()) : pattern;
+    return reader.skip("escape")
+        ? Expression.call("like_escape", pattern, parseArithmetic())
+        : pattern;
   }
 
   private Expression parseMembership(Expression value) {
@@ -137,7 +145,8 @@ final class ExpressionParser {
     }
     List<Expression> members = reader.readParenthesized(this::parseExpressions);
     if (value instanceof Expression.Row) {
-      return new Expression.Call("or", List.copyOf(Lists.transform(members, row -> applyOperator("=", value, row))));
+      return new Expression.Call(
+          "or", List.copyOf(Lists.transform(members, row -> applyOperator("=", value, row))));
     }
     members.addFirst(value);
     return new Expression.Call("in", members);
@@ -198,7 +207,8 @@ final class ExpressionParser {
     RowLimits.checkLimit("the number of entries in a row expression", lefts.size(), MAX_ROW_LENGTH);
     Expression result = Expression.call(operator, lefts.getLast(), rights.getLast());
     for (int index = lefts.size() - 2; index >= 0; index--) {
-      Expression rest = Expression.call("and", Expression.call("=", lefts.get(index), rights.get(index)), result);
+      Expression rest =
+          Expression.call("and", Expression.call("=", lefts.get(index), rights.get(index)), result);
       String strictOperator = operator.replace("=", "");
       result =
           operator.equals("=")

@@ -1,6 +1,6 @@
 package dev.fdrepair.sql.parse;
+
 import com.google.common.base.Ascii;
-import dev.fdrepair.client.table.proto.RowMutation.Kind;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import java.util.List;
@@ -12,7 +12,9 @@ record FromParser(TokenReader reader, QueryParser queries) {
     QueryTree.From from = parseJoins();
     while (reader.skip(",")) {
       reader.increaseDepth();
-      from = new QueryTree.Join(QueryTree.Join.Kind.INNER, from, parseJoins(), Expression.TRUE, List.of());
+      from =
+          new QueryTree.Join(
+              QueryTree.Join.Kind.INNER, from, parseJoins(), Expression.TRUE, List.of());
     }
     return from;
   }
@@ -29,7 +31,9 @@ record FromParser(TokenReader reader, QueryParser queries) {
     QueryTree.From from = parseItem();
     while (true) {
       if (reader.skip("cross", "join")) {
-        from = new QueryTree.Join(QueryTree.Join.Kind.INNER, from, parseItem(), Expression.TRUE, List.of());
+        from =
+            new QueryTree.Join(
+                QueryTree.Join.Kind.INNER, from, parseItem(), Expression.TRUE, List.of());
       } else {
         QueryTree.Join.Kind kind = parseJoinKind();
         if (kind == null) {
@@ -40,7 +44,9 @@ record FromParser(TokenReader reader, QueryParser queries) {
           from = new QueryTree.Join(kind, from, right, Expression.TRUE, reader.readNameList());
         } else {
           reader.expect("on");
-          from = new QueryTree.Join(kind, from, right, queries.getExpressions().parseExpression(), List.of());
+          from =
+              new QueryTree.Join(
+                  kind, from, right, queries.getExpressions().parseExpression(), List.of());
         }
       }
       reader.increaseDepth();
@@ -62,7 +68,8 @@ record FromParser(TokenReader reader, QueryParser queries) {
     boolean isLateral = reader.skip("lateral");
     if (reader.isAt("(")) {
       return queries.isAtQuery(1)
-          ? new QueryTree.DerivedTable(reader.readParenthesized(queries::parseQuery), isLateral, parseAlias(""))
+          ? new QueryTree.DerivedTable(
+              reader.readParenthesized(queries::parseQuery), isLateral, parseAlias(""))
           : reader.readParenthesized(this::parseJoins);
     }
     if (!reader.peekToken(reader.peekToken(1).matches(".") ? 3 : 1).matches("(")) {
@@ -71,7 +78,8 @@ record FromParser(TokenReader reader, QueryParser queries) {
     if (!(queries.getExpressions().parseArithmetic() instanceof Expression.Call call)) {
       throw reader.createUnexpectedTokenError();
     }
-    return new QueryTree.FunctionTable(call, reader.skip("with", "ordinality"), parseAlias(call.name()));
+    return new QueryTree.FunctionTable(
+        call, reader.skip("with", "ordinality"), parseAlias(call.name()));
   }
 
   /** SET follows the table of an UPDATE. */
@@ -79,6 +87,7 @@ record FromParser(TokenReader reader, QueryParser queries) {
     if (!reader.skip("as") && (!reader.isAtIdentifier() || reader.isAt("set"))) {
       return new QueryTree.Alias(defaultName, List.of());
     }
-    return new QueryTree.Alias(reader.readIdentifier(), reader.isAt("(") ? reader.readNameList() : List.of());
+    return new QueryTree.Alias(
+        reader.readIdentifier(), reader.isAt("(") ? reader.readNameList() : List.of());
   }
 }

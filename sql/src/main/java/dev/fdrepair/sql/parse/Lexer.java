@@ -44,7 +44,8 @@ final class Lexer {
       Pattern.compile("(?:\\d++(?:\\.\\d*+)?+|\\.\\d++)(?:[eE][-+]?\\d++)?+");
   private static final Pattern PARAMETER = Pattern.compile("\\$(\\d++)");
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$\\w*+\\$");
-  private static final Pattern SYMBOL = Pattern.compile("::|<>|!=|<=|>=|\\|\\||!?~~?\\*?|->>?|@>|<@|&&|.", Pattern.DOTALL);
+  private static final Pattern SYMBOL =
+      Pattern.compile("::|<>|!=|<=|>=|\\|\\||!?~~?\\*?|->>?|@>|<@|&&|.", Pattern.DOTALL);
 
   private final String sql;
   private final Matcher matcher;

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.parse;
+
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlException;
@@ -14,8 +15,10 @@ record OperandParser(TokenReader reader, ExpressionParser expressions, QueryPars
       Token.splitWords(
           "current_user session_user current_role current_schema current_catalog current_date current_timestamp localtimestamp");
 
-  private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
-  private static final Set<String> INTERVAL_UNITS = Token.splitWords("year month day hour minute second");
+  private static final Set<String> BYTE_ORDER_COLLATIONS =
+      Set.of("C", "POSIX", "default", "ucs_basic");
+  private static final Set<String> INTERVAL_UNITS =
+      Token.splitWords("year month day hour minute second");
 
   Expression parseOperand() {
     Expression value = parsePrimary();
@@ -31,7 +34,8 @@ record OperandParser(TokenReader reader, ExpressionParser expressions, QueryPars
         reader.skip("pg_catalog", ".");
         String collation = reader.readName();
         if (!BYTE_ORDER_COLLATIONS.contains(collation)) {
-          throw SqlException.ofUnsupported("the collation " + collation, "text has the order of \"C\"");
+          throw SqlException.ofUnsupported(
+              "the collation " + collation, "text has the order of \"C\"");
         }
       } else {
         return value;
@@ -74,7 +78,9 @@ record OperandParser(TokenReader reader, ExpressionParser expressions, QueryPars
 
   private Expression parseWord(String word) {
     if (reader.skipAnyOf("null", "true", "false")) {
-      return word.equals("null") ? Expression.NULL : new Expression.Literal(Datum.ofBoolean(word.equals("true")));
+      return word.equals("null")
+          ? Expression.NULL
+          : new Expression.Literal(Datum.ofBoolean(word.equals("true")));
     }
     if (reader.skip("case")) {
       return parseCase();
@@ -88,7 +94,9 @@ record OperandParser(TokenReader reader, ExpressionParser expressions, QueryPars
     }
     if (reader.isAt("exists", "(") || reader.isAt("array", "(")) {
       return parseSubquery(
-          reader.readName().equals("exists") ? Expression.Subquery.Kind.EXISTS : Expression.Subquery.Kind.ARRAY);
+          reader.readName().equals("exists")
+              ? Expression.Subquery.Kind.EXISTS
+              : Expression.Subquery.Kind.ARRAY);
     }
     if (reader.skip("array", "[")) {
       List<Expression> elements = reader.isAt("]") ? List.of() : expressions.parseExpressions();
@@ -109,7 +117,8 @@ record OperandParser(TokenReader reader, ExpressionParser expressions, QueryPars
 
   private Expression parseTypedLiteral() {
     Expression.Cast cast = TypeParser.parseCast(reader, Expression.NULL);
-    String text = reader.tryReadText(Token.Kind.STRING).orElseThrow(reader::createUnexpectedTokenError);
+    String text =
+        reader.tryReadText(Token.Kind.STRING).orElseThrow(reader::createUnexpectedTokenError);
     if (cast.type() == SqlType.INTERVAL && reader.peekToken(0).matchesAny(INTERVAL_UNITS)) {
       text += " " + reader.readName();
     }

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.parse;
+
+import static java.util.Objects.requireNonNullElse;
+
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
@@ -6,12 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 
 /** Reads SELECT, VALUES, TABLE, WITH and set operations. */
 final class QueryParser {
   private static final Set<String> QUERY_KEYWORDS = Token.splitWords("select with values table");
-  private static final Set<String> CLAUSE_KEYWORDS = Token.splitWords("union intersect except order limit offset fetch");
+  private static final Set<String> CLAUSE_KEYWORDS =
+      Token.splitWords("union intersect except order limit offset fetch");
 
   private final TokenReader reader;
   private final ExpressionParser expressions;
@@ -36,7 +39,9 @@ final class QueryParser {
     }
     // In ((SELECT 1) + 1), the outer parentheses hold an expression.
     int depth = start - offset;
-    for (int index = start, openCount = depth; openCount > 0 && !reader.peekToken(index).matches(";"); index++) {
+    for (int index = start, openCount = depth;
+        openCount > 0 && !reader.peekToken(index).matches(";");
+        index++) {
       if (reader.peekToken(index).matches("(")) {
         depth++;
       } else if (reader.peekToken(index).matches(")") && --depth < openCount) {
@@ -56,7 +61,9 @@ final class QueryParser {
       boolean isRecursive = reader.skip("recursive");
       commonTables = reader.readElements(() -> parseCommonTable(isRecursive));
     }
-    QueryTree.Body body = parseSetOperations(() -> parseSetOperations(this::parseBody, "intersect"), "union", "except");
+    QueryTree.Body body =
+        parseSetOperations(
+            () -> parseSetOperations(this::parseBody, "intersect"), "union", "except");
     List<Expression.SortKey> order = parseOrder();
     Expression limit = parseLimit();
     Expression offset = Expression.NULL;
@@ -64,7 +71,12 @@ final class QueryParser {
       offset = expressions.parseExpression();
       reader.skipAnyOf("row", "rows");
     }
-    return new QueryTree(commonTables, body, order, limit == null ? requireNonNullElse(parseLimit(), Expression.NULL) : limit, offset);
+    return new QueryTree(
+        commonTables,
+        body,
+        order,
+        limit == null ? requireNonNullElse(parseLimit(), Expression.NULL) : limit,
+        offset);
   }
 
   /** Returns no key unless ORDER BY is next. */
@@ -78,7 +90,8 @@ final class QueryParser {
         return new QueryTree.Item(new Expression.Wildcard(List.of()), null);
       }
       Expression expression = expressions.parseExpression();
-      return new QueryTree.Item(expression, reader.skip("as") || reader.isAtIdentifier() ? reader.readName() : null);
+      return new QueryTree.Item(
+          expression, reader.skip("as") || reader.isAtIdentifier() ? reader.readName() : null);
     });
   }
 
@@ -87,19 +100,27 @@ final class QueryParser {
   }
 
   private QueryTree.CommonTable parseCommonTable(boolean isRecursive) {
-    var alias = new QueryTree.Alias(reader.readIdentifier(), reader.isAt("(") ? reader.readNameList() : List.of());
+    var alias =
+        new QueryTree.Alias(
+            reader.readIdentifier(), reader.isAt("(") ? reader.readNameList() : List.of());
     reader.expect("as");
     reader.skip("not");
     reader.skip("materialized");
-    return new QueryTree.CommonTable(alias, reader.readParenthesized(this::parseQuery), isRecursive);
+    return new QueryTree.CommonTable(
+        alias, reader.readParenthesized(this::parseQuery), isRecursive);
   }
 
-  private QueryTree.Body parseSetOperations(Supplier<QueryTree.Body> operandParser, String... keywords) {
+  private QueryTree.Body parseSetOperations(
+      Supplier<QueryTree.Body> operandParser, String... keywords) {
     QueryTree.Body body = operandParser.get();
-    for (String keyword = reader.peekToken(0).text(); reader.skipAnyOf(keywords); keyword = reader.peekToken(0).text()) {
+    for (String keyword = reader.peekToken(0).text();
+        reader.skipAnyOf(keywords);
+        keyword = reader.peekToken(0).text()) {
       reader.increaseDepth();
       String operator = !reader.skip("distinct") && reader.skip("all") ? keyword + " all" : keyword;
-      body = new QueryTree.SetOperation(operator, QueryTree.of(body), QueryTree.of(operandParser.get()));
+      body =
+          new QueryTree.SetOperation(
+              operator, QueryTree.of(body), QueryTree.of(operandParser.get()));
     }
     return body;
   }
@@ -109,16 +130,21 @@ final class QueryParser {
       return new QueryTree.Nested(reader.readParenthesized(this::parseQuery));
     }
     if (reader.skip("values")) {
-      return new QueryTree.Values(reader.readElements(() -> reader.readParenthesized(expressions::parseExpressions)));
+      return new QueryTree.Values(
+          reader.readElements(() -> reader.readParenthesized(expressions::parseExpressions)));
     }
     if (reader.skip("table")) {
-      List<QueryTree.Item> items = List.of(new QueryTree.Item(new Expression.Wildcard(List.of()), null));
-      return QueryTree.ofSelect(items, new FromParser(reader, this).parseTable(), Expression.TRUE).body();
+      List<QueryTree.Item> items =
+          List.of(new QueryTree.Item(new Expression.Wildcard(List.of()), null));
+      return QueryTree.ofSelect(items, new FromParser(reader, this).parseTable(), Expression.TRUE)
+          .body();
     }
     reader.expect("select");
     boolean isDistinct = !reader.skip("all") && reader.skip("distinct");
     List<Expression> distinctKeys =
-        isDistinct && reader.skip("on") ? reader.readParenthesized(expressions::parseExpressions) : List.of();
+        isDistinct && reader.skip("on")
+            ? reader.readParenthesized(expressions::parseExpressions)
+            : List.of();
     return new QueryTree.Select(
         isDistinct && distinctKeys.isEmpty(),
         distinctKeys,
@@ -132,7 +158,8 @@ final class QueryParser {
   private Expression.SortKey parseSortKey() {
     Expression expression = expressions.parseExpression();
     boolean isDescending = !reader.skip("asc") && reader.skip("desc");
-    boolean isNullFirst = reader.skip("nulls", "first") || (!reader.skip("nulls", "last") && isDescending);
+    boolean isNullFirst =
+        reader.skip("nulls", "first") || (!reader.skip("nulls", "last") && isDescending);
     return new Expression.SortKey(expression, isDescending, isNullFirst);
   }
 
@@ -144,7 +171,9 @@ final class QueryParser {
       return null;
     }
     Expression limit =
-        reader.isAt("row") || reader.isAt("rows") ? new Expression.Literal(Datum.ofNumber("1")) : expressions.parseExpression();
+        reader.isAt("row") || reader.isAt("rows")
+            ? new Expression.Literal(Datum.ofNumber("1"))
+            : expressions.parseExpression();
     reader.skipAnyOf("row", "rows");
     reader.expect("only");
     return limit;

@@ -35,7 +35,8 @@ record SessionStatementParser(TokenReader reader) {
       case "reset" ->
           reader.skip("all")
               ? SessionStatements.ofResetAll()
-              : SessionStatements.ofAssignment("RESET", Setting.forName(readSettingName()), null, false);
+              : SessionStatements.ofAssignment(
+                  "RESET", Setting.forName(readSettingName()), null, false);
       case "show" -> SessionStatements.ofShow(readSettingName());
       case "discard" -> parseDiscard();
       case "fetch" -> parseFetch();
@@ -129,7 +130,7 @@ record SessionStatementParser(TokenReader reader) {
           .orElseGet(() -> SessionStatements.ofAction("SET", _ -> {}));
     }
     boolean isLocal = !reader.skip("session") && reader.skip("local");
- Setting setting = Setting.forName(readSettingName());
+    Setting setting = Setting.forName(readSettingName());
     reader.skipAnyOf("=", "to");
     return SessionStatements.ofAssignment(
         "SET", setting, reader.skip("default") ? null : readSettingValue(), isLocal);

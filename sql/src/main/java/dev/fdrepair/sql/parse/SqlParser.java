@@ -1,26 +1,24 @@
 package dev.fdrepair.sql.parse;
-import dev.fdrepair.client.table.Filter;
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.sql.plan.StandaloneFilter;
-import dev.fdrepair.sql.syntax.Expression;
-import dev.fdrepair.sql.type.SqlState;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.sql.copy.CopyFormat;
+import dev.fdrepair.sql.plan.StandaloneFilter;
 import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.session.ParsedStatement;
-import dev.fdrepair.sql.session.Query;
 import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.statement.CopyFromStatement;
 import dev.fdrepair.sql.statement.SchemaStatements;
 import dev.fdrepair.sql.statement.SelectStatement;
 import dev.fdrepair.sql.statement.SessionStatements;
+import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** The entry point of parsing. */
@@ -47,7 +45,9 @@ public final class SqlParser {
     var reader = new TokenReader(tokens);
     var queries = new QueryParser(reader);
     Statement statement =
-        queries.isAtQuery(0) ? new SelectStatement(queries.parseQuery()) : parseCommand(reader, queries);
+        queries.isAtQuery(0)
+            ? new SelectStatement(queries.parseQuery())
+            : parseCommand(reader, queries);
     if (!reader.isAtEnd()) {
       throw reader.createUnexpectedTokenError();
     }
@@ -57,7 +57,8 @@ public final class SqlParser {
   private static Statement parseCommand(TokenReader reader, QueryParser queries) {
     Token command = reader.readToken();
     if (command.matchesAny(UNSUPPORTED_COMMANDS)) {
-      throw SqlException.ofUnsupported("a statement that begins with " + Ascii.toUpperCase(command.text()));
+      throw SqlException.ofUnsupported(
+          "a statement that begins with " + Ascii.toUpperCase(command.text()));
     }
     if (command.kind() != Token.Kind.WORD) {
       throw command.createSyntaxError();
@@ -68,7 +69,10 @@ public final class SqlParser {
       case "delete" -> new WriteParser(reader, queries).parseDelete();
       case "copy" -> parseCopy(reader, queries);
       case "declare" -> parseDeclare(reader, queries);
-      case "create" -> reader.skip("index") ? IndexParser.parseCreate(reader) : new CreateTableParser(reader).parseCreate();
+      case "create" ->
+          reader.skip("index")
+              ? IndexParser.parseCreate(reader)
+              : new CreateTableParser(reader).parseCreate();
       case "drop" -> reader.skip("index") ? IndexParser.parseDrop(reader) : parseDrop(reader);
       default -> new SessionStatementParser(reader).parseStatement(command);
     };
@@ -82,7 +86,8 @@ public final class SqlParser {
       RelationName relation = reader.readRelationName();
       List<String> columns = reader.isAt("(") ? reader.readNameList() : List.of();
       if (reader.skip("from")) {
-        return new CopyFromStatement(relation, columns, new CopyOptionsParser(reader).parseFormat("stdin"));
+        return new CopyFromStatement(
+            relation, columns, new CopyOptionsParser(reader).parseFormat("stdin"));
       }
       query = SelectStatement.ofRelation(relation, columns);
     }
@@ -117,14 +122,17 @@ public final class SqlParser {
 
   /** Returns the filter of a WHERE condition, or throws if the shards cannot evaluate it alone. */
   public static Filter parseFilter(String condition, Schema schema) {
-    List<List<Token>> statements = Lexer.splitStatements(condition, MemoryAccount.createUnlimited());
+    List<List<Token>> statements =
+        Lexer.splitStatements(condition, MemoryAccount.createUnlimited());
     if (statements.size() != 1) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "expected one condition, but got %d", statements.size());
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "expected one condition, but got %d", statements.size());
     }
     var reader = new TokenReader(statements.getFirst());
     Expression expression = new QueryParser(reader).getExpressions().parseExpression();
     if (!reader.isAtEnd() || reader.getParameterCount() > 0) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "expected a condition without parameters or further clauses");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "expected a condition without parameters or further clauses");
     }
     return StandaloneFilter.bindFilter(expression, schema);
   }

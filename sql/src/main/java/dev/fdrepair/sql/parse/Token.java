@@ -1,7 +1,7 @@
 package dev.fdrepair.sql.parse;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.Set;

@@ -1,20 +1,17 @@
 package dev.fdrepair.sql.parse;
-import dev.fdrepair.sql.type.Identifiers;
-import com.google.common.primitives.Ints;
-import dev.fdrepair.client.table.wire.RowLimits;
-import dev.fdrepair.sql.type.SqlState;
-import java.util.Set;
-import java.util.function.Supplier;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.sql.relation.RelationName;
+import dev.fdrepair.sql.type.Identifiers;
 import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /** Reads the tokens of one statement from left to right. */
 final class TokenReader {
@@ -124,7 +121,12 @@ final class TokenReader {
 
   @CanIgnoreReturnValue
   boolean skipAnyOf(String... alternatives) {
-    for (String alternative : alternatives) { if (skip(alternative)) { return true; } } return false;
+    for (String alternative : alternatives) {
+      if (skip(alternative)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void expect(String... texts) {

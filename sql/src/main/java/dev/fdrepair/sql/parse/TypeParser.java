@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.parse;
+
 import com.google.common.primitives.Ints;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.SqlException;
@@ -11,7 +12,8 @@ final class TypeParser {
 
   /** Whether the next tokens are like {@code date '2026-01-31'}. */
   static boolean isAtTypedLiteral(TokenReader reader) {
-    return (reader.peekToken(1).kind() == Token.Kind.STRING && SqlType.findByName(reader.peekToken(0).text()).isPresent())
+    return (reader.peekToken(1).kind() == Token.Kind.STRING
+            && SqlType.findByName(reader.peekToken(0).text()).isPresent())
         || reader.isAt("timestamp", "with", "time")
         || reader.isAt("timestamp", "without", "time");
   }
@@ -22,14 +24,17 @@ final class TypeParser {
     SqlType type = parseName(reader);
     List<Integer> modifiers =
         reader.isAt("(")
-            ? reader.readParenthesized(() -> reader.readElements(() -> Ints.saturatedCast(SqlType.parseBigint(reader.readValue()))))
+            ? reader.readParenthesized(() ->
+                reader.readElements(
+                    () -> Ints.saturatedCast(SqlType.parseBigint(reader.readValue()))))
             : List.of();
     if (type == SqlType.TIMESTAMP && reader.skip("with", "time", "zone")) {
       type = SqlType.TIMESTAMPTZ;
     } else if (type == SqlType.TIMESTAMP || type == SqlType.TIME) {
       reader.skip("without", "time", "zone");
     }
-    return new Expression.Cast(operand, reader.skip("[", "]") ? type.getArrayType() : type, modifiers);
+    return new Expression.Cast(
+        operand, reader.skip("[", "]") ? type.getArrayType() : type, modifiers);
   }
 
   private static SqlType parseName(TokenReader reader) {
@@ -40,9 +45,11 @@ final class TypeParser {
       return SqlType.VARCHAR;
     }
     if (reader.isAt("char") || reader.isAt("character")) {
-      throw SqlException.ofUnsupported("a cast to the padded type character", "use text or varchar");
+      throw SqlException.ofUnsupported(
+          "a cast to the padded type character", "use text or varchar");
     }
     String name = reader.readName();
-    return SqlType.findByName(name).orElseThrow(() -> SqlException.ofUnsupported("the type " + name));
+    return SqlType.findByName(name)
+        .orElseThrow(() -> SqlException.ofUnsupported("the type " + name));
   }
 }

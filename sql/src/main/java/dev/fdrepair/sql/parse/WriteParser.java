@@ -1,12 +1,13 @@
 package dev.fdrepair.sql.parse;
-import dev.fdrepair.sql.statement.ChangeStatement;
-import dev.fdrepair.sql.statement.ReturningStatement;
-import dev.fdrepair.sql.statement.WriteStatement;
-import dev.fdrepair.sql.statement.WriteTarget;
+
 import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.statement.Assignments;
+import dev.fdrepair.sql.statement.ChangeStatement;
 import dev.fdrepair.sql.statement.InsertStatement;
+import dev.fdrepair.sql.statement.ReturningStatement;
+import dev.fdrepair.sql.statement.WriteStatement;
+import dev.fdrepair.sql.statement.WriteTarget;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.SqlException;
@@ -20,14 +21,18 @@ record WriteParser(TokenReader reader, QueryParser queries) {
     reader.expect("into");
     RelationName name = reader.readRelationName();
     var target = new WriteTarget(name, reader.skip("as") ? reader.readIdentifier() : name.name());
-    List<String> columnNames = reader.isAt("(") && !queries.isAtQuery(1) ? reader.readNameList() : List.of();
+    List<String> columnNames =
+        reader.isAt("(") && !queries.isAtQuery(1) ? reader.readNameList() : List.of();
     QueryTree source =
         reader.skip("values")
             ? QueryTree.of(
-                new QueryTree.Values(reader.readElements(() -> reader.readParenthesized(() -> reader.readElements(this::parseValue)))))
+                new QueryTree.Values(
+                    reader.readElements(() ->
+                        reader.readParenthesized(() -> reader.readElements(this::parseValue)))))
             : queries.parseQuery();
     return withReturning(
-        new InsertStatement(target, columnNames, source, reader.skip("on", "conflict") ? parseOnConflict() : null));
+        new InsertStatement(
+            target, columnNames, source, reader.skip("on", "conflict") ? parseOnConflict() : null));
   }
 
   Statement parseUpdate() {
@@ -69,9 +74,13 @@ record WriteParser(TokenReader reader, QueryParser queries) {
       boolean isList = reader.isAt("(");
       columnNames.addAll(isList ? reader.readNameList() : List.of(reader.readIdentifier()));
       reader.expect("=");
-      values.addAll(isList ? reader.readParenthesized(() -> reader.readElements(this::parseValue)) : List.of(parseValue()));
+      values.addAll(
+          isList
+              ? reader.readParenthesized(() -> reader.readElements(this::parseValue))
+              : List.of(parseValue()));
       if (columnNames.size() != values.size()) {
-        throw new SqlException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
       }
     } while (reader.skip(","));
     return new Assignments(columnNames, values);

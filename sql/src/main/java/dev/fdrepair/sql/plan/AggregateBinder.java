@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.syntax.Expression;
@@ -12,8 +13,24 @@ import java.util.StringJoiner;
 final class AggregateBinder {
   private static final Set<String> AGGREGATES =
       Set.of(
-          "count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "string_agg", "array_agg", "stddev", "stddev_samp",
-          "stddev_pop", "variance", "var_samp", "var_pop", "percentile_cont", "percentile_disc");
+          "count",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "string_agg",
+          "array_agg",
+          "stddev",
+          "stddev_samp",
+          "stddev_pop",
+          "variance",
+          "var_samp",
+          "var_pop",
+          "percentile_cont",
+          "percentile_disc");
 
   private final ExpressionBinder expressions;
   private final Planner planner;
@@ -41,7 +58,9 @@ final class AggregateBinder {
       return bindWindowFunction(name);
     }
     if (name.equals("count") && arguments.isEmpty()) {
-      return modifiers.equals(Expression.Modifiers.NONE) ? Operator.COUNT_ROWS.apply(SqlType.BIGINT) : applyCount(Term.TRUE);
+      return modifiers.equals(Expression.Modifiers.NONE)
+          ? Operator.COUNT_ROWS.apply(SqlType.BIGINT)
+          : applyCount(Term.Constant.TRUE);
     }
     checkArguments(arguments.size() == (name.equals("string_agg") ? 2 : 1));
     Term value = arguments.getFirst();
@@ -52,25 +71,46 @@ final class AggregateBinder {
         Term sum = applySum(value);
         checkArguments(sum.type().isNumber());
         yield Functions.bindCall(
-            "/", List.of(sum.type() == SqlType.BIGINT ? casts.cast(sum, SqlType.NUMERIC) : sum, applyCount(value)), planner);
+            "/",
+            List.of(
+                sum.type() == SqlType.BIGINT ? casts.cast(sum, SqlType.NUMERIC) : sum,
+                applyCount(value)),
+            planner);
       }
       case "min", "max" -> applyMergeable(name, casts.resolveUnknown(value));
       case "bool_and", "bool_or", "every" ->
-          applyMergeable(name.equals("every") ? "bool_and" : name, casts.coerce(value, SqlType.BOOLEAN, "the argument of " + name));
+          applyMergeable(
+              name.equals("every") ? "bool_and" : name,
+              casts.coerce(value, SqlType.BOOLEAN, "the argument of " + name));
       case "string_agg" ->
-          applyFunction(name, SqlType.TEXT, "", arguments.stream().map(term -> casts.coerce(term, SqlType.TEXT, "an argument of " + name)).toList());
-      case "array_agg" -> applyFunction(name, casts.resolveUnknown(value).type().getArrayType(), "", List.of(casts.resolveUnknown(value)));
+          applyFunction(
+              name,
+              SqlType.TEXT,
+              "",
+              arguments.stream()
+                  .map(term -> casts.coerce(term, SqlType.TEXT, "an argument of " + name))
+                  .toList());
+      case "array_agg" ->
+          applyFunction(
+              name,
+              casts.resolveUnknown(value).type().getArrayType(),
+              "",
+              List.of(casts.resolveUnknown(value)));
       case "percentile_cont", "percentile_disc" -> bindPercentile(name.equals("percentile_cont"));
       default -> {
         checkArguments(value.type().isNumber());
-        Term result = applyFunction(name, SqlType.DOUBLE, "", List.of(casts.cast(value, SqlType.DOUBLE)));
-        yield Casts.isImplicit(value.type(), SqlType.NUMERIC) ? casts.cast(result, SqlType.NUMERIC) : result;
+        Term result =
+            applyFunction(name, SqlType.DOUBLE, "", List.of(casts.cast(value, SqlType.DOUBLE)));
+        yield Casts.isImplicit(value.type(), SqlType.NUMERIC)
+            ? casts.cast(result, SqlType.NUMERIC)
+            : result;
       }
     };
   }
 
   private Term applyCount(Term value) {
-    return applyFunction("count", SqlType.BIGINT, Operator.COUNT_ROWS.mergeTemplate(), List.of(value));
+    return applyFunction(
+        "count", SqlType.BIGINT, Operator.COUNT_ROWS.mergeTemplate(), List.of(value));
   }
 
   private Term applySum(Term value) {
@@ -92,10 +132,18 @@ final class AggregateBinder {
     checkArguments(modifiers.order().size() == 1 && modifiers.window() == null);
     Expression.SortKey key = modifiers.order().getFirst();
     Term value = expressions.bind(key.expression());
-    Term sample = isContinuous ? casts.coerce(value, SqlType.DOUBLE, "the sample of percentile_cont") : casts.resolveUnknown(value);
-    String template = "%s($1) WITHIN GROUP (ORDER BY $0%s)".formatted(call.name(), key.isDescending() ? " DESC" : "");
-    List<Term> operands = Lists.newArrayList(sample, casts.coerce(arguments.getFirst(), SqlType.DOUBLE, "a percentile"));
-    return createCall(template + bindFilter(operands), Operator.Kind.AGGREGATE, "", sample.type(), operands);
+    Term sample =
+        isContinuous
+            ? casts.coerce(value, SqlType.DOUBLE, "the sample of percentile_cont")
+            : casts.resolveUnknown(value);
+    String template =
+        "%s($1) WITHIN GROUP (ORDER BY $0%s)"
+            .formatted(call.name(), key.isDescending() ? " DESC" : "");
+    List<Term> operands =
+        Lists.newArrayList(
+            sample, casts.coerce(arguments.getFirst(), SqlType.DOUBLE, "a percentile"));
+    return createCall(
+        template + bindFilter(operands), Operator.Kind.AGGREGATE, "", sample.type(), operands);
   }
 
   private Term bindWindowFunction(String name) {
@@ -107,7 +155,10 @@ final class AggregateBinder {
     switch (name) {
       case "row_number", "rank", "dense_rank", "percent_rank", "cume_dist" -> {
         checkArguments(values.isEmpty());
-        type = name.equals("percent_rank") || name.equals("cume_dist") ? SqlType.DOUBLE : SqlType.BIGINT;
+        type =
+            name.equals("percent_rank") || name.equals("cume_dist")
+                ? SqlType.DOUBLE
+                : SqlType.BIGINT;
       }
       case "ntile" -> {
         checkArguments(values.size() == 1);
@@ -116,9 +167,16 @@ final class AggregateBinder {
       }
       case "lag", "lead", "first_value", "last_value" -> {
         checkArguments(!values.isEmpty() && values.size() <= (name.endsWith("_value") ? 1 : 3));
-        type = Casts.findCommonType(values.size() == 3 ? List.of(values.getFirst(), values.getLast()) : values.subList(0, 1));
+        type =
+            Casts.findCommonType(
+                values.size() == 3
+                    ? List.of(values.getFirst(), values.getLast())
+                    : values.subList(0, 1));
         for (int index = 0; index < values.size(); index++) {
-          values.set(index, casts.coerce(values.get(index), index == 1 ? SqlType.BIGINT : type, "an argument of " + name));
+          values.set(
+              index,
+              casts.coerce(
+                  values.get(index), index == 1 ? SqlType.BIGINT : type, "an argument of " + name));
         }
       }
       default -> throw Functions.createUndefinedError(name, arguments);
@@ -138,20 +196,38 @@ final class AggregateBinder {
             + bindFilter(operands);
     Expression.Window window = modifiers.window();
     if (window != null) {
-      String partition = String.join(", ", Operator.listPlaceholders(operands.size(), window.partition().size()));
+      String partition =
+          String.join(", ", Operator.listPlaceholders(operands.size(), window.partition().size()));
       operands.addAll(expressions.bindAll(window.partition()));
-      template += " OVER (%s%s %s)".formatted(partition.isEmpty() ? "" : "PARTITION BY " + partition, bindOrder(window.order(), operands), window.frame());
+      template +=
+          " OVER (%s%s %s)"
+              .formatted(
+                  partition.isEmpty() ? "" : "PARTITION BY " + partition,
+                  bindOrder(window.order(), operands),
+                  window.frame());
       return createCall(template, Operator.Kind.MULTI_ROW, "", type, operands);
     }
-    Operator.Kind kind = mergeTemplate.isEmpty() ? Operator.Kind.AGGREGATE : Operator.Kind.MERGEABLE_AGGREGATE;
-    return createCall(template, modifiers.isDistinct() ? Operator.Kind.DISTINCT_AGGREGATE : kind, mergeTemplate, type, operands);
+    Operator.Kind kind =
+        mergeTemplate.isEmpty() ? Operator.Kind.AGGREGATE : Operator.Kind.MERGEABLE_AGGREGATE;
+    return createCall(
+        template,
+        modifiers.isDistinct() ? Operator.Kind.DISTINCT_AGGREGATE : kind,
+        mergeTemplate,
+        type,
+        operands);
   }
 
-  private static Term createCall(String template, Operator.Kind kind, String mergeTemplate, SqlType type, List<Term> operands) {
+  private static Term createCall(
+      String template,
+      Operator.Kind kind,
+      String mergeTemplate,
+      SqlType type,
+      List<Term> operands) {
     if (kind.isAggregate()) {
       operands.forEach(operand -> QueryBinder.checkRowLevel(operand, "an aggregate"));
     }
-    return new Operator(EngineSql.formatCast(template, type), ", ", kind, mergeTemplate).apply(type, operands);
+    return new Operator(EngineSql.formatCast(template, type), ", ", kind, mergeTemplate)
+        .apply(type, operands);
   }
 
   private String bindFilter(List<Term> operands) {
@@ -165,7 +241,10 @@ final class AggregateBinder {
   private String bindOrder(List<Expression.SortKey> order, List<Term> operands) {
     var clause = new StringJoiner(", ", " ORDER BY ", "").setEmptyValue("");
     for (Expression.SortKey key : order) {
-      clause.add("$" + operands.size() + Block.SortKey.formatDirection(key.isDescending(), key.isNullFirst()));
+      clause.add(
+          "$"
+              + operands.size()
+              + Block.SortKey.formatDirection(key.isDescending(), key.isNullFirst()));
       operands.add(expressions.bind(key.expression()));
     }
     return clause.toString();

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
@@ -41,29 +42,82 @@ record Block(
   }
 
   static Block ofProjection(FromClause from, List<Term> conjuncts, List<Term> outputs) {
-    return new Block(from, conjuncts, null, Collections.nCopies(outputs.size(), ""), outputs, false, List.of(), List.of(), NO_LIMIT, 0);
+    return new Block(
+        from,
+        conjuncts,
+        null,
+        Collections.nCopies(outputs.size(), ""),
+        outputs,
+        false,
+        List.of(),
+        List.of(),
+        NO_LIMIT,
+        0);
   }
 
   Block withInput(FromClause newFrom, List<Term> newConjuncts, @Nullable Grouping newGrouping) {
-    return new Block(newFrom, newConjuncts, newGrouping, names, outputs, isDistinct, distinctKeys, order, limit, offset);
+    return new Block(
+        newFrom,
+        newConjuncts,
+        newGrouping,
+        names,
+        outputs,
+        isDistinct,
+        distinctKeys,
+        order,
+        limit,
+        offset);
   }
 
   Block withOutputs(List<Term> newOutputs) {
-    return new Block(from, conjuncts, grouping, names, newOutputs, isDistinct, distinctKeys, order, limit, offset);
+    return new Block(
+        from,
+        conjuncts,
+        grouping,
+        names,
+        newOutputs,
+        isDistinct,
+        distinctKeys,
+        order,
+        limit,
+        offset);
   }
 
   Block withoutOrder() {
-    return new Block(from, conjuncts, grouping, names, outputs, isDistinct, distinctKeys, List.of(), limit, offset);
+    return new Block(
+        from,
+        conjuncts,
+        grouping,
+        names,
+        outputs,
+        isDistinct,
+        distinctKeys,
+        List.of(),
+        limit,
+        offset);
   }
 
   Block withRange(long newLimit, long newOffset) {
-    return new Block(from, conjuncts, grouping, names, outputs, isDistinct, distinctKeys, order, newLimit, newOffset);
+    return new Block(
+        from,
+        conjuncts,
+        grouping,
+        names,
+        outputs,
+        isDistinct,
+        distinctKeys,
+        order,
+        newLimit,
+        newOffset);
   }
 
   /** Returns the terms that are evaluated after the grouping. */
   Stream<Term> streamResultTerms() {
     return Streams.concat(
-        outputs.stream(), distinctKeys.stream(), order.stream().map(SortKey::term), grouping == null ? Stream.empty() : Stream.of(grouping.having()));
+        outputs.stream(),
+        distinctKeys.stream(),
+        order.stream().map(SortKey::term),
+        grouping == null ? Stream.empty() : Stream.of(grouping.having()));
   }
 
   Block mapResultTerms(UnaryOperator<Term> function) {
@@ -75,7 +129,10 @@ record Block(
         outputs.stream().map(function).toList(),
         isDistinct,
         distinctKeys.stream().map(function).toList(),
-        order.stream().map(key -> new SortKey(function.apply(key.term()), key.isDescending(), key.isNullFirst())).toList(),
+        order.stream()
+            .map(key ->
+                new SortKey(function.apply(key.term()), key.isDescending(), key.isNullFirst()))
+            .toList(),
         limit,
         offset);
   }
@@ -86,7 +143,8 @@ record Block(
         && !isDistinct
         && distinctKeys.isEmpty()
         && order.isEmpty()
-        && outputs.stream().noneMatch(output -> output.contains(term -> term.hasKind(Operator.Kind.MULTI_ROW)));
+        && outputs.stream()
+            .noneMatch(output -> output.contains(term -> term.hasKind(Operator.Kind.MULTI_ROW)));
   }
 
   boolean hasRange() {
@@ -104,7 +162,10 @@ record Block(
       sql.append("DISTINCT ON (").append(joinTerms(distinctKeys, ", ")).append(") ");
     }
     for (int index = 0; index < outputs.size(); index++) {
-      sql.append(index == 0 ? "" : ", ").append(outputs.get(index).toSql()).append(" AS c").append(index);
+      sql.append(index == 0 ? "" : ", ")
+          .append(outputs.get(index).toSql())
+          .append(" AS c")
+          .append(index);
       Planner.checkSqlLength(sql.length());
     }
     if (!from.sources().isEmpty()) {
@@ -114,11 +175,13 @@ record Block(
       sql.append(" WHERE ").append(joinTerms(conjuncts, " AND "));
     }
     if (grouping != null) {
-      sql.append(" GROUP BY ").append(grouping.keys().isEmpty() ? "()" : joinTerms(grouping.keys(), ", "));
+      sql.append(" GROUP BY ")
+          .append(grouping.keys().isEmpty() ? "()" : joinTerms(grouping.keys(), ", "));
       sql.append(" HAVING ").append(grouping.having().toSql());
     }
     if (!order.isEmpty()) {
-      sql.append(" ORDER BY ").append(Operator.of("$*").formatCall(Lists.transform(order, this::formatSortKey)));
+      sql.append(" ORDER BY ")
+          .append(Operator.of("$*").formatCall(Lists.transform(order, this::formatSortKey)));
     }
     if (limit != NO_LIMIT) {
       sql.append(" LIMIT ").append(Math.min(limit, MAX_ROW_COUNT));
@@ -132,10 +195,12 @@ record Block(
 
   private String formatSortKey(SortKey key) {
     int index = outputs.indexOf(key.term());
-    return (index < 0 ? key.term().toSql() : Integer.toString(index + 1)) + SortKey.formatDirection(key.isDescending(), key.isNullFirst());
+    return (index < 0 ? key.term().toSql() : Integer.toString(index + 1))
+        + SortKey.formatDirection(key.isDescending(), key.isNullFirst());
   }
 
   private static String joinTerms(List<Term> terms, String separator) {
-    return new Operator("$*", separator, Operator.Kind.SCALAR, "").formatCall(Lists.transform(terms, Term::toSql));
+    return new Operator("$*", separator, Operator.Kind.SCALAR, "")
+        .formatCall(Lists.transform(terms, Term::toSql));
   }
 }

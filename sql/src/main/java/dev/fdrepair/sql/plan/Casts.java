@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -9,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Converts terms between types, and folds the conversions of constants. */
 final class Casts {
@@ -72,7 +74,10 @@ final class Casts {
         common = type == SqlType.REAL && common != SqlType.UNKNOWN ? SqlType.DOUBLE : type;
       } else if (!isImplicit(type, common)) {
         throw new SqlException(
-            SqlState.DATATYPE_MISMATCH, "the types %s and %s cannot be matched; add a cast", common.getSqlName(), type.getSqlName());
+            SqlState.DATATYPE_MISMATCH,
+            "the types %s and %s cannot be matched; add a cast",
+            common.getSqlName(),
+            type.getSqlName());
       } else if (common == SqlType.REAL) {
         common = SqlType.DOUBLE;
       }
@@ -94,7 +99,11 @@ final class Casts {
   Term coerce(Term term, SqlType type, String role) {
     if (!isImplicit(term.type(), type)) {
       throw new SqlException(
-          SqlState.DATATYPE_MISMATCH, "%s must have the type %s, not %s", role, type.getSqlName(), term.type().getSqlName());
+          SqlState.DATATYPE_MISMATCH,
+          "%s must have the type %s, not %s",
+          role,
+          type.getSqlName(),
+          term.type().getSqlName());
     }
     return cast(term, type);
   }
@@ -112,7 +121,9 @@ final class Casts {
     if (type != SqlType.NUMERIC || modifiers.size() > 2 || length < 1 || scale > length) {
       throw SqlException.ofUnsupported("the type " + type.getSqlName() + modifiers);
     }
-    String decimal = "CAST($0 AS DECIMAL(%d, %d))".formatted(Math.min(length, MAX_PRECISION), Math.min(scale, EngineSql.NUMERIC_SCALE));
+    String decimal =
+        "CAST($0 AS DECIMAL(%d, %d))"
+            .formatted(Math.min(length, MAX_PRECISION), Math.min(scale, EngineSql.NUMERIC_SCALE));
     return Operator.of(EngineSql.formatCast(decimal, type)).apply(type, value).withScale(scale);
   }
 
@@ -135,14 +146,21 @@ final class Casts {
     }
     checkConvertible(from, type);
     if (from.isString() && type.isNamedObjectId()) {
-      return callJava("parse_object", Operator.Kind.SESSION, type, term, new Term.Constant(type.name(), SqlType.TEXT));
+      return callJava(
+          "parse_object",
+          Operator.Kind.SESSION,
+          type,
+          term,
+          new Term.Constant(type.name(), SqlType.TEXT));
     }
     Term operand = term;
     if (from.isString() && (type.isInteger() || type == SqlType.OID)) {
       operand = CHECK_INTEGER.apply(SqlType.TEXT, term);
     } else if ((from == SqlType.DOUBLE || from == SqlType.REAL) && type == SqlType.NUMERIC) {
       // PostgreSQL keeps only the digits that the type guarantees.
-      operand = Operator.of(from == SqlType.DOUBLE ? "printf('%.15g', $0)" : "printf('%.6g', $0)").apply(SqlType.TEXT, term);
+      operand =
+          Operator.of(from == SqlType.DOUBLE ? "printf('%.15g', $0)" : "printf('%.6g', $0)")
+              .apply(SqlType.TEXT, term);
     }
     return Operator.of(EngineSql.formatCast("$0", type)).apply(type, operand);
   }
@@ -151,9 +169,15 @@ final class Casts {
   static Term toEngineText(Term term) {
     SqlType type = term.type();
     if (type.isNamedObjectId()) {
-      return callJava("format_object", Operator.Kind.SESSION, SqlType.TEXT, term, new Term.Constant(type.name(), SqlType.TEXT));
+      return callJava(
+          "format_object",
+          Operator.Kind.SESSION,
+          SqlType.TEXT,
+          term,
+          new Term.Constant(type.name(), SqlType.TEXT));
     }
-    return (type.isArray() ? ARRAY_TO_TEXT : Operator.of("CAST($0 AS VARCHAR)")).apply(SqlType.TEXT, term);
+    return (type.isArray() ? ARRAY_TO_TEXT : Operator.of("CAST($0 AS VARCHAR)"))
+        .apply(SqlType.TEXT, term);
   }
 
   static Term.Call callJava(String name, Operator.Kind kind, SqlType type, Term... arguments) {
@@ -169,13 +193,21 @@ final class Casts {
     }
     if (type.isString() && !from.isNamedObjectId()) {
       return new Term.Constant(
-          TextFormat.normalizeText(requireNonNull(constant.datum().toCellText()), type, ZoneOffset.UTC), type);
+          TextFormat.normalizeText(
+              requireNonNull(constant.datum().toCellText()), type, ZoneOffset.UTC),
+          type);
     }
     if (from.isString() && type.isNamedObjectId()) {
-      return new Term.Constant(context.callSessionFunction("parse_object", List.of(text, type.name())), type);
+      return new Term.Constant(
+          context.callSessionFunction("parse_object", List.of(text, type.name())), type);
     }
-    boolean isFoldable = from.isArray() && type.isArray() ? hasSameText(from.getElementType(), type.getElementType()) : hasSameText(from, type);
-    return isFoldable ? new Term.Constant(TextFormat.normalizeText(text, type, context.getTimeZone()), type) : null;
+    boolean isFoldable =
+        (from.isArray() && type.isArray())
+            ? hasSameText(from.getElementType(), type.getElementType())
+            : hasSameText(from, type);
+    return isFoldable
+        ? new Term.Constant(TextFormat.normalizeText(text, type, context.getTimeZone()), type)
+        : null;
   }
 
   /** Whether parsing a value's text as {@code to} is its cast. */
@@ -183,14 +215,18 @@ final class Casts {
     return (from.isString() && to != SqlType.INTERVAL)
         || (from.isNumber() && (to.isString() || to == SqlType.DOUBLE) && from != SqlType.REAL)
         || (from.isInteger() && to.isNumber())
-        || ((from.isInteger() || from.getCategory() == SqlType.Category.OBJECT_ID) && to.getCategory() == SqlType.Category.OBJECT_ID);
+        || ((from.isInteger() || from.getCategory() == SqlType.Category.OBJECT_ID)
+            && to.getCategory() == SqlType.Category.OBJECT_ID);
   }
 
   private static Term formatAsText(Term term, SqlType type) {
     Term text = toEngineText(term);
     return switch (term.type()) {
       case NUMERIC, REAL, DOUBLE, INTERVAL -> formatInJava(text, term, type);
-      default -> term.type().isArray() ? formatInJava(text, term, type) : Operator.of("$0").apply(type, text);
+      default ->
+          term.type().isArray()
+              ? formatInJava(text, term, type)
+              : Operator.of("$0").apply(type, text);
     };
   }
 
@@ -208,11 +244,14 @@ final class Casts {
     boolean isConvertible =
         from.getCategory() == to.getCategory()
             || (from.isString() && !to.isArray() && to != SqlType.RECORD)
-            || (from.isInteger() && (to == SqlType.BOOLEAN || to.getCategory() == SqlType.Category.OBJECT_ID))
-            || (to.isInteger() && (from == SqlType.BOOLEAN || from.getCategory() == SqlType.Category.OBJECT_ID))
+            || (from.isInteger()
+                && (to == SqlType.BOOLEAN || to.getCategory() == SqlType.Category.OBJECT_ID))
+            || (to.isInteger()
+                && (from == SqlType.BOOLEAN || from.getCategory() == SqlType.Category.OBJECT_ID))
             || (from == SqlType.TIMESTAMP && to == SqlType.TIME);
     if (!isConvertible) {
-      throw new SqlException(SqlState.CANNOT_COERCE, "cannot cast type %s to %s", from.getSqlName(), to.getSqlName());
+      throw new SqlException(
+          SqlState.CANNOT_COERCE, "cannot cast type %s to %s", from.getSqlName(), to.getSqlName());
     }
   }
 }

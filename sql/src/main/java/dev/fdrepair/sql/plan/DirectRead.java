@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.relation.RowStream;
@@ -9,11 +10,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a query without the engine if it selects only columns, constants or a row count. */
 final class DirectRead {
+  private interface CellGetter {
+    @Nullable Value getCell(List<@Nullable Value> row);
+  }
+
   private DirectRead() {}
 
   /** Returns null if {@code block} needs the engine. */
@@ -26,11 +30,12 @@ final class DirectRead {
         || !block.distinctKeys().isEmpty()
         || !block.order().isEmpty()
         || block.offset() > 0
-        || (grouping != null && !(grouping.keys().isEmpty() && grouping.having().equals(Term.TRUE)))) {
+        || (grouping != null
+            && !(grouping.keys().isEmpty() && grouping.having().equals(Term.Constant.TRUE)))) {
       return null;
     }
     Map<Integer, Integer> indexesByColumn = new LinkedHashMap<>();
-    List<Function<List<@Nullable Value>, @Nullable Value>> getters = new ArrayList<>(block.outputs().size());
+    List<CellGetter> getters = new ArrayList<>(block.outputs().size());
     for (Term output : block.outputs()) {
       if (output instanceof Term.Column column && isSentAsStored(column.type())) {
         int index = indexesByColumn.computeIfAbsent(column.index(), _ -> indexesByColumn.size());
@@ -53,7 +58,12 @@ final class DirectRead {
     }
     return indexesByColumn.size() == getters.size()
         ? rows
-        : rows.mapRows(row -> Lists.<Function<List<@Nullable Value>, @Nullable Value>, @Nullable Value>transform(getters, getter -> getter.apply(row)));
+        : rows.mapRows(row -> projectRow(getters, row));
+  }
+
+  private static List<@Nullable Value> projectRow(
+      List<CellGetter> getters, List<@Nullable Value> row) {
+    return Lists.<CellGetter, @Nullable Value>transform(getters, getter -> getter.getCell(row));
   }
 
   private static boolean isSentAsStored(SqlType type) {
@@ -62,6 +72,9 @@ final class DirectRead {
 
   private static @Nullable Value formatConstant(Term.Constant constant) {
     String text = constant.text();
-    return Value.ofNullable(text != null && constant.type().isNumber() ? TextFormat.normalizeText(text, constant.type(), ZoneOffset.UTC) : text);
+    return Value.ofNullable(
+        text != null && constant.type().isNumber()
+            ? TextFormat.normalizeText(text, constant.type(), ZoneOffset.UTC)
+            : text);
   }
 }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.base.Ascii;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.ArrayText;
@@ -34,11 +35,15 @@ final class ExpressionBinder {
       case Expression.Name name -> scope.resolveColumn(name).useTerm();
       case Expression.Cast cast -> bindCast(cast);
       case Expression.Call call ->
-          AggregateBinder.accepts(call) ? new AggregateBinder(this, planner, call).bindCall() : bindCall(call.name(), bindAll(call.arguments()));
+          AggregateBinder.accepts(call)
+              ? new AggregateBinder(this, planner, call).bindCall()
+              : bindCall(call.name(), bindAll(call.arguments()));
       case Expression.Quantified quantified -> bindQuantified(quantified);
-      case Expression.Subquery subquery -> new SubqueryBinder(planner, scope, subquery.query()).bindValue(subquery.kind());
+      case Expression.Subquery subquery ->
+          new SubqueryBinder(planner, scope, subquery.query()).bindValue(subquery.kind());
       case Expression.Wildcard _ -> throw SqlException.ofUnsupported("* inside an expression");
-      case Expression.Row _ -> throw SqlException.ofUnsupported("a row outside a comparison with other rows");
+      case Expression.Row _ ->
+          throw SqlException.ofUnsupported("a row outside a comparison with other rows");
     };
   }
 
@@ -58,9 +63,15 @@ final class ExpressionBinder {
 
   /** The cast of ARRAY[...] applies to its elements, which need no common type of their own. */
   private Term bindCast(Expression.Cast cast) {
-    if (cast.type().isArray() && cast.operand() instanceof Expression.Call call && call.name().equals("array")) {
+    if (cast.type().isArray()
+        && cast.operand() instanceof Expression.Call call
+        && call.name().equals("array")) {
       SqlType elementType = cast.type().getElementType();
-      return bindArray(bindAll(call.arguments()).stream().map(element -> casts.cast(element, elementType)).toList(), cast.type());
+      return bindArray(
+          bindAll(call.arguments()).stream()
+              .map(element -> casts.cast(element, elementType))
+              .toList(),
+          cast.type());
     }
     return casts.cast(bind(cast.operand()), cast.type(), cast.modifiers());
   }
@@ -83,12 +94,19 @@ final class ExpressionBinder {
     return switch (name) {
       case "and", "or" ->
           Comparisons.combine(
-              name.equals("and") ? Operator.AND : Operator.OR, arguments.stream().map(term -> toCondition(term, Ascii.toUpperCase(name))).toList());
-      case "in" -> comparisons.bindMembership(arguments.getFirst(), arguments.subList(1, arguments.size()));
+              name.equals("and") ? Operator.AND : Operator.OR,
+              arguments.stream().map(term -> toCondition(term, Ascii.toUpperCase(name))).toList());
+      case "in" ->
+          comparisons.bindMembership(arguments.getFirst(), arguments.subList(1, arguments.size()));
       case "case" -> arguments.size() % 2 == 1 ? bindCase(arguments) : null;
-      case "coalesce", "greatest", "least" -> Operator.of(name + "($*)").apply(Casts.findCommonType(arguments), casts.unifyTypes(arguments));
-      case "concat", "concat_ws" -> Operator.of(name + "($*)").apply(SqlType.TEXT, arguments.stream().map(this::toOutputText).toList());
-      case "json_build_object" -> Operator.of("CAST(json_object($*) AS VARCHAR)").apply(SqlType.JSON, arguments);
+      case "coalesce", "greatest", "least" ->
+          Operator.of(name + "($*)")
+              .apply(Casts.findCommonType(arguments), casts.unifyTypes(arguments));
+      case "concat", "concat_ws" ->
+          Operator.of(name + "($*)")
+              .apply(SqlType.TEXT, arguments.stream().map(this::toOutputText).toList());
+      case "json_build_object" ->
+          Operator.of("CAST(json_object($*) AS VARCHAR)").apply(SqlType.JSON, arguments);
       default -> null;
     };
   }
@@ -97,10 +115,17 @@ final class ExpressionBinder {
     return switch (name) {
       case "not" -> Comparisons.negate(toCondition(operand, "NOT"));
       case "is null" -> Operator.IS_NULL.apply(SqlType.BOOLEAN, operand);
-      case "is true" -> Operator.of("coalesce($0, false)").apply(SqlType.BOOLEAN, toCondition(operand, "IS TRUE"));
-      case "fdrepair.in_split" -> Operator.IN_SPLIT.apply(SqlType.BOOLEAN, casts.coerce(operand, SqlType.TEXT, "a split"));
- case "pg_typeof" -> new Term.Constant(Integer.toString(operand.type().getOid()), SqlType.REGTYPE);
-      case "-" -> operand instanceof Term.Constant constant && operand.type().isNumber() ? negateConstant(constant) : null;
+      case "is true" ->
+          Operator.of("coalesce($0, false)")
+              .apply(SqlType.BOOLEAN, toCondition(operand, "IS TRUE"));
+      case "fdrepair.in_split" ->
+          Operator.IN_SPLIT.apply(SqlType.BOOLEAN, casts.coerce(operand, SqlType.TEXT, "a split"));
+      case "pg_typeof" ->
+          new Term.Constant(Integer.toString(operand.type().getOid()), SqlType.REGTYPE);
+      case "-" ->
+          operand instanceof Term.Constant constant && operand.type().isNumber()
+              ? negateConstant(constant)
+              : null;
       default -> null;
     };
   }
@@ -108,19 +133,29 @@ final class ExpressionBinder {
   private @Nullable Term bindBinary(String name, Term left, Term right) {
     return switch (name) {
       case "=", "<>", "<", "<=", ">", ">=" -> comparisons.bindComparison(name, left, right);
-      case "is distinct from" -> Operator.of("($0 IS DISTINCT FROM $1)").apply(SqlType.BOOLEAN, comparisons.unifyOperands(left, right, true));
+      case "is distinct from" ->
+          Operator.of("($0 IS DISTINCT FROM $1)")
+              .apply(SqlType.BOOLEAN, comparisons.unifyOperands(left, right, true));
       case "nullif" -> {
-        Term value = left.type() == SqlType.UNKNOWN ? casts.unifyTypes(List.of(left, right)).getFirst() : left;
-        yield Operator.of("CASE WHEN $1 THEN NULL ELSE $0 END").apply(value.type(), value, comparisons.bindComparison("=", value, right));
+        Term value =
+            left.type() == SqlType.UNKNOWN
+                ? casts.unifyTypes(List.of(left, right)).getFirst()
+                : left;
+        yield Operator.of("CASE WHEN $1 THEN NULL ELSE $0 END")
+            .apply(value.type(), value, comparisons.bindComparison("=", value, right));
       }
       case "~~", "~~*" -> bindLike(left, right, name.endsWith("*"));
       case "!~~", "!~~*" -> Comparisons.negate(bindLike(left, right, name.endsWith("*")));
       // No column has a type modifier, and the second argument is often NULL.
- case "format_type" -> Functions.bindCall(name, List.of(left), planner);
- case "||" -> bindConcatenation(left, right);
+      case "format_type" -> Functions.bindCall(name, List.of(left), planner);
+      case "||" -> bindConcatenation(left, right);
       case "[]" ->
-          Operator.of("list_extract($0, greatest(0, $1" + (left.type().isVector() ? " + 1))" : "))"))
-              .apply(left.type().getElementType(), left, casts.coerce(right, SqlType.BIGINT, "a subscript"));
+          Operator.of(
+                  "list_extract($0, greatest(0, $1" + (left.type().isVector() ? " + 1))" : "))"))
+              .apply(
+                  left.type().getElementType(),
+                  left,
+                  casts.coerce(right, SqlType.BIGINT, "a subscript"));
       default -> null;
     };
   }
@@ -128,12 +163,16 @@ final class ExpressionBinder {
   /** Keeps the digits as they were written, because a cell stores them so. */
   private static Term negateConstant(Term.Constant constant) {
     String text = constant.text();
-    return text == null || text.equals("NaN") ? constant : new Term.Constant(text.startsWith("-") ? text.substring(1) : "-" + text, constant.type());
+    return text == null || text.equals("NaN")
+        ? constant
+        : new Term.Constant(text.startsWith("-") ? text.substring(1) : "-" + text, constant.type());
   }
 
   private Term toOutputText(Term term) {
     Term text = casts.cast(term, SqlType.TEXT);
-    return term.type() == SqlType.BOOLEAN ? Operator.of("left($0, 1)").apply(SqlType.TEXT, text) : text;
+    return term.type() == SqlType.BOOLEAN
+        ? Operator.of("left($0, 1)").apply(SqlType.TEXT, text)
+        : text;
   }
 
   private Term bindConcatenation(Term left, Term right) {
@@ -141,23 +180,37 @@ final class ExpressionBinder {
       List<Term> arrays = casts.unifyTypes(List.of(left, right));
       return Operator.of("list_concat($0, $1)").apply(arrays.getFirst().type(), arrays);
     }
-    if ((!left.type().isString() && !right.type().isString()) || left.type().isArray() || right.type().isArray()) {
+    if ((!left.type().isString() && !right.type().isString())
+        || left.type().isArray()
+        || right.type().isArray()) {
       throw Functions.createUndefinedError("||", List.of(left, right));
     }
-    return Operator.of("($0 || $1)").apply(SqlType.TEXT, casts.cast(left, SqlType.TEXT), casts.cast(right, SqlType.TEXT));
+    return Operator.of("($0 || $1)")
+        .apply(SqlType.TEXT, casts.cast(left, SqlType.TEXT), casts.cast(right, SqlType.TEXT));
   }
 
   /** The engine optimizes only a pattern without an escape character. */
   private Term bindLike(Term text, Term pattern, boolean ignoresCase) {
-    boolean mayEscape = !(pattern instanceof Term.Constant constant) || String.valueOf(constant.text()).contains("\\");
-    return Operator.of((ignoresCase ? "(lower($0) LIKE lower($1)" : "($0 LIKE $1") + (mayEscape ? " ESCAPE '\\')" : ")"))
-        .apply(SqlType.BOOLEAN, casts.coerce(text, SqlType.TEXT, "the operand of LIKE"), casts.coerce(pattern, SqlType.TEXT, "the pattern of LIKE"));
+    boolean mayEscape =
+        !(pattern instanceof Term.Constant constant)
+            || String.valueOf(constant.text()).contains("\\");
+    return Operator.of(
+            (ignoresCase ? "(lower($0) LIKE lower($1)" : "($0 LIKE $1")
+                + (mayEscape ? " ESCAPE '\\')" : ")"))
+        .apply(
+            SqlType.BOOLEAN,
+            casts.coerce(text, SqlType.TEXT, "the operand of LIKE"),
+            casts.coerce(pattern, SqlType.TEXT, "the pattern of LIKE"));
   }
 
   private Term bindCase(List<Term> arguments) {
     int lastIndex = arguments.size() - 1;
     SqlType type =
-        Casts.findCommonType(IntStream.rangeClosed(0, lastIndex).filter(index -> index % 2 == 1 || index == lastIndex).mapToObj(arguments::get).toList());
+        Casts.findCommonType(
+            IntStream.rangeClosed(0, lastIndex)
+                .filter(index -> index % 2 == 1 || index == lastIndex)
+                .mapToObj(arguments::get)
+                .toList());
     var template = new StringBuilder("CASE");
     List<Term> operands = new ArrayList<>();
     for (int index = 0; index < lastIndex; index += 2) {
@@ -172,7 +225,11 @@ final class ExpressionBinder {
   private static Term bindArray(List<Term> elements, SqlType type) {
     if (elements.stream().allMatch(Term.Constant.class::isInstance)) {
       return new Term.Constant(
-          ArrayText.formatElements(elements.stream().<@Nullable String>map(element -> ((Term.Constant) element).text()).toList()), type);
+          ArrayText.formatElements(
+              elements.stream()
+                  .<@Nullable String>map(element -> ((Term.Constant) element).text())
+                  .toList()),
+          type);
     }
     return Operator.of("[$*]").apply(type, elements);
   }
@@ -180,37 +237,48 @@ final class ExpressionBinder {
   private Term bindQuantified(Expression.Quantified quantified) {
     String operator = quantified.operator();
     Term left = bind(quantified.left());
-    if (quantified.right() instanceof Expression.Subquery subquery && subquery.kind() == Expression.Subquery.Kind.SCALAR) {
+    if (quantified.right() instanceof Expression.Subquery subquery
+        && subquery.kind() == Expression.Subquery.Kind.SCALAR) {
       checkComparison(operator);
-      return new SubqueryBinder(planner, scope, subquery.query()).bindQuantified(operator, quantified.isAll(), left);
+      return new SubqueryBinder(planner, scope, subquery.query())
+          .bindQuantified(operator, quantified.isAll(), left);
     }
     Term array = bind(quantified.right());
     if (array.type().isString()) {
-      array = casts.cast(array, left.type().isString() ? SqlType.TEXT_ARRAY : left.type().getArrayType());
+      array =
+          casts.cast(
+              array, left.type().isString() ? SqlType.TEXT_ARRAY : left.type().getArrayType());
     }
     SqlType elementType = array.type().getElementType();
     if (array instanceof Term.Constant constant) {
       String text = constant.text();
-      List<@Nullable String> texts = text == null ? Collections.singletonList(null) : ArrayText.parseElements(text);
-      List<Term> elements = texts.stream().<Term>map(element -> new Term.Constant(element, elementType)).toList();
+      List<@Nullable String> texts =
+          text == null ? Collections.singletonList(null) : ArrayText.parseElements(text);
+      List<Term> elements =
+          texts.stream().<Term>map(element -> new Term.Constant(element, elementType)).toList();
       if (operator.equals(quantified.isAll() ? "<>" : "=")) {
         Term membership = comparisons.bindMembership(left, elements);
         return quantified.isAll() ? Comparisons.negate(membership) : membership;
       }
       return bindCall(
           quantified.isAll() ? "and" : "or",
-          Stream.concat(Stream.of(quantified.isAll() ? Term.TRUE : Term.FALSE), elements.stream().map(element -> bindCall(operator, List.of(left, element))))
+          Stream.concat(
+                  Stream.of(quantified.isAll() ? Term.Constant.TRUE : Term.Constant.FALSE),
+                  elements.stream().map(element -> bindCall(operator, List.of(left, element))))
               .toList());
     }
     checkComparison(operator);
     SqlType common = Casts.findCommonType(List.of(left, new Term.Constant(null, elementType)));
-    return Operator.of("($0 %s %s ($1))".formatted(operator, quantified.isAll() ? "ALL" : "ANY"), Operator.Kind.SESSION)
+    return Operator.of(
+            "($0 %s %s ($1))".formatted(operator, quantified.isAll() ? "ALL" : "ANY"),
+            Operator.Kind.SESSION)
         .apply(SqlType.BOOLEAN, casts.cast(left, common), array);
   }
 
   private static void checkComparison(String operator) {
     if (!Comparisons.OPERATORS.contains(operator)) {
-      throw SqlException.ofUnsupported(operator + " with ANY or ALL of anything but a constant array");
+      throw SqlException.ofUnsupported(
+          operator + " with ANY or ALL of anything but a constant array");
     }
   }
 }

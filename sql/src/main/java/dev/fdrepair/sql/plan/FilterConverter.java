@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.sql.type.SqlType;
@@ -39,23 +40,35 @@ final class FilterConverter {
     if (operator.equals(Operator.AND) || operator.equals(Operator.OR)) {
       return convertJunction(operands, operator.equals(Operator.AND) != isNegated, isNegated);
     }
-    if (operator.equals(Operator.IS_NULL) && operands.getFirst() instanceof Term.Column column && isOwn(column)) {
+    if (operator.equals(Operator.IS_NULL)
+        && operands.getFirst() instanceof Term.Column column
+        && isOwn(column)) {
       return isNegated ? Filter.isNotNull(getName(column)) : Filter.isNull(getName(column));
     }
     if (operator.equals(Operator.IN)) {
-      return convertComparison(operands.getFirst(), operands.subList(1, operands.size()), Filter::in, isNegated, true);
+      return convertComparison(
+          operands.getFirst(), operands.subList(1, operands.size()), Filter::in, isNegated, true);
     }
     if (operator.equals(Operator.LESS)) {
       return operands.getFirst() instanceof Term.Constant
           ? convertComparison(
-              operands.getLast(), operands.subList(0, 1), (name, bound) -> Filter.greaterThan(name, bound.getFirst()), isNegated, false)
+              operands.getLast(),
+              operands.subList(0, 1),
+              (name, bound) -> Filter.greaterThan(name, bound.getFirst()),
+              isNegated,
+              false)
           : convertComparison(
-              operands.getFirst(), operands.subList(1, 2), (name, bound) -> Filter.lessThan(name, bound.getFirst()), isNegated, false);
+              operands.getFirst(),
+              operands.subList(1, 2),
+              (name, bound) -> Filter.lessThan(name, bound.getFirst()),
+              isNegated,
+              false);
     }
     return null;
   }
 
-  private @Nullable Filter convertJunction(List<Term> operands, boolean isConjunction, boolean isNegated) {
+  private @Nullable Filter convertJunction(
+      List<Term> operands, boolean isConjunction, boolean isNegated) {
     List<Filter> filters = new ArrayList<>();
     for (Term operand : operands) {
       Filter filter = convert(operand, isNegated);
@@ -68,9 +81,15 @@ final class FilterConverter {
   }
 
   private @Nullable Filter convertComparison(
-      Term subject, List<Term> values, BiFunction<String, List<String>, Filter> factory, boolean isNegated, boolean isEquality) {
+      Term subject,
+      List<Term> values,
+      BiFunction<String, List<String>, Filter> factory,
+      boolean isNegated,
+      boolean isEquality) {
     boolean isNumeric =
-        subject instanceof Term.Call call && (call.operator().equals(Operator.TRY_NUMERIC) || call.operator().equals(Operator.TRY_DOUBLE));
+        subject instanceof Term.Call call
+            && (call.operator().equals(Operator.TRY_NUMERIC)
+                || call.operator().equals(Operator.TRY_DOUBLE));
     if (!((isNumeric ? subject.operands().getFirst() : subject) instanceof Term.Column column)
         || !isOwn(column)
         || !(column.type().isString() || (isEquality && hasUniqueText(column.type())))) {

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -33,12 +34,20 @@ record FromBinder(Planner planner) {
     if (!mayMerge
         || !block.isProjection()
         || block.hasRange()
-        || block.outputs().stream().anyMatch(output -> output.contains(term -> term.hasKind(Operator.Kind.VOLATILE) || term instanceof Term.Subquery))) {
+        || block.outputs().stream()
+            .anyMatch(output ->
+                output.contains(term ->
+                    term.hasKind(Operator.Kind.VOLATILE) || term instanceof Term.Subquery))) {
       return wrapBlock(block, alias);
     }
     FromClause from = block.from();
     return new FromClause(
-        from.sql(), from.sources(), from.preservedSources(), from.joinConditions(), block.conjuncts(), nameColumns(alias, block.names(), block.outputs()));
+        from.sql(),
+        from.sources(),
+        from.preservedSources(),
+        from.joinConditions(),
+        block.conjuncts(),
+        nameColumns(alias, block.names(), block.outputs()));
   }
 
   FromClause wrapBlock(Block block, QueryTree.Alias alias) {
@@ -48,7 +57,10 @@ record FromBinder(Planner planner) {
   /** {@code sql} yields the columns {@code c0, c1, ...} with the types of {@code outputs}. */
   FromClause wrapSql(String sql, QueryTree.Alias alias, List<String> names, List<Term> outputs) {
     Source source = planner.createSource();
-    return FromClause.ofSource(source, () -> sql + " " + source.getAlias(), nameColumns(alias, names, source.createColumns(outputs)));
+    return FromClause.ofSource(
+        source,
+        () -> sql + " " + source.getAlias(),
+        nameColumns(alias, names, source.createColumns(outputs)));
   }
 
   FromClause bindRelation(Relation relation, QueryTree.Alias alias) {
@@ -62,24 +74,34 @@ record FromBinder(Planner planner) {
   }
 
   /** {@code precedingColumns} are those that a lateral item can see. */
-  private FromClause bindItem(QueryTree.From from, Scope scope, List<Scope.Entry> precedingColumns, boolean isOnlyItem) {
+  private FromClause bindItem(
+      QueryTree.From from, Scope scope, List<Scope.Entry> precedingColumns, boolean isOnlyItem) {
     planner.countStep();
     return switch (from) {
       case QueryTree.TableReference table -> {
-        Scope.CommonTable commonTable = table.schema() == null ? scope.findCommonTable(table.name()) : null;
+        Scope.CommonTable commonTable =
+            table.schema() == null ? scope.findCommonTable(table.name()) : null;
         yield commonTable != null
             ? commonTable.bindReference(table.alias(), scope, isOnlyItem)
             : bindRelation(planner.openRelation(table.schema(), table.name()), table.alias());
       }
       case QueryTree.DerivedTable derived ->
           bindBlock(
-              new QueryBinder(planner).bindTypedQuery(derived.query(), derived.isLateral() ? new Scope(scope, precedingColumns) : scope),
+              new QueryBinder(planner)
+                  .bindTypedQuery(
+                      derived.query(),
+                      derived.isLateral() ? new Scope(scope, precedingColumns) : scope),
               derived.alias(),
               isOnlyItem);
-      case QueryTree.FunctionTable function -> bindFunction(function, new Scope(scope, precedingColumns));
+      case QueryTree.FunctionTable function ->
+          bindFunction(function, new Scope(scope, precedingColumns));
       case QueryTree.Join join -> {
         FromClause left = bindItem(join.left(), scope, precedingColumns, false);
-        yield bindJoin(join, left, bindItem(join.right(), scope, concatLists(precedingColumns, left.columns()), false), scope);
+        yield bindJoin(
+            join,
+            left,
+            bindItem(join.right(), scope, concatLists(precedingColumns, left.columns()), false),
+            scope);
       }
     };
   }
@@ -90,7 +112,9 @@ record FromBinder(Planner planner) {
     if (call.name().equals("pg_get_keywords")) {
       Columns columns = Columns.ofView(List.of(Field.ofText("word")));
       return bindRelation(
-          new MemoryRelation(columns, () -> Identifiers.RESERVED_WORDS.stream().map(SqlType::formatRow).toList()), function.alias());
+          new MemoryRelation(
+              columns, () -> Identifiers.RESERVED_WORDS.stream().map(SqlType::formatRow).toList()),
+          function.alias());
     }
     Term value;
     String rows;
@@ -102,7 +126,9 @@ record FromBinder(Planner planner) {
       value = bounds.getFirst();
       rows =
           "SELECT %s AS c0 FROM %s series(n)"
-              .formatted(EngineSql.formatCast("n", value.type()), Operator.of("generate_series($*)").apply(value.type(), bounds).toSql());
+              .formatted(
+                  EngineSql.formatCast("n", value.type()),
+                  Operator.of("generate_series($*)").apply(value.type(), bounds).toSql());
     } else {
       value = expressions.bind(call);
       rows = "SELECT " + value.toSql() + " AS c0";
@@ -121,18 +147,33 @@ record FromBinder(Planner planner) {
     List<Scope.Entry> columns = concatLists(left.columns(), right.columns());
     checkDistinctAliases(left, right);
     List<Term> conjuncts =
-        new ArrayList<>(Comparisons.splitConjuncts(new ExpressionBinder(planner, new Scope(scope, columns)).bindCondition(join.condition(), "ON")));
+        new ArrayList<>(
+            Comparisons.splitConjuncts(
+                new ExpressionBinder(planner, new Scope(scope, columns))
+                    .bindCondition(join.condition(), "ON")));
     for (int index = 0; index < join.usingNames().size(); index++) {
       var name = new Expression.Name(List.of(), join.usingNames().get(index));
       Scope.Entry leftColumn = new Scope(null, left.columns()).resolveColumn(name);
       Scope.Entry rightColumn = new Scope(null, right.columns()).resolveColumn(name);
-      conjuncts.add(new Comparisons(planner.getCasts()).bindComparison("=", leftColumn.useTerm(), rightColumn.useTerm()));
+      conjuncts.add(
+          new Comparisons(planner.getCasts())
+              .bindComparison("=", leftColumn.useTerm(), rightColumn.useTerm()));
       columns.replaceAll(entry ->
-          entry.equals(leftColumn) || entry.equals(rightColumn) ? new Scope.Entry(entry.table(), entry.name(), entry.term(), true) : entry);
-      columns.add(index, new Scope.Entry(null, leftColumn.name(), mergeColumns(join.kind(), leftColumn.term(), rightColumn.term()), false));
+          entry.equals(leftColumn) || entry.equals(rightColumn)
+              ? new Scope.Entry(entry.table(), entry.name(), entry.term(), true)
+              : entry);
+      columns.add(
+          index,
+          new Scope.Entry(
+              null,
+              leftColumn.name(),
+              mergeColumns(join.kind(), leftColumn.term(), rightColumn.term()),
+              false));
     }
-    boolean keepsLeft = join.kind() == QueryTree.Join.Kind.LEFT || join.kind() == QueryTree.Join.Kind.FULL;
-    boolean keepsRight = join.kind() == QueryTree.Join.Kind.RIGHT || join.kind() == QueryTree.Join.Kind.FULL;
+    boolean keepsLeft =
+        join.kind() == QueryTree.Join.Kind.LEFT || join.kind() == QueryTree.Join.Kind.FULL;
+    boolean keepsRight =
+        join.kind() == QueryTree.Join.Kind.RIGHT || join.kind() == QueryTree.Join.Kind.FULL;
     for (Term conjunct : conjuncts) {
       QueryBinder.checkRowLevel(conjunct, "ON");
       if (!keepsLeft) {
@@ -145,10 +186,19 @@ record FromBinder(Planner planner) {
     Term condition = Comparisons.combine(Operator.AND, conjuncts);
     return new FromClause(
         () ->
-            Operator.of("$0 " + join.kind() + (right.sources().size() > 1 ? " JOIN ($1) ON $2" : " JOIN $1 ON $2"))
-                .formatCall(List.of(left.sql().get(), right.sql().get(), conjuncts.isEmpty() ? "true" : condition.toSql())),
+            Operator.of(
+                    "$0 "
+                        + join.kind()
+                        + (right.sources().size() > 1 ? " JOIN ($1) ON $2" : " JOIN $1 ON $2"))
+                .formatCall(
+                    List.of(
+                        left.sql().get(),
+                        right.sql().get(),
+                        conjuncts.isEmpty() ? "true" : condition.toSql())),
         concatLists(left.sources(), right.sources()),
-        concatLists(keepsRight ? List.of() : left.preservedSources(), keepsLeft ? List.of() : right.preservedSources()),
+        concatLists(
+            keepsRight ? List.of() : left.preservedSources(),
+            keepsLeft ? List.of() : right.preservedSources()),
         concatLists(concatLists(left.joinConditions(), right.joinConditions()), conjuncts),
         List.of(),
         columns);
@@ -158,7 +208,9 @@ record FromBinder(Planner planner) {
     return switch (kind) {
       case INNER, LEFT -> left;
       case RIGHT -> right;
-      case FULL -> Operator.of("coalesce($*)").apply(left.type(), planner.getCasts().unifyTypes(List.of(left, right)));
+      case FULL ->
+          Operator.of("coalesce($*)")
+              .apply(left.type(), planner.getCasts().unifyTypes(List.of(left, right)));
     };
   }
 
@@ -167,19 +219,30 @@ record FromBinder(Planner planner) {
     left.columns().forEach(entry -> leftAliases.add(entry.table()));
     for (Scope.Entry entry : right.columns()) {
       if (!Strings.isNullOrEmpty(entry.table()) && leftAliases.contains(entry.table())) {
-        throw new SqlException(SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", entry.table());
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", entry.table());
       }
     }
   }
 
-  private static List<Scope.Entry> nameColumns(QueryTree.Alias alias, List<String> names, List<Term> terms) {
+  private static List<Scope.Entry> nameColumns(
+      QueryTree.Alias alias, List<String> names, List<Term> terms) {
     if (alias.columnNames().size() > terms.size()) {
       throw new SqlException(
-          SqlState.INVALID_COLUMN_REFERENCE, "table \"%s\" has %d columns, but %d names", alias.name(), terms.size(), alias.columnNames().size());
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "table \"%s\" has %d columns, but %d names",
+          alias.name(),
+          terms.size(),
+          alias.columnNames().size());
     }
     List<Scope.Entry> columns = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
-      columns.add(new Scope.Entry(alias.name(), (index < alias.columnNames().size() ? alias.columnNames() : names).get(index), terms.get(index), false));
+      columns.add(
+          new Scope.Entry(
+              alias.name(),
+              (index < alias.columnNames().size() ? alias.columnNames() : names).get(index),
+              terms.get(index),
+              false));
     }
     return columns;
   }

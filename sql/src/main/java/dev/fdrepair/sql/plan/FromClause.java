@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,7 +20,8 @@ record FromClause(
     List<Term> joinConditions,
     List<Term> conjuncts,
     List<Scope.Entry> columns) {
-  static final FromClause EMPTY = new FromClause(() -> "", List.of(), List.of(), List.of(), List.of(), List.of());
+  static final FromClause EMPTY =
+      new FromClause(() -> "", List.of(), List.of(), List.of(), List.of(), List.of());
 
   static FromClause ofSource(Source source, Supplier<String> sql, List<Scope.Entry> columns) {
     return new FromClause(sql, List.of(source), List.of(source), List.of(), List.of(), columns);

@@ -1,8 +1,10 @@
 package dev.fdrepair.sql.plan;
-import java.util.Set;
-import com.google.common.collect.ImmutableListMultimap;
+
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Splitter;
 import com.google.common.base.Verify;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.DefinitionFile;
@@ -13,15 +15,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 
 /** The functions and operators of {@code functions.txt}, and the choice among their overloads. */
 final class Functions {
   private static final Pattern DEFINITION =
-      Pattern.compile("(?:for (?<types>\\S+): )?(?<names>.+?) \\((?<parameters>[^)]*)\\) (?<result>\\S+) = (?<body>.+)");
+      Pattern.compile(
+          "(?:for (?<types>\\S+): )?(?<names>.+?) \\((?<parameters>[^)]*)\\) (?<result>\\S+) = (?<body>.+)");
 
   private static final String ANY = "any";
   private static final String ANY_ARRAY = "anyarray";
@@ -31,11 +34,17 @@ final class Functions {
   private static final ImmutableListMultimap<String, Overload> OVERLOADS = readOverloads();
 
   /** A null parameter type stands for the corresponding name, which is a pseudo-type. */
-  private record Overload(List<String> parameterNames, List<@Nullable SqlType> parameterTypes, String result, String body) {}
+  private record Overload(
+      List<String> parameterNames,
+      List<@Nullable SqlType> parameterTypes,
+      String result,
+      String body) {}
 
   private Functions() {}
 
-  /** Evaluates a function of Java at once if its arguments are constant, except in a description. */
+  /**
+   * Evaluates a function of Java at once if its arguments are constant, except in a description.
+   */
   static Term bindCall(String name, List<Term> arguments, Planner planner) {
     Overload overload =
         OVERLOADS.get(name).stream()
@@ -58,9 +67,14 @@ final class Functions {
           default -> SqlType.findByName(overload.result()).orElseThrow();
         };
     Term call = applyBody(name, overload.body(), type, operands, planner);
-    boolean roundsToDigits = (name.equals("round") || name.equals("trunc")) && type == SqlType.NUMERIC;
-    if (call instanceof Term.Call rounded && (roundsToDigits || name.equals("ceil") || name.equals("floor"))) {
-      String digits = operands.size() == 2 && operands.getLast() instanceof Term.Constant constant ? constant.text() : null;
+    boolean roundsToDigits =
+        (name.equals("round") || name.equals("trunc")) && type == SqlType.NUMERIC;
+    if (call instanceof Term.Call rounded
+        && (roundsToDigits || name.equals("ceil") || name.equals("floor"))) {
+      String digits =
+          operands.size() == 2 && operands.getLast() instanceof Term.Constant constant
+              ? constant.text()
+              : null;
       return rounded.withScale(digits == null ? 0 : Integer.parseInt(digits));
     }
     return call;
@@ -72,33 +86,57 @@ final class Functions {
         "the function or operator %s(%s) does not exist%s",
         name,
         String.join(", ", Lists.transform(arguments, argument -> argument.type().getSqlName())),
-        arguments.stream().anyMatch(argument -> argument.type() == SqlType.TEXT) ? "; every column is text, so add a cast such as ::numeric" : "");
+        arguments.stream().anyMatch(argument -> argument.type() == SqlType.TEXT)
+            ? "; every column is text, so add a cast such as ::numeric"
+            : "");
   }
 
-  private static Term applyBody(String name, String body, SqlType type, List<Term> operands, Planner planner) {
+  private static Term applyBody(
+      String name, String body, SqlType type, List<Term> operands, Planner planner) {
     if (body.equals("java") || body.equals("session")) {
       boolean isSessionFunction = body.equals("session");
-      if (!planner.isDescribing() && type != SqlType.NUMERIC && operands.stream().allMatch(Term.Constant.class::isInstance)) {
-        List<@Nullable String> texts = operands.stream().<@Nullable String>map(operand -> ((Term.Constant) operand).text()).toList();
+      if (!planner.isDescribing()
+          && type != SqlType.NUMERIC
+          && operands.stream().allMatch(Term.Constant.class::isInstance)) {
+        List<@Nullable String> texts =
+            operands.stream()
+                .<@Nullable String>map(operand -> ((Term.Constant) operand).text())
+                .toList();
         return new Term.Constant(
-            texts.contains(null) ? null : planner.callFunction(name, texts.stream().map(Objects::requireNonNull).toList()), type);
+            texts.contains(null)
+                ? null
+                : planner.callFunction(name, texts.stream().map(Objects::requireNonNull).toList()),
+            type);
       }
       if (type.isArray() && !planner.isDescribing()) {
         throw SqlException.ofUnsupported(name + " with an argument that is not constant");
       }
-      return Casts.callJava(name, isSessionFunction ? Operator.Kind.SESSION : Operator.Kind.SCALAR, type, operands.toArray(Term[]::new));
+      return Casts.callJava(
+          name,
+          isSessionFunction ? Operator.Kind.SESSION : Operator.Kind.SCALAR,
+          type,
+          operands.stream()
+              .map(operand ->
+                  operand.type().isArray()
+                      ? planner.getCasts().cast(operand, SqlType.TEXT)
+                      : operand)
+              .toArray(Term[]::new));
     }
     if (body.startsWith("constant ")) {
       String text = body.substring("constant ".length());
       return new Term.Constant(text.equals("NULL") ? null : text, type);
     }
-    Operator.Kind kind = body.startsWith("unnest(") ? Operator.Kind.MULTI_ROW : body.contains("random()") ? Operator.Kind.VOLATILE : Operator.Kind.SCALAR;
+    Operator.Kind kind =
+        body.startsWith("unnest(")
+            ? Operator.Kind.MULTI_ROW
+            : body.contains("random()") ? Operator.Kind.VOLATILE : Operator.Kind.SCALAR;
     return Operator.of(EngineSql.formatCast(body, type), kind).apply(type, operands);
   }
 
   /** Whether {@code name} is implemented by {@link PureFunctions}, and not by the session. */
   static boolean isPure(String name) {
-    return Set.of("format_value", "date_pattern", "raise", "check_growth").contains(name) || OVERLOADS.get(name).stream().anyMatch(overload -> overload.body().equals("java"));
+    return Set.of("format_value", "date_pattern", "raise", "check_growth").contains(name)
+        || OVERLOADS.get(name).stream().anyMatch(overload -> overload.body().equals("java"));
   }
 
   /** Returns how far the arguments are from the parameters, or -1 if they do not convert. */
@@ -110,11 +148,16 @@ final class Functions {
     for (int index = 0; index < arguments.size(); index++) {
       SqlType from = arguments.get(index).type();
       SqlType to = overload.parameterTypes().get(index);
-      if (to == null ? !overload.parameterNames().get(index).equals(ANY) && !from.isArray() : !Casts.isImplicit(from, to)) {
+      if (to == null
+          ? !overload.parameterNames().get(index).equals(ANY) && !from.isArray()
+          : !Casts.isImplicit(from, to)) {
         return -1;
       }
       if (from == SqlType.UNKNOWN) {
-        cost += to == SqlType.TEXT || arguments.stream().anyMatch(other -> other.type() == to) ? 0 : UNKNOWN_COST;
+        cost +=
+            to == SqlType.TEXT || arguments.stream().anyMatch(other -> other.type() == to)
+                ? 0
+                : UNKNOWN_COST;
       } else if (to != null && to != from && !from.isString()) {
         cost += WIDENING_COST;
       }
@@ -128,11 +171,22 @@ final class Functions {
       Matcher parts = DEFINITION.matcher(definition);
       Verify.verify(parts.matches(), "malformed definition %s", definition);
       for (String type : Splitter.on(',').split(requireNonNullElse(parts.group("types"), ""))) {
-        List<String> parameters = Splitter.on(", ").omitEmptyStrings().splitToList(parts.group("parameters").replace("T", type));
+        List<String> parameters =
+            Splitter.on(", ")
+                .omitEmptyStrings()
+                .splitToList(parts.group("parameters").replace("T", type));
         List<@Nullable SqlType> types = new ArrayList<>();
-        parameters.forEach(parameter -> types.add(parameter.startsWith(ANY) ? null : SqlType.findByName(parameter).orElseThrow()));
+        parameters.forEach(parameter ->
+            types.add(
+                parameter.startsWith(ANY) ? null : SqlType.findByName(parameter).orElseThrow()));
         for (String name : Splitter.on(' ').split(parts.group("names"))) {
-          overloads.put(name, new Overload(parameters, types, parts.group("result").replace("T", type), parts.group("body").replace("$name", name)));
+          overloads.put(
+              name,
+              new Overload(
+                  parameters,
+                  types,
+                  parts.group("result").replace("T", type),
+                  parts.group("body").replace("$name", name)));
         }
       }
     }

@@ -1,18 +1,19 @@
 package dev.fdrepair.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.engine.BatchReader;
 import dev.fdrepair.sql.engine.EngineQuery;
 import dev.fdrepair.sql.fragment.FragmentReader;
 import dev.fdrepair.sql.fragment.RowLists;
 import dev.fdrepair.sql.fragment.proto.Fragment;
-import dev.fdrepair.sql.fragment.proto.RowList;
+import dev.fdrepair.sql.fragment.proto.SmallInput;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.relation.ShardedTable;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,8 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** The engine's inputs for one statement: scans and fragments, by the id of their source. */
 final class Inputs {
@@ -54,7 +53,10 @@ final class Inputs {
   }
 
   void addScan(ScanSource scan) {
-    inputsById.put(scan.getId(), new EngineQuery.Input(scan.getSchema().getColumnCount(), columns -> openScan(scan, columns)));
+    inputsById.put(
+        scan.getId(),
+        new EngineQuery.Input(
+            scan.getSchema().getColumnCount(), columns -> openScan(scan, columns)));
   }
 
   /** Returns false if no table of {@code fragment} is worth it, or if two are large. */
@@ -62,50 +64,51 @@ final class Inputs {
     Map<ScanSource, ShardedTable> tables = new LinkedHashMap<>();
     for (Source candidate : fragment.from().preservedSources()) {
       var scan = (ScanSource) candidate;
-      scan.getRelation().findShardedTable(scan.getSelection()).ifPresent(table -> tables.put(scan, table));
+      scan.getRelation()
+          .findShardedTable(scan.getSelection())
+          .ifPresent(table -> tables.put(scan, table));
     }
     if (tables.isEmpty()) {
       return false;
     }
-    Map<ScanSource, Long> rowCounts = Maps.toMap(tables.keySet(), scan -> tables.size() == 1 ? 0 : scan.getRelation().countRows(scan.getSelection()));
+    Map<ScanSource, Long> rowCounts =
+        Maps.toMap(
+            tables.keySet(),
+            scan -> tables.size() == 1 ? 0 : scan.getRelation().countRows(scan.getSelection()));
     ScanSource largest = Collections.max(tables.keySet(), Comparator.comparing(rowCounts::get));
     Fragment.Builder message = createMessage(fragment, largest);
     int remainingBytes = MAX_SMALL_INPUT_BYTES;
     for (Source other : fragment.from().sources()) {
       if (!other.equals(largest)) {
-        RowList rows = readSmallInput((ScanSource) other, remainingBytes);
-        remainingBytes -= rows.getCells().size();
+        SmallInput input = readSmallInput((ScanSource) other, remainingBytes);
+        remainingBytes -= input.getRows().getCells().size();
         if (remainingBytes <= 0) {
           return false;
         }
-        message.putSmallInputs(other.getId(), rows);
+        message.putSmallInputs(other.getId(), input);
       }
     }
     context.getMemory().reserveBytes(MAX_SMALL_INPUT_BYTES - remainingBytes);
     ShardedTable table = requireNonNull(tables.get(largest));
     inputsById.put(
         source.getId(),
-        new EngineQuery.Input(fragment.outputs().size(), columns -> limitRows(source, BatchReader.ofRows(readFragment(largest, table, message), columns))));
+        new EngineQuery.Input(
+            fragment.outputs().size(),
+            columns ->
+                limitRows(
+                    source, BatchReader.ofRows(readFragment(largest, table, message), columns))));
     return true;
   }
 
-  /** Has NULL in the columns that the statement does not name. */
-  private static RowList readSmallInput(ScanSource scan, int maxBytes) {
+  /** Has only the columns that the statement names. */
+  private static SmallInput readSmallInput(ScanSource scan, int maxBytes) {
     List<Integer> columns = scan.listReferencedColumns();
-    int columnCount = columns.isEmpty() ? 1 : columns.getLast() + 1;
     try (RowStream rows = scan.readRows(columns, Block.NO_LIMIT)) {
-      RowList list =
-          RowLists.encodeRows(
-              rows.mapRows(cells -> {
-                    List<@Nullable Value> row = Arrays.<@Nullable Value>asList(new Value[columnCount]);
-                    for (int index = 0; index < columns.size(); index++) {
-                      row.set(columns.get(index), cells.get(index));
-                    }
-                    return row;
-                  })
-                  .iterator(),
-              maxBytes);
-      return list.toBuilder().setColumnCount(columnCount).build();
+      return SmallInput.newBuilder()
+          .setColumnCount(scan.getSchema().getColumnCount())
+          .addAllColumns(columns)
+          .setRows(RowLists.encodeRows(rows.iterator(), maxBytes))
+          .build();
     }
   }
 
@@ -113,11 +116,22 @@ final class Inputs {
     Relation relation = scan.getRelation();
     List<Integer> indexes = IntStream.range(0, columns.size()).boxed().toList();
     boolean isLimited = relation.isTable() && !streamedIds.contains(scan.getId());
-    Optional<ShardedTable> table = isLimited || !scan.getConditions().isEmpty() ? relation.findShardedTable(scan.getSelection()) : Optional.empty();
+    Optional<ShardedTable> table =
+        isLimited || !scan.getConditions().isEmpty()
+            ? relation.findShardedTable(scan.getSelection())
+            : Optional.empty();
     if (table.isPresent() && !scan.getConditions().isEmpty()) {
-      List<Term> outputs = columns.isEmpty() ? List.of(Term.TRUE) : columns.stream().<Term>map(scan::getColumn).toList();
-      Block fragment = Block.ofProjection(FromClause.ofSource(scan, scan::toSql, List.of()), scan.getConditions(), outputs);
-      return limitRows(scan, BatchReader.ofRows(readFragment(scan, table.get(), createMessage(fragment, scan)), indexes));
+      List<Term> outputs =
+          columns.isEmpty()
+              ? List.of(Term.Constant.TRUE)
+              : columns.stream().<Term>map(scan::getColumn).toList();
+      Block fragment =
+          Block.ofProjection(
+              FromClause.ofSource(scan, scan::toSql, List.of()), scan.getConditions(), outputs);
+      return limitRows(
+          scan,
+          BatchReader.ofRows(
+              readFragment(scan, table.get(), createMessage(fragment, scan)), indexes));
     }
     if (table.isPresent()) {
       checkGatheredRows(gatheredRowCount + relation.countRows(scan.getSelection()));
@@ -127,7 +141,10 @@ final class Inputs {
   }
 
   private Fragment.Builder createMessage(Block fragment, ScanSource scan) {
-    String columns = IntStream.range(0, fragment.outputs().size()).mapToObj(index -> "CAST(c" + index + " AS VARCHAR)").collect(Collectors.joining(", "));
+    String columns =
+        IntStream.range(0, fragment.outputs().size())
+            .mapToObj(index -> "CAST(c" + index + " AS VARCHAR)")
+            .collect(Collectors.joining(", "));
     return Fragment.newBuilder()
         .setSql("SELECT " + columns + " FROM (" + fragment.toSql() + ")")
         .setTimeZone(context.getTimeZone().getId())
@@ -135,7 +152,12 @@ final class Inputs {
   }
 
   private RowStream readFragment(ScanSource scan, ShardedTable table, Fragment.Builder message) {
-    return FragmentReader.readRows(context.getExecutor().client(), table, scan.getSelection().filter(), message, context.getMemory());
+    return FragmentReader.readRows(
+        context.getExecutor().client(),
+        table,
+        scan.getSelection().filter(),
+        message,
+        context.getMemory());
   }
 
   private BatchReader limitRows(Source source, BatchReader reader) {

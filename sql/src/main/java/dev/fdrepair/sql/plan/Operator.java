@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.SqlType;
@@ -24,7 +25,8 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
   static final Operator COUNT_ROWS = ofAggregate("count(*)", "coalesce(sum($0), 0)");
 
   /** Text as a number, and NULL if it is none. */
-  static final Operator TRY_NUMERIC = of("TRY_CAST($0 AS " + EngineSql.formatType(SqlType.NUMERIC) + ")");
+  static final Operator TRY_NUMERIC =
+      of("TRY_CAST($0 AS " + EngineSql.formatType(SqlType.NUMERIC) + ")");
 
   /** A scan replaces this. Anywhere else it is an error. */
   static final Operator IN_SPLIT =
@@ -86,7 +88,10 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
     for (Term operand : operands) {
       weight += operand.weight();
       depth = Math.max(depth, operand.depth() + 1);
-      scale = type == SqlType.NUMERIC || type == SqlType.NUMERIC_ARRAY ? Math.max(scale, operand.scale()) : 0;
+      scale =
+          type == SqlType.NUMERIC || type == SqlType.NUMERIC_ARRAY
+              ? Math.max(scale, operand.scale())
+              : 0;
     }
     RowLimits.checkLimit("the size of an expanded expression", weight, MAX_WEIGHT);
     RowLimits.checkLimit("the nesting depth of an expanded expression", depth, MAX_DEPTH);

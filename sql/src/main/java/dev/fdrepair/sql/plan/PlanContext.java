@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.relation.Relation;

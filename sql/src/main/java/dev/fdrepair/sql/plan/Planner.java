@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.engine.EngineQuery;
@@ -66,14 +67,26 @@ public final class Planner implements AutoCloseable {
    * @param excludedRow the columns that the qualifier {@code excluded} has, with their values
    */
   public QueryPlan planProjection(
-      Relation relation, String alias, List<QueryTree.Item> items, Expression where, Map<String, @Nullable Value> excludedRow) {
+      Relation relation,
+      String alias,
+      List<QueryTree.Item> items,
+      Expression where,
+      Map<String, @Nullable Value> excludedRow) {
     List<Scope.Entry> excludedColumns = new ArrayList<>();
     excludedRow.forEach((name, value) ->
-        excludedColumns.add(new Scope.Entry("excluded", name, new Term.Constant(Objects.toString(value, null), SqlType.TEXT), true)));
-    FromClause from = new FromBinder(this).bindRelation(relation, new QueryTree.Alias(alias, List.of()));
+        excludedColumns.add(
+            new Scope.Entry(
+                "excluded",
+                name,
+                new Term.Constant(Objects.toString(value, null), SqlType.TEXT),
+                true)));
+    FromClause from =
+        new FromBinder(this).bindRelation(relation, new QueryTree.Alias(alias, List.of()));
     Block block =
         new SelectBinder(this, from, new Scope(null, excludedColumns))
-            .bindSelect(new QueryTree.Select(false, List.of(), items, null, where, List.of(), null), List.of());
+            .bindSelect(
+                new QueryTree.Select(false, List.of(), items, null, where, List.of(), null),
+                List.of());
     block.outputs().forEach(output -> QueryBinder.checkRowLevel(output, "SET or RETURNING"));
     return new QueryPlan(this, block.mapResultTerms(casts::resolveUnknown));
   }
@@ -93,7 +106,7 @@ public final class Planner implements AutoCloseable {
   @Override
   public void close() {
     scans.forEach(scan -> scan.getRelation().close());
- relationsByName.values().forEach(Relation::close);
+    relationsByName.values().forEach(Relation::close);
   }
 
   static void checkSqlLength(int length) {
@@ -123,7 +136,8 @@ public final class Planner implements AutoCloseable {
   }
 
   void enterQuery() {
-    RowLimits.checkLimit("the nesting depth of subqueries and set operations", ++queryDepth, MAX_QUERY_DEPTH);
+    RowLimits.checkLimit(
+        "the nesting depth of subqueries and set operations", ++queryDepth, MAX_QUERY_DEPTH);
   }
 
   void leaveQuery() {
@@ -134,12 +148,15 @@ public final class Planner implements AutoCloseable {
     Datum datum = parameters.get(index);
     Term constant = createConstant(datum, datum.type() == SqlType.UNKNOWN ? index : -1);
     // Only the engine knows the canonical text of an interval.
-    return datum.type() == SqlType.INTERVAL ? Operator.of("$0").apply(SqlType.INTERVAL, constant) : constant;
+    return datum.type() == SqlType.INTERVAL
+        ? Operator.of("$0").apply(SqlType.INTERVAL, constant)
+        : constant;
   }
 
   Term createConstant(Datum datum, int parameterIndex) {
     totalValueLength += datum.getLength();
-    RowLimits.checkLimit("the total length of the statement's values", totalValueLength, MAX_TOTAL_VALUE_LENGTH);
+    RowLimits.checkLimit(
+        "the total length of the statement's values", totalValueLength, MAX_TOTAL_VALUE_LENGTH);
     return new Term.Constant(datum, parameterIndex);
   }
 
@@ -149,22 +166,30 @@ public final class Planner implements AutoCloseable {
 
   Relation openRelation(@Nullable String schema, String name) {
     return relationsByName.computeIfAbsent(
-        Arrays.asList(RelationName.TABLE_SCHEMA.equals(schema) && !name.startsWith("pg_") ? null : schema, name), _ -> context.openRelation(schema, name));
+        Arrays.asList(
+            RelationName.TABLE_SCHEMA.equals(schema) && !name.startsWith("pg_") ? null : schema,
+            name),
+        _ -> context.openRelation(schema, name));
   }
 
   ScanSource createScan(Relation relation) {
-    RowLimits.checkLimit("the number of references to tables and views", scans.size() + 1L, MAX_SCANS);
- scans.add(new ScanSource(sourceCount++, relation));
+    RowLimits.checkLimit(
+        "the number of references to tables and views", scans.size() + 1L, MAX_SCANS);
+    scans.add(new ScanSource(sourceCount++, relation));
     return scans.getLast();
   }
 
   @Nullable String callFunction(String name, List<String> arguments) {
-    return Functions.isPure(name) ? PureFunctions.callFunction(name, arguments) : context.callSessionFunction(name, arguments);
+    return Functions.isPure(name)
+        ? PureFunctions.callFunction(name, arguments)
+        : context.callSessionFunction(name, arguments);
   }
 
   List<@Nullable Value> evaluateTerms(List<Term> terms) {
     if (terms.stream().allMatch(Term.Constant.class::isInstance)) {
-      return terms.stream().<@Nullable Value>map(term -> Value.ofNullable(((Term.Constant) term).text())).toList();
+      return terms.stream()
+          .<@Nullable Value>map(term -> Value.ofNullable(((Term.Constant) term).text()))
+          .toList();
     }
     terms.forEach(term -> QueryBinder.checkRowLevel(term, "VALUES or LIMIT"));
     try (RowStream rows = execute(Block.ofProjection(FromClause.EMPTY, List.of(), terms))) {
@@ -188,15 +213,27 @@ public final class Planner implements AutoCloseable {
     if (finalStage.isProjection() && finalStage.from().sources().size() == 1) {
       getInputs().markStreamed(finalStage.from().sources().getFirst());
     }
-    FromClause result = new FromBinder(this).wrapSql("(" + finalStage.toSql() + ")", new QueryTree.Alias("", List.of()), block.names(), block.outputs());
-    String sql = Block.ofProjection(result, List.of(), result.columns().stream().map(column -> Casts.toEngineText(column.term())).toList()).toSql();
+    FromClause result =
+        new FromBinder(this)
+            .wrapSql(
+                "(" + finalStage.toSql() + ")",
+                new QueryTree.Alias("", List.of()),
+                block.names(),
+                block.outputs());
+    String sql =
+        Block.ofProjection(
+                result,
+                List.of(),
+                result.columns().stream().map(column -> Casts.toEngineText(column.term())).toList())
+            .toSql();
     scans.forEach(getInputs()::addScan);
     context.getMemory().reserveBytes(2L * sql.length());
     List<Term> outputs = block.outputs();
     return context
         .getExecutor()
         .engine()
-        .execute(new EngineQuery(sql, getInputs().toMap(), context.getTimeZone(), this::callFunction))
+        .execute(
+            new EngineQuery(sql, getInputs().toMap(), context.getTimeZone(), this::callFunction))
         .mapRows(row -> formatRow(row, outputs));
   }
 
@@ -223,7 +260,9 @@ public final class Planner implements AutoCloseable {
       Term output = outputs.get(index);
       Value cell = row.get(index);
       if (cell != null && !output.type().isString()) {
-        row.set(index, Value.of(PureFunctions.formatValue(cell.toString(), output.type(), output.scale())));
+        row.set(
+            index,
+            Value.of(PureFunctions.formatValue(cell.toString(), output.type(), output.scale())));
       }
     }
     return row;

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.sql.engine.EngineSql;
@@ -7,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Divides a block into a fragment, which runs on each shard of its largest table, and a final stage
@@ -37,7 +39,8 @@ final class Pushdown {
         switch (part) {
           case Term.Column column -> !sources.contains(column.source());
           case Term.Subquery _ -> true;
-          case Term.Call call -> call.operator().kind() != Operator.Kind.SCALAR && !call.isAggregate();
+          case Term.Call call ->
+              call.operator().kind() != Operator.Kind.SCALAR && !call.isAggregate();
           case Term.Constant _ -> false;
         });
   }
@@ -53,8 +56,10 @@ final class Pushdown {
             || from.sources().size() > 1;
     boolean hasPortableInput =
         from.sources().stream().allMatch(ScanSource.class::isInstance)
-            && from.preservedSources().stream().anyMatch(source -> ((ScanSource) source).getRelation().isTable())
-            && Stream.concat(block.conjuncts().stream(), from.joinConditions().stream()).allMatch(term -> isPortable(term, from.sources()));
+            && from.preservedSources().stream()
+                .anyMatch(source -> ((ScanSource) source).getRelation().isTable())
+            && Stream.concat(block.conjuncts().stream(), from.joinConditions().stream())
+                .allMatch(term -> isPortable(term, from.sources()));
     return reducesRows && hasPortableInput ? new Pushdown(planner, block).divide() : block;
   }
 
@@ -63,7 +68,8 @@ final class Pushdown {
     if (grouping != null) {
       grouping.keys().forEach(this::addKey);
     }
-    Block finalStage = block.mapResultTerms(grouping == null ? this::shipTerm : this::splitAggregates);
+    Block finalStage =
+        block.mapResultTerms(grouping == null ? this::shipTerm : this::splitAggregates);
     if (!isDivisible || !planner.getInputs().addFragment(partialSource, createFragment())) {
       return block;
     }
@@ -73,23 +79,33 @@ final class Pushdown {
         List.of(),
         grouping == null
             ? null
-            : new Block.Grouping(grouping.keys().stream().map(this::addOutput).toList(), requireNonNull(finalStage.grouping()).having()));
+            : new Block.Grouping(
+                grouping.keys().stream().map(this::addOutput).toList(),
+                requireNonNull(finalStage.grouping()).having()));
   }
 
   private Block createFragment() {
     if (partialTerms.isEmpty()) {
-      addOutput(block.grouping() == null ? Term.TRUE : Operator.COUNT_ROWS.apply(SqlType.BIGINT));
+      addOutput(
+          block.grouping() == null
+              ? Term.Constant.TRUE
+              : Operator.COUNT_ROWS.apply(SqlType.BIGINT));
     }
     if (block.grouping() != null) {
       return Block.ofProjection(block.from(), block.conjuncts(), partialTerms)
-          .withInput(block.from(), block.conjuncts(), new Block.Grouping(partialKeys, Term.TRUE));
+          .withInput(
+              block.from(), block.conjuncts(), new Block.Grouping(partialKeys, Term.Constant.TRUE));
     }
     // The final stage sees no duplicates or late rows only if the shards evaluate every term.
-    if (!block.streamResultTerms().allMatch(term -> isPortable(term, block.from().sources()) && isTransferable(term))) {
+    if (!block
+        .streamResultTerms()
+        .allMatch(term -> isPortable(term, block.from().sources()) && isTransferable(term))) {
       return Block.ofProjection(block.from(), block.conjuncts(), partialTerms);
     }
     Block fragment = block.withOutputs(partialTerms).withRange(block.getRangeEnd(), 0);
-    return block.limit() == Block.NO_LIMIT && block.distinctKeys().isEmpty() ? fragment.withoutOrder() : fragment;
+    return block.limit() == Block.NO_LIMIT && block.distinctKeys().isEmpty()
+        ? fragment.withoutOrder()
+        : fragment;
   }
 
   /** Replaces the largest parts of {@code term} that a shard can evaluate. */
@@ -111,15 +127,20 @@ final class Pushdown {
       return mapOperands(term, this::splitAggregates);
     }
     if (call.hasKind(Operator.Kind.DISTINCT_AGGREGATE)) {
-      return call.mapOperands(operand -> operand instanceof Term.Constant ? operand : addKey(operand));
+      return call.mapOperands(
+          operand -> operand instanceof Term.Constant ? operand : addKey(operand));
     }
     isDivisible &= call.hasKind(Operator.Kind.MERGEABLE_AGGREGATE);
-    return Operator.of(EngineSql.formatCast(call.operator().mergeTemplate(), call.type()), Operator.Kind.AGGREGATE).apply(call.type(), addOutput(call));
+    return Operator.of(
+            EngineSql.formatCast(call.operator().mergeTemplate(), call.type()),
+            Operator.Kind.AGGREGATE)
+        .apply(call.type(), addOutput(call));
   }
 
   /** The final stage has no column of the block's sources, to which a subquery may refer. */
   private Term mapOperands(Term term, UnaryOperator<Term> function) {
-    if ((term instanceof Term.Subquery subquery && subquery.isCorrelated()) || term instanceof Term.Column) {
+    if ((term instanceof Term.Subquery subquery && subquery.isCorrelated())
+        || term instanceof Term.Column) {
       isDivisible = false;
     }
     return term instanceof Term.Call call ? call.mapOperands(function) : term;

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.fdrepair.core.Value;
@@ -15,13 +16,18 @@ import java.util.stream.IntStream;
 /** Binds queries. */
 record QueryBinder(Planner planner) {
   private static final QueryTree.Alias NO_ALIAS = new QueryTree.Alias("", List.of());
-  private static final List<QueryTree.Item> ALL_COLUMNS = List.of(new QueryTree.Item(new Expression.Wildcard(List.of()), null));
-  private static final QueryTree.Select SELECT_ALL = new QueryTree.Select(false, List.of(), ALL_COLUMNS, null, Expression.TRUE, List.of(), null);
+  private static final List<QueryTree.Item> ALL_COLUMNS =
+      List.of(new QueryTree.Item(new Expression.Wildcard(List.of()), null));
+  private static final QueryTree.Select SELECT_ALL =
+      new QueryTree.Select(false, List.of(), ALL_COLUMNS, null, Expression.TRUE, List.of(), null);
 
   /** Throws if {@code term}, which is in {@code clause}, depends on more than one row. */
   static void checkRowLevel(Term term, String clause) {
     if (term.contains(part -> part.isAggregate() || part.hasKind(Operator.Kind.MULTI_ROW))) {
-      throw new SqlException(SqlState.GROUPING_ERROR, "aggregate, window and set-returning functions are not allowed in %s", clause);
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "aggregate, window and set-returning functions are not allowed in %s",
+          clause);
     }
   }
 
@@ -44,19 +50,25 @@ record QueryBinder(Planner planner) {
           case QueryTree.Select select -> items.bindClause(select.from(), scope);
           case QueryTree.SetOperation operation -> bindSetOperation(operation, scope);
           case QueryTree.Values values -> bindValues(values, scope);
-          case QueryTree.Nested nested -> items.bindBlock(bindTypedQuery(nested.query(), scope), NO_ALIAS, true);
+          case QueryTree.Nested nested ->
+              items.bindBlock(bindTypedQuery(nested.query(), scope), NO_ALIAS, true);
         };
     Block block =
         new SelectBinder(planner, from, scope)
-            .bindSelect(query.body() instanceof QueryTree.Select select ? select : SELECT_ALL, query.order())
-            .withRange(evaluateRowCount(query.limit(), "LIMIT", Block.NO_LIMIT), evaluateRowCount(query.offset(), "OFFSET", 0));
+            .bindSelect(
+                query.body() instanceof QueryTree.Select select ? select : SELECT_ALL,
+                query.order())
+            .withRange(
+                evaluateRowCount(query.limit(), "LIMIT", Block.NO_LIMIT),
+                evaluateRowCount(query.offset(), "OFFSET", 0));
     planner.leaveQuery();
     return block;
   }
 
   Block castOutputs(Block block, List<SqlType> types) {
     checkColumnCount(block.outputs().size(), types.size());
-    return block.withOutputs(Streams.zip(block.outputs().stream(), types.stream(), planner.getCasts()::cast).toList());
+    return block.withOutputs(
+        Streams.zip(block.outputs().stream(), types.stream(), planner.getCasts()::cast).toList());
   }
 
   private FromClause bindSetOperation(QueryTree.SetOperation operation, Scope scope) {
@@ -64,22 +76,37 @@ record QueryBinder(Planner planner) {
     Block right = bindQuery(operation.right(), scope);
     List<SqlType> types = findColumnTypes(List.of(left.outputs(), right.outputs()));
     left = castOutputs(left, types);
-    String sql = "((%s) %s (%s))".formatted(planner.translate(left), operation.operator(), planner.translate(castOutputs(right, types)));
+    String sql =
+        "((%s) %s (%s))"
+            .formatted(
+                planner.translate(left),
+                operation.operator(),
+                planner.translate(castOutputs(right, types)));
     return new FromBinder(planner).wrapSql(sql, NO_ALIAS, left.names(), left.outputs());
   }
 
   private FromClause bindValues(QueryTree.Values values, Scope scope) {
-    List<List<Term>> rows = values.rows().stream().map(new ExpressionBinder(planner, scope)::bindAll).toList();
+    List<List<Term>> rows =
+        values.rows().stream().map(new ExpressionBinder(planner, scope)::bindAll).toList();
     List<SqlType> types = findColumnTypes(rows);
     List<Term> tuples = new ArrayList<>();
     for (List<Term> row : rows) {
-      tuples.add(Operator.of("($*)").apply(SqlType.RECORD, Streams.zip(row.stream(), types.stream(), planner.getCasts()::cast).toList()));
+      tuples.add(
+          Operator.of("($*)")
+              .apply(
+                  SqlType.RECORD,
+                  Streams.zip(row.stream(), types.stream(), planner.getCasts()::cast).toList()));
       checkRowLevel(tuples.getLast(), "VALUES");
     }
-    String columns = IntStream.range(0, types.size()).mapToObj(index -> "c" + index).collect(Collectors.joining(", "));
+    String columns =
+        IntStream.range(0, types.size())
+            .mapToObj(index -> "c" + index)
+            .collect(Collectors.joining(", "));
     return new FromBinder(planner)
         .wrapSql(
-            Operator.of("(SELECT * FROM (VALUES $*) v(" + columns + "))").apply(SqlType.RECORD, tuples).toSql(),
+            Operator.of("(SELECT * FROM (VALUES $*) v(" + columns + "))")
+                .apply(SqlType.RECORD, tuples)
+                .toSql(),
             NO_ALIAS,
             IntStream.rangeClosed(1, types.size()).mapToObj(number -> "column" + number).toList(),
             tuples.getFirst().operands());
@@ -94,7 +121,8 @@ record QueryBinder(Planner planner) {
 
   private static void checkColumnCount(int actual, int expected) {
     if (actual != expected) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "expected a row of %d columns, but got %d", expected, actual);
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "expected a row of %d columns, but got %d", expected, actual);
     }
   }
 
@@ -102,11 +130,16 @@ record QueryBinder(Planner planner) {
     if (expression.equals(Expression.NULL)) {
       return defaultCount;
     }
-    Term count = planner.getCasts().cast(new ExpressionBinder(planner, Scope.createRoot()).bind(expression), SqlType.BIGINT);
+    Term count =
+        planner
+            .getCasts()
+            .cast(
+                new ExpressionBinder(planner, Scope.createRoot()).bind(expression), SqlType.BIGINT);
     Value text = planner.isDescribing() ? null : planner.evaluateTerms(List.of(count)).getFirst();
     long rowCount = text == null ? defaultCount : SqlType.parseBigint(text.toString());
     if (rowCount < 0) {
-      throw new SqlException(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "%s must not be negative", clause);
+      throw new SqlException(
+          SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, "%s must not be negative", clause);
     }
     return rowCount;
   }

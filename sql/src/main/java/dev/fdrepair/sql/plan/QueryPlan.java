@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.relation.RowStream;
@@ -10,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** A bound query. Its rows can be read until its planner is closed. */
 public final class QueryPlan {
@@ -37,15 +39,24 @@ public final class QueryPlan {
   /** Returns the plan of the cells that this plan's values store. */
   public QueryPlan castToText() {
     Block input = block.isDistinct() ? selectAll() : block;
-    return new QueryPlan(planner, input.withOutputs(input.outputs().stream().map(output -> planner.getCasts().cast(output, SqlType.TEXT)).toList()));
+    return new QueryPlan(
+        planner,
+        input.withOutputs(
+            input.outputs().stream()
+                .map(output -> planner.getCasts().cast(output, SqlType.TEXT))
+                .toList()));
   }
 
   /** Returns the outputs if all are constant. */
   public Optional<List<@Nullable Value>> findConstants() {
-    return block.outputs().stream().allMatch(Term.Constant.class::isInstance) ? Optional.of(planner.evaluateTerms(block.outputs())) : Optional.empty();
+    return block.outputs().stream().allMatch(Term.Constant.class::isInstance)
+        ? Optional.of(planner.evaluateTerms(block.outputs()))
+        : Optional.empty();
   }
 
-  /** Returns the rows of a {@link Planner#planProjection}, if a shard's filter finds exactly those. */
+  /**
+   * Returns the rows of a {@link Planner#planProjection}, if a shard's filter finds exactly those.
+   */
   public Optional<Selection> findSelection() {
     return block.conjuncts().isEmpty() ? Optional.of(getScan().getSelection()) : Optional.empty();
   }
@@ -59,7 +70,8 @@ public final class QueryPlan {
   public QueryPlan appendColumns(List<Integer> columns, long limit) {
     List<Term> outputs = new ArrayList<>(block.outputs());
     columns.forEach(column -> outputs.add(getScan().getColumn(column)));
-    return new QueryPlan(planner, Block.ofProjection(block.from(), block.conjuncts(), outputs).withRange(limit, 0));
+    return new QueryPlan(
+        planner, Block.ofProjection(block.from(), block.conjuncts(), outputs).withRange(limit, 0));
   }
 
   private Block selectAll() {

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.Filter;
@@ -23,7 +24,6 @@ final class ScanSource extends Source {
   private final BitSet referencedColumns = new BitSet();
   private final BitSet listedKeyColumns = new BitSet();
   private int filterTermCount;
-  
 
   ScanSource(int id, Relation relation) {
     super(id);
@@ -55,9 +55,13 @@ final class ScanSource extends Source {
     return referencedColumns.stream().boxed().toList();
   }
 
-  /** Restricts the scan to the split that {@code conjunct} names, and returns whether it names one. */
+  /**
+   * Restricts the scan to the split that {@code conjunct} names, and returns whether it names one.
+   */
   boolean pushSplit(Term conjunct) {
-    if (!(conjunct instanceof Term.Call call && call.operator().equals(Operator.IN_SPLIT) && call.operands().getFirst() instanceof Term.Constant token)) {
+    if (!(conjunct instanceof Term.Call call
+        && call.operator().equals(Operator.IN_SPLIT)
+        && call.operands().getFirst() instanceof Term.Constant token)) {
       return false;
     }
     String text = token.text();
@@ -74,7 +78,8 @@ final class ScanSource extends Source {
   boolean pushCondition(Term conjunct) {
     var converter = new FilterConverter(this);
     Filter filter = converter.convert(conjunct, false);
-    if (filter == null || filterTermCount + converter.getTermCount() >= RowLimits.MAX_FILTER_TERMS) {
+    if (filter == null
+        || filterTermCount + converter.getTermCount() >= RowLimits.MAX_FILTER_TERMS) {
       if (Pushdown.isPortable(conjunct, List.of(this))) {
         conditions.add(conjunct);
       }
@@ -97,7 +102,9 @@ final class ScanSource extends Source {
 
   Selection getSelection() {
     int keyCount = getSchema().keyColumns().size();
-    return new Selection(Filter.allOf(filters), filters.size() == keyCount && listedKeyColumns.cardinality() == keyCount);
+    return new Selection(
+        Filter.allOf(filters),
+        filters.size() == keyCount && listedKeyColumns.cardinality() == keyCount);
   }
 
   /** Returns the rows that pass the filter. If {@code columns} is empty, they have some cell. */

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
@@ -67,7 +68,12 @@ final class Scope {
   boolean readsTable() {
     return entries.stream()
         .anyMatch(entry ->
-            entry.term().contains(term -> term instanceof Term.Column column && column.source() instanceof ScanSource scan && scan.getRelation().isTable()));
+            entry
+                .term()
+                .contains(term ->
+                    term instanceof Term.Column column
+                        && column.source() instanceof ScanSource scan
+                        && scan.getRelation().isTable()));
   }
 
   void addCommonTable(String name, CommonTable table) {
@@ -83,12 +89,16 @@ final class Scope {
   List<Entry> expandWildcard(List<String> qualifier) {
     List<Entry> matches = entries.stream().filter(entry -> isVisible(entry, qualifier)).toList();
     if (matches.isEmpty()) {
-      throw qualifier.isEmpty() ? new SqlException(SqlState.SYNTAX_ERROR, "SELECT * needs a FROM") : createMissingTableError(qualifier);
+      throw qualifier.isEmpty()
+          ? new SqlException(SqlState.SYNTAX_ERROR, "SELECT * needs a FROM")
+          : createMissingTableError(qualifier);
     }
     return matches;
   }
 
-  /** Returns the column of this scope with exactly this name, or else one in another letter case. */
+  /**
+   * Returns the column of this scope with exactly this name, or else one in another letter case.
+   */
   @Nullable Entry findOwnColumn(Expression.Name name) {
     Entry entry = findUnique(name, name.name()::equals);
     return entry != null ? entry : findUnique(name, name.name()::equalsIgnoreCase);
@@ -101,7 +111,10 @@ final class Scope {
       if (entry != null) {
         return entry;
       }
-      scope.entries.stream().filter(other -> isVisible(other, name.qualifier())).map(Entry::name).forEach(visibleNames::add);
+      scope.entries.stream()
+          .filter(other -> isVisible(other, name.qualifier()))
+          .map(Entry::name)
+          .forEach(visibleNames::add);
       if (!name.qualifier().isEmpty() && !visibleNames.isEmpty()) {
         break;
       }
@@ -114,7 +127,11 @@ final class Scope {
         SqlState.UNDEFINED_COLUMN,
         "column \"%s\" does not exist%s",
         name.name(),
-        visibleNames.isEmpty() ? "" : "; the nearest name is \"" + new ColumnMatcher(visibleNames).findNearestName(name.name()) + "\"");
+        visibleNames.isEmpty()
+            ? ""
+            : "; the nearest name is \""
+                + new ColumnMatcher(visibleNames).findNearestName(name.name())
+                + "\"");
   }
 
   private @Nullable Entry findUnique(Expression.Name name, Predicate<String> isMatch) {
@@ -123,7 +140,9 @@ final class Scope {
       if (isMatch.test(entry.name()) && isVisible(entry, name.qualifier())) {
         if (match != null) {
           throw new SqlException(
-              SqlState.AMBIGUOUS_COLUMN, "column \"%s\" is ambiguous; add its table, or quote its exact name", name.name());
+              SqlState.AMBIGUOUS_COLUMN,
+              "column \"%s\" is ambiguous; add its table, or quote its exact name",
+              name.name());
         }
         match = entry;
       }
@@ -132,10 +151,15 @@ final class Scope {
   }
 
   private static boolean isVisible(Entry entry, List<String> qualifier) {
-    return qualifier.isEmpty() ? !entry.needsQualifier() : qualifier.getLast().equals(entry.table());
+    return qualifier.isEmpty()
+        ? !entry.needsQualifier()
+        : qualifier.getLast().equals(entry.table());
   }
 
   private static SqlException createMissingTableError(List<String> qualifier) {
-    return new SqlException(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", String.join(".", qualifier));
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE,
+        "missing FROM-clause entry for table \"%s\"",
+        String.join(".", qualifier));
   }
 }

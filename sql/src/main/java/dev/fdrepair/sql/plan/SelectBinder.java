@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.sql.syntax.Expression;
@@ -10,12 +13,11 @@ import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
 
 /** Binds the clauses of one SELECT that follow its FROM, and pushes its WHERE into the scans. */
 final class SelectBinder {
   private final Planner planner;
- private final FromClause from;
+  private final FromClause from;
   private final Scope scope;
   private final ExpressionBinder expressions;
   private final List<String> names = new ArrayList<>();
@@ -23,7 +25,7 @@ final class SelectBinder {
 
   SelectBinder(Planner planner, FromClause from, Scope outerScope) {
     this.planner = planner;
- this.from = from;
+    this.from = from;
     this.scope = new Scope(outerScope, from.columns());
     this.expressions = new ExpressionBinder(planner, scope);
   }
@@ -31,9 +33,11 @@ final class SelectBinder {
   Block bindSelect(QueryTree.Select select, List<Expression.SortKey> sortKeys) {
     select.items().forEach(this::bindItem);
     List<Term> conjuncts = new ArrayList<>(from.conjuncts());
-    for (Term conjunct : Comparisons.splitConjuncts(expressions.bindCondition(select.where(), "WHERE"))) {
+    for (Term conjunct :
+        Comparisons.splitConjuncts(expressions.bindCondition(select.where(), "WHERE"))) {
       ScanSource scan = from.findOnlyScan();
- if ((scan == null || planner.isDescribing() || !scan.pushSplit(conjunct)) && !from.pushCondition(conjunct)) {
+      if ((scan == null || planner.isDescribing() || !scan.pushSplit(conjunct))
+          && !from.pushCondition(conjunct)) {
         QueryBinder.checkRowLevel(conjunct, "WHERE");
         conjuncts.add(conjunct);
       }
@@ -42,16 +46,32 @@ final class SelectBinder {
     for (Expression.SortKey key : sortKeys) {
       Term term = bindKey(key.expression(), true);
       if (select.isDistinct() && !outputs.contains(term)) {
-        throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
       }
       order.add(new Block.SortKey(term, key.isDescending(), key.isNullFirst()));
     }
-    List<Term> distinctKeys = Lists.newArrayList(Lists.transform(select.distinctKeys(), key -> bindKey(key, true)));
-    var block = new Block(from, conjuncts, null, names, outputs, select.isDistinct(), distinctKeys, order, Block.NO_LIMIT, 0);
+    List<Term> distinctKeys =
+        Lists.newArrayList(Lists.transform(select.distinctKeys(), key -> bindKey(key, true)));
+    var block =
+        new Block(
+            from,
+            conjuncts,
+            null,
+            names,
+            outputs,
+            select.isDistinct(),
+            distinctKeys,
+            order,
+            Block.NO_LIMIT,
+            0);
     boolean isGrouped =
         !select.groupKeys().isEmpty()
             || select.having() != null
-            || block.streamResultTerms().anyMatch(term -> term instanceof Term.Call && term.contains(Term::isAggregate));
+            || block
+                .streamResultTerms()
+                .anyMatch(term -> term instanceof Term.Call && term.contains(Term::isAggregate));
     return isGrouped ? bindGrouping(block, select) : block;
   }
 
@@ -65,7 +85,8 @@ final class SelectBinder {
       addOutput(column.name(), column.useTerm());
     } else {
       Term term = expressions.bind(item.expression());
- addOutput(item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()), term);
+      addOutput(
+          item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()), term);
     }
   }
 
@@ -80,13 +101,19 @@ final class SelectBinder {
     if (key instanceof Expression.Literal(Datum datum) && datum.type() == SqlType.INTEGER) {
       int number = Integer.parseInt(requireNonNull(datum.text()));
       if (number < 1 || number > outputs.size()) {
-        throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "position %d is not in select list", number);
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE, "position %d is not in select list", number);
       }
       return outputs.get(number - 1);
     }
-    if (key instanceof Expression.Name name && name.qualifier().isEmpty() && (prefersOutput || scope.findOwnColumn(name) == null)) {
+    if (key instanceof Expression.Name name
+        && name.qualifier().isEmpty()
+        && (prefersOutput || scope.findOwnColumn(name) == null)) {
       List<Scope.Entry> entries =
-          IntStream.range(0, outputs.size()).mapToObj(index -> new Scope.Entry(null, names.get(index), outputs.get(index), false)).distinct().toList();
+          IntStream.range(0, outputs.size())
+              .mapToObj(index -> new Scope.Entry(null, names.get(index), outputs.get(index), false))
+              .distinct()
+              .toList();
       Scope.Entry output = new Scope(null, entries).findOwnColumn(name);
       if (output != null) {
         return output.term();
@@ -101,7 +128,10 @@ final class SelectBinder {
       keys.add(bindKey(key, false));
       QueryBinder.checkRowLevel(keys.getLast(), "GROUP BY");
     }
-    Term having = select.having() == null ? Term.TRUE : expressions.bindCondition(select.having(), "HAVING");
+    Term having =
+        select.having() == null
+            ? Term.Constant.TRUE
+            : expressions.bindCondition(select.having(), "HAVING");
     Block grouped = block.withInput(from, block.conjuncts(), new Block.Grouping(keys, having));
     grouped.streamResultTerms().forEach(term -> checkGrouped(term, keys));
     return grouped;
@@ -119,7 +149,11 @@ final class SelectBinder {
         throw new SqlException(
             SqlState.GROUPING_ERROR,
             "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
-            from.columns().stream().filter(entry -> entry.term().contains(column::equals)).map(Scope.Entry::name).findFirst().orElse("?"));
+            from.columns().stream()
+                .filter(entry -> entry.term().contains(column::equals))
+                .map(Scope.Entry::name)
+                .findFirst()
+                .orElse("?"));
       }
       keys.add(column);
     }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.List;
@@ -25,7 +26,8 @@ class Source {
   /** Returns a column with the type and scale of each of {@code terms}. */
   final List<Term> createColumns(List<Term> terms) {
     return IntStream.range(0, terms.size())
-        .<Term>mapToObj(index -> new Term.Column(this, index, terms.get(index).type(), terms.get(index).scale()))
+        .<Term>mapToObj(index ->
+            new Term.Column(this, index, terms.get(index).type(), terms.get(index).scale()))
         .toList();
   }
 

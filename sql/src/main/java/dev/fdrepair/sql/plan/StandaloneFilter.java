@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -71,6 +72,7 @@ public final class StandaloneFilter implements PlanContext {
 
   private static SqlException createError() {
     return SqlException.ofUnsupported(
-        "this condition", "compare columns with values by =, <>, <, <=, >, >=, BETWEEN, IN and IS NULL, and combine those with AND, OR and NOT");
+        "this condition",
+        "compare columns with values by =, <>, <, <=, >, >=, BETWEEN, IN and IS NULL, and combine those with AND, OR and NOT");
   }
 }

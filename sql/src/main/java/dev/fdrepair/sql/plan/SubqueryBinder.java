@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
@@ -46,7 +47,9 @@ final class SubqueryBinder {
     }
     List<Term> values = fetchValues(1);
     if (values.size() > 1) {
-      throw new SqlException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
     }
     return values.isEmpty() ? new Term.Constant(null, output.type()) : values.getFirst();
   }
@@ -57,7 +60,9 @@ final class SubqueryBinder {
     Term output = getOnlyOutput();
     if (runsFirst && hasLiteral(output.type()) && operator.equals(isAll ? "<>" : "=")) {
       List<Term> values = fetchValues(MAX_INLINED_VALUES);
-      if (values.size() <= MAX_INLINED_VALUES && values.stream().mapToLong(value -> ((Term.Constant) value).datum().getLength()).sum() <= MAX_INLINED_CHARACTERS) {
+      if (values.size() <= MAX_INLINED_VALUES
+          && values.stream().mapToLong(value -> ((Term.Constant) value).datum().getLength()).sum()
+              <= MAX_INLINED_CHARACTERS) {
         Term membership = comparisons.bindMembership(left, values);
         return isAll ? Comparisons.negate(membership) : membership;
       }
@@ -65,7 +70,10 @@ final class SubqueryBinder {
     FromClause rows = new FromBinder(planner).wrapBlock(block, new QueryTree.Alias("", List.of()));
     List<Term> operands = comparisons.unifyOperands(left, rows.columns().getFirst().term(), false);
     return Operator.of("($0 %s %s ($1))".formatted(operator, isAll ? "ALL" : "ANY"))
-        .apply(SqlType.BOOLEAN, operands.getFirst(), toTerm(Block.ofProjection(rows, List.of(), List.of(operands.getLast()))));
+        .apply(
+            SqlType.BOOLEAN,
+            operands.getFirst(),
+            toTerm(Block.ofProjection(rows, List.of(), List.of(operands.getLast()))));
   }
 
   private static boolean hasLiteral(SqlType type) {
@@ -76,8 +84,13 @@ final class SubqueryBinder {
   private List<Term> fetchValues(int maxCount) {
     SqlType type = block.outputs().getFirst().type();
     List<Term> values = new ArrayList<>();
-    try (RowStream rows = planner.execute(block.withRange(Math.min(block.limit(), maxCount + 1L), block.offset()))) {
-      rows.iterator().forEachRemaining(row -> values.add(planner.createConstant(new Datum(Objects.toString(row.getFirst(), null), type), -1)));
+    try (RowStream rows =
+        planner.execute(block.withRange(Math.min(block.limit(), maxCount + 1L), block.offset()))) {
+      rows.iterator()
+          .forEachRemaining(row ->
+              values.add(
+                  planner.createConstant(
+                      new Datum(Objects.toString(row.getFirst(), null), type), -1)));
     }
     return values;
   }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.plan;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A typed expression with resolved names. Equal terms have equal values. */
 sealed interface Term {
-  Constant TRUE = new Constant(Datum.ofBoolean(true));
-  Constant FALSE = new Constant(Datum.ofBoolean(false));
 
   SqlType type();
 
@@ -59,7 +58,10 @@ sealed interface Term {
 
   /** {@code parameterIndex} is that of a parameter whose type is still unknown, or -1. */
   record Constant(Datum datum, int parameterIndex) implements Term {
-    private static final int CHARACTERS_PER_WEIGHT = 32;
+    static final Constant TRUE = new Constant(Datum.ofBoolean(true));
+    static final Constant FALSE = new Constant(Datum.ofBoolean(false));
+
+    private static final long CHARACTERS_PER_WEIGHT = 32;
 
     Constant(Datum datum) {
       this(datum, -1);
@@ -81,7 +83,9 @@ sealed interface Term {
     @Override
     public int scale() {
       String text = text();
-      return type() == SqlType.NUMERIC && text != null ? Math.clamp(new BigDecimal(text).scale(), 0, EngineSql.NUMERIC_SCALE) : 0;
+      return type() == SqlType.NUMERIC && text != null
+          ? Math.clamp(new BigDecimal(text).scale(), 0, EngineSql.NUMERIC_SCALE)
+          : 0;
     }
 
     @Override
@@ -94,7 +98,9 @@ sealed interface Term {
       String text = text();
       return EngineSql.formatCast(
           text != null && type().isArray()
-              ? ArrayText.parseElements(text).stream().map(Constant::formatLiteral).collect(Collectors.joining(", ", "[", "]"))
+              ? ArrayText.parseElements(text).stream()
+                  .map(Constant::formatLiteral)
+                  .collect(Collectors.joining(", ", "[", "]"))
               : formatLiteral(text),
           type());
     }
@@ -126,9 +132,17 @@ sealed interface Term {
   }
 
   /** Created by {@link Operator#apply}. */
-  record Call(Operator operator, List<Term> operands, SqlType type, int scale, long weight, int depth) implements Term {
+  record Call(
+      Operator operator, List<Term> operands, SqlType type, int scale, long weight, int depth)
+      implements Term {
     Call withScale(int newScale) {
-      return new Call(operator, operands, type, Math.clamp(newScale, 0, EngineSql.NUMERIC_SCALE), weight, depth);
+      return new Call(
+          operator,
+          operands,
+          type,
+          Math.clamp(newScale, 0, EngineSql.NUMERIC_SCALE),
+          weight,
+          depth);
     }
 
     Call mapOperands(UnaryOperator<Term> function) {

@@ -75,8 +75,6 @@ public final class Columns {
     return matches.getFirst();
   }
 
-  
-
   /** Resolves the column list of a write or a COPY. An empty list stands for every column. */
   public List<Integer> resolveDistinctColumns(List<String> names) {
     Set<Integer> columns = new LinkedHashSet<>();

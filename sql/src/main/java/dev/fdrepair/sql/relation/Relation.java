@@ -1,9 +1,9 @@
 package dev.fdrepair.sql.relation;
-import dev.fdrepair.sql.type.SqlException;
-import java.util.Optional;
 
 import com.google.common.collect.Streams;
+import dev.fdrepair.sql.type.SqlException;
 import java.util.List;
+import java.util.Optional;
 
 /** What one statement reads. Methods block. */
 public interface Relation {

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.relation;
+
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 

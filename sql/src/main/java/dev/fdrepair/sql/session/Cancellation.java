@@ -1,9 +1,9 @@
 package dev.fdrepair.sql.session;
+
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.time.Duration;
-
-import dev.fdrepair.sql.type.SqlException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cancellation {
   private @Nullable Thread interruptibleThread;
- private long statementNumber;
- private volatile boolean hasTimedOut;
+  private long statementNumber;
+  private volatile boolean hasTimedOut;
 
   /** Does nothing unless a cancellable statement is running. */
   public synchronized void cancelStatement() {
@@ -25,12 +25,14 @@ public final class Cancellation {
   /** Runs {@code statement} on the session's thread. A zero {@code timeout} is none. */
   public void runCancellably(Runnable statement, Duration timeout, Scheduler scheduler) {
     long number = beginStatement();
-    Scheduler.Timer timer = timeout.isZero() ? () -> {} : scheduler.schedule(timeout, () -> timeOutStatement(number));
+    Scheduler.Timer timer =
+        timeout.isZero() ? () -> {} : scheduler.schedule(timeout, () -> timeOutStatement(number));
     try {
       statement.run();
     } catch (RuntimeException failure) {
       throw hasTimedOut && SqlException.from(failure).getState() == SqlState.QUERY_CANCELED
-          ? new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout")
+          ? new SqlException(
+              SqlState.QUERY_CANCELED, "canceling statement due to statement timeout")
           : failure;
     } finally {
       timer.cancel();

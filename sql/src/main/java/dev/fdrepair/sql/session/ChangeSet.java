@@ -1,9 +1,9 @@
 package dev.fdrepair.sql.session;
-import dev.fdrepair.sql.type.SqlState;
 
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +14,7 @@ import java.util.List;
 public final class ChangeSet {
   public static final int MAX_CHANGE_COUNT = RowLimits.MAX_MUTATIONS_PER_WRITE;
 
- static final String AUTOCOMMIT_ADVICE =
+  static final String AUTOCOMMIT_ADVICE =
       "commit each write by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off";
 
   private static final long CHANGE_OVERHEAD_BYTES = 500;

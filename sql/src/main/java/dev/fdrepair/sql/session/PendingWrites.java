@@ -1,6 +1,6 @@
 package dev.fdrepair.sql.session;
-import com.google.common.collect.ImmutableListMultimap;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
@@ -11,9 +11,7 @@ import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.SqlException;
-import dev.fdrepair.sql.type.SqlState;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +60,10 @@ final class PendingWrites {
     }
   }
 
-  
-
   /** Returns a view that later changes may alter. */
-  ListMultimap<Key, RowChange> getChangesByKey(OpenTable table) { return writesTo(table) ? changesByKey : ImmutableListMultimap.of(); }
+  ListMultimap<Key, RowChange> getChangesByKey(OpenTable table) {
+    return writesTo(table) ? changesByKey : ImmutableListMultimap.of();
+  }
 
   /** Returns {@code storedRow} after the pending changes, or null if it then does not exist. */
   @Nullable List<@Nullable Value> applyChanges(OpenTable table, Key key, @Nullable Row storedRow) {

@@ -23,7 +23,8 @@ public final class Portal implements AutoCloseable {
 
   public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
     if (parameters.size() < parsed.parameterCount()) {
-      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parsed.parameterCount());
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parsed.parameterCount());
     }
     this.statement = parsed.statement();
     this.arguments = parameters;

@@ -1,17 +1,16 @@
 package dev.fdrepair.sql.session;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.sql.plan.Planner;
-import dev.fdrepair.sql.type.SqlType;
-import java.util.Map;
-import java.util.stream.IntStream;
-
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
-import java.util.BitSet;
+import dev.fdrepair.sql.type.SqlType;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. */
@@ -36,10 +35,14 @@ public final class PreparedStatement {
   @CanIgnoreReturnValue
   public List<SqlType> inferTypes(Session session) {
     if (inferredTypes == null) {
-      Map<Integer, SqlType> typesByIndex = session.inferParameterTypes(parsed.statement(), createNullArguments(declaredTypes));
+      Map<Integer, SqlType> typesByIndex =
+          session.inferParameterTypes(parsed.statement(), createNullArguments(declaredTypes));
       inferredTypes =
           IntStream.range(0, declaredTypes.size())
-              .mapToObj(index -> declaredTypes.get(index) == SqlType.UNKNOWN ? typesByIndex.getOrDefault(index, SqlType.TEXT) : declaredTypes.get(index))
+              .mapToObj(index ->
+                  declaredTypes.get(index) == SqlType.UNKNOWN
+                      ? typesByIndex.getOrDefault(index, SqlType.TEXT)
+                      : declaredTypes.get(index))
               .toList();
     }
     return inferredTypes;
@@ -84,7 +87,8 @@ public final class PreparedStatement {
     }
 
     @Override
-    public List<Field> describeResult(Session session, Planner planner) { describedFields = query.describeResult(session, planner);
+    public List<Field> describeResult(Session session, Planner planner) {
+      describedFields = query.describeResult(session, planner);
       return describedFields;
     }
 

@@ -1,6 +1,6 @@
 package dev.fdrepair.sql.session;
-import dev.fdrepair.sql.plan.Planner;
 
+import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import java.util.List;

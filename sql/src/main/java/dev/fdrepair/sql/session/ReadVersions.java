@@ -1,12 +1,12 @@
 package dev.fdrepair.sql.session;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
 
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.table.TableView;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 
 /**
  * The table versions that a transaction has read. Each statement pins the current version, unless
@@ -53,7 +53,8 @@ final class ReadVersions {
 
   /** Only a split can have an earlier version than an earlier read. */
   void recordRead(OpenTable table, TableView view) {
-    firstViewsByTableId.merge(table.getId(), view, BinaryOperator.minBy(Comparator.comparingLong(TableView::getVersion)));
+    firstViewsByTableId.merge(
+        table.getId(), view, BinaryOperator.minBy(Comparator.comparingLong(TableView::getVersion)));
   }
 
   void releaseAll() {

@@ -72,7 +72,8 @@ public record RowChange(Kind kind, Key key, EncodedCells cells, @Nullable Filter
   }
 
   /** Returns {@code row} after the change, or null if it then does not exist. */
-  public @Nullable List<@Nullable Value> applyTo(Schema schema, @Nullable List<@Nullable Value> row) {
+  public @Nullable List<@Nullable Value> applyTo(
+      Schema schema, @Nullable List<@Nullable Value> row) {
     if (kind == Kind.DELETE || (kind == Kind.UPDATE && row == null)) {
       return null;
     }

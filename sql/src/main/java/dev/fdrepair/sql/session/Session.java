@@ -1,38 +1,36 @@
 package dev.fdrepair.sql.session;
-import dev.fdrepair.client.table.Key;
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.sql.fragment.FragmentExecutor;
-import dev.fdrepair.sql.plan.Planner;
-import dev.fdrepair.sql.type.SqlType;
-import java.util.Map;
-import java.util.Set;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.copy.Spool;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
+import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.RelationName;
-import dev.fdrepair.sql.relation.View;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One authenticated connection. Its client has the node's privileges, so every statement that
@@ -54,7 +52,8 @@ public final class Session implements AutoCloseable {
           SqlState.SYNTAX_ERROR,
           SqlState.NOT_NULL_VIOLATION,
           SqlState.INVALID_COLUMN_REFERENCE,
-          SqlState.CARDINALITY_VIOLATION, SqlState.GROUPING_ERROR,
+          SqlState.CARDINALITY_VIOLATION,
+          SqlState.GROUPING_ERROR,
           SqlState.FEATURE_NOT_SUPPORTED);
 
   /** The table caches of 100 sessions then take a tenth of the heap. */
@@ -63,7 +62,7 @@ public final class Session implements AutoCloseable {
   private static final Duration TABLE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final FragmentExecutor executor;
- private final FdRepairClient client;
+  private final FdRepairClient client;
   private final Path spoolDirectory;
   private final Role role;
   private final Settings initialSettings;
@@ -84,7 +83,8 @@ public final class Session implements AutoCloseable {
 
   private int processId;
 
-  public Session(FragmentExecutor executor,
+  public Session(
+      FragmentExecutor executor,
       Path spoolDirectory,
       Role role,
       Settings initialSettings,
@@ -93,7 +93,7 @@ public final class Session implements AutoCloseable {
     this.statements = NamedObjects.forStatements(memory);
     this.portals = NamedObjects.forPortals(memory);
     this.executor = executor;
- this.client = executor.client();
+    this.client = executor.client();
     this.spoolDirectory = spoolDirectory;
     this.role = role;
     this.initialSettings = initialSettings;
@@ -142,7 +142,8 @@ public final class Session implements AutoCloseable {
   /** Releases what only the current message needed. */
   public void endMessage() {
     memory.endMessage(transaction.estimateHeapBytes());
-    if (!statementTables.isEmpty()) { statementTables.clear();
+    if (!statementTables.isEmpty()) {
+      statementTables.clear();
       trimTableCache();
     }
   }
@@ -203,7 +204,8 @@ public final class Session implements AutoCloseable {
   public OpenTable openTable(RelationName name) {
     transaction.getWrites().checkNoOperation();
     OpenTable usedTable = transaction.findUsedTable(name.getTableName());
-    statementTables.add(usedTable != null ? usedTable : openCachedTable(name)); return statementTables.getLast();
+    statementTables.add(usedTable != null ? usedTable : openCachedTable(name));
+    return statementTables.getLast();
   }
 
   private OpenTable openCachedTable(RelationName name) {
@@ -242,12 +244,19 @@ public final class Session implements AutoCloseable {
         return result;
       } catch (WriteConflictException | FdRepairException failure) {
         transaction.discardStatement();
-        boolean isConflict = !(failure instanceof FdRepairException cause) || cause.getCode() == ErrorCode.VERSION_EXPIRED;
+        boolean isConflict =
+            !(failure instanceof FdRepairException cause)
+                || cause.getCode() == ErrorCode.VERSION_EXPIRED;
         if (!isConflict || scheduler.getNanoTime() > deadlineNanos) {
           throw failure;
         }
         memory.getMessageAccount().forceResizeTo(initialBytes);
-        scheduler.sleep(Duration.ofMillis(client.getEnvironment().random().nextInt(Math.min(2 * attempt, MAX_BACKOFF_MILLIS))));
+        scheduler.sleep(
+            Duration.ofMillis(
+                client
+                    .getEnvironment()
+                    .random()
+                    .nextInt(Math.min(2 * attempt, MAX_BACKOFF_MILLIS))));
       }
     }
   }
@@ -322,9 +331,13 @@ public final class Session implements AutoCloseable {
       return List.of();
     }
     long initialHitCount = tableCacheHitCount;
-    Supplier<List<Field>> describer = () -> statement.describeResult(this, new Planner(new StatementContext(this), arguments, true));
+    Supplier<List<Field>> describer =
+        () ->
+            statement.describeResult(
+                this, new Planner(new StatementContext(this), arguments, true));
     List<Field> fields = retryIfTableIsStale(describer);
-    if (tableCacheHitCount == initialHitCount || statementTables.stream().noneMatch(this::isKnownToBeDropped)) {
+    if (tableCacheHitCount == initialHitCount
+        || statementTables.stream().noneMatch(this::isKnownToBeDropped)) {
       return fields;
     }
     clearTableCache();
@@ -377,17 +390,22 @@ public final class Session implements AutoCloseable {
   private <T> T retryIfTableIsStale(Supplier<T> action) {
     long initialHitCount = tableCacheHitCount;
     int initialWriteCount = transaction.getWrites().size();
-    statementTables.clear(); try {
+    statementTables.clear();
+    try {
       return action.get();
     } catch (SqlException | FdRepairException failure) {
       boolean mayBeStale = STALE_TABLE_STATES.contains(SqlException.from(failure).getState());
       if (mayBeStale) {
-        statementTables.stream().filter(table -> transaction.findUsedTable(table.getName()) != null).forEach(transaction::fetchCurrentTable);
+        statementTables.stream()
+            .filter(table -> transaction.findUsedTable(table.getName()) != null)
+            .forEach(transaction::fetchCurrentTable);
       }
       if (tableCacheHitCount == initialHitCount || !mayBeStale) {
         throw failure;
       }
-      transaction.getWrites().truncate(initialWriteCount); clearTableCache(); statementTables.clear();
+      transaction.getWrites().truncate(initialWriteCount);
+      clearTableCache();
+      statementTables.clear();
       return action.get();
     }
   }

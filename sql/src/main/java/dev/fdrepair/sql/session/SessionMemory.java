@@ -1,9 +1,11 @@
 package dev.fdrepair.sql.session;
+
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.sql.relation.RowStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
-import dev.fdrepair.core.memory.MemoryAccount;
 
 /**
  * A session's reservations. What a message needs is released after that message, unless a prepared
@@ -11,7 +13,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
  */
 public final class SessionMemory {
   private static final long CELL_OVERHEAD_BYTES = 64;
- private static final long MIN_TRANSACTION_GROWTH_BYTES = 1 << 10;
+  private static final long MIN_TRANSACTION_GROWTH_BYTES = 1 << 10;
 
   private final MemoryAccount connectionAccount;
   private final MemoryAccount pendingWriteAccount;
@@ -28,10 +30,24 @@ public final class SessionMemory {
     return messageAccount;
   }
 
-  /** Reserves the memory of a row that the current message keeps, and returns the row. */
-  public List<@Nullable Value> reserveRow(List<@Nullable Value> row) {
-    messageAccount.reserveBytes(row.stream().mapToLong(cell -> CELL_OVERHEAD_BYTES + (cell == null ? 0 : 2L * cell.getLength())).sum());
-    return row;
+  /** Reads and closes {@code stream}. The current message keeps the rows. */
+  public List<List<@Nullable Value>> collectRows(RowStream stream) {
+    List<List<@Nullable Value>> rows = new ArrayList<>();
+    try (stream) {
+      while (stream.iterator().hasNext()) {
+        List<@Nullable Value> row = stream.iterator().next();
+        reserveRow(row);
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  private void reserveRow(List<@Nullable Value> row) {
+    messageAccount.reserveBytes(
+        row.stream()
+            .mapToLong(cell -> CELL_OVERHEAD_BYTES + (cell == null ? 0 : 2L * cell.getLength()))
+            .sum());
   }
 
   /** Returns the current message's account, which the caller must close, and opens a new one. */

@@ -1,9 +1,9 @@
 package dev.fdrepair.sql.session;
-import dev.fdrepair.sql.type.SqlType;
-import java.util.Optional;
 
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -62,11 +62,16 @@ public enum Setting {
   }
 
   static Optional<Setting> findByName(String name) {
-    return Stream.of(values()).filter(setting -> setting.sqlName.equalsIgnoreCase(name)).findFirst();
+    return Stream.of(values())
+        .filter(setting -> setting.sqlName.equalsIgnoreCase(name))
+        .findFirst();
   }
 
   public static Setting forName(String name) {
-    return findByName(name).orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name));
+    return findByName(name)
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"%s\"", name));
   }
 
   public String getSqlName() {
@@ -82,7 +87,10 @@ public enum Setting {
     return switch (this) {
       case CLIENT_ENCODING -> value.equalsIgnoreCase("sql_ascii") ? "SQL_ASCII" : defaultValue;
       case DATE_STYLE -> defaultValue;
-      default -> defaultValue.equals("on") || defaultValue.equals("off") ? (SqlType.parseBoolean(value) ? "on" : "off") : value;
+      default ->
+          defaultValue.equals("on") || defaultValue.equals("off")
+              ? (SqlType.parseBoolean(value) ? "on" : "off")
+              : value;
     };
   }
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.session;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
 public record Settings(Map<Setting, String> assignedValues, ZoneId timeZone) {
   public static final Settings DEFAULTS = new Settings(Map.of(), ZoneOffset.UTC);
 
-  private static final Pattern DURATION = Pattern.compile(Setting.DURATION, Pattern.CASE_INSENSITIVE);
+  private static final Pattern DURATION =
+      Pattern.compile(Setting.DURATION, Pattern.CASE_INSENSITIVE);
 
   public String getValue(Setting setting) {
     return assignedValues.getOrDefault(setting, setting.getDefaultValue());
@@ -42,17 +44,22 @@ public record Settings(Map<Setting, String> assignedValues, ZoneId timeZone) {
           case "d" -> ChronoUnit.DAYS;
           default -> ChronoUnit.MILLIS;
         };
-    return Comparators.min(Duration.of(Long.parseLong(parts.group(1)), unit), Duration.ofMillis(Integer.MAX_VALUE));
+    return Comparators.min(
+        Duration.of(Long.parseLong(parts.group(1)), unit), Duration.ofMillis(Integer.MAX_VALUE));
   }
 
   public Settings withValue(Setting setting, String value) {
     setting.checkValue(value);
     return new Settings(
-        ImmutableMap.<Setting, String>builder().putAll(assignedValues).put(setting, setting.normalizeValue(value)).buildKeepingLast(),
+        ImmutableMap.<Setting, String>builder()
+            .putAll(assignedValues)
+            .put(setting, setting.normalizeValue(value))
+            .buildKeepingLast(),
         setting == Setting.TIME_ZONE ? DateTimeText.parseZone(value) : timeZone);
   }
 
   Map<String, String> toMap() {
-    return Stream.of(Setting.values()).collect(ImmutableMap.toImmutableMap(Setting::getSqlName, this::getValue));
+    return Stream.of(Setting.values())
+        .collect(ImmutableMap.toImmutableMap(Setting::getSqlName, this::getValue));
   }
 }

@@ -1,10 +1,12 @@
 package dev.fdrepair.sql.session;
-import dev.fdrepair.client.table.Filter;
-import dev.fdrepair.client.table.TableView;
-import dev.fdrepair.sql.type.ArrayText;
+
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.catalog.Catalog;
@@ -13,6 +15,7 @@ import dev.fdrepair.sql.plan.PlanContext;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.relation.View;
+import dev.fdrepair.sql.type.ArrayText;
 import dev.fdrepair.sql.type.DateTimeText;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -26,7 +29,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 
 /** The session as one statement's planner sees it, and the functions that depend on it. */
 final class StatementContext implements PlanContext {
@@ -49,9 +51,11 @@ final class StatementContext implements PlanContext {
       return catalog.get().openRelation(catalogName.get(), getSettings().toMap());
     }
     if (Catalog.isCatalogSchema(schema)) {
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s.%s\" does not exist", schema, name);
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation \"%s.%s\" does not exist", schema, name);
     }
-    var relationName = new RelationName(requireNonNullElse(schema, RelationName.TABLE_SCHEMA), name);
+    var relationName =
+        new RelationName(requireNonNullElse(schema, RelationName.TABLE_SCHEMA), name);
     return View.findView(relationName)
         .map(view -> view.openRelation(session.getClient(), memory))
         .orElseGet(() -> session.openReader(session.openTable(relationName)));
@@ -75,20 +79,32 @@ final class StatementContext implements PlanContext {
   @Override
   public @Nullable String callSessionFunction(String name, List<String> arguments) {
     return switch (name) {
-      case "version" -> "PostgreSQL " + getSettings().getValue(Setting.SERVER_VERSION) + " (fdrepair)";
+      case "version" ->
+          "PostgreSQL " + getSettings().getValue(Setting.SERVER_VERSION) + " (fdrepair)";
       case "current_user", "session_user", "current_role" -> session.getRole().getUserName();
       case "pg_backend_pid" -> Integer.toString(session.getProcessId());
-      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" -> DateTimeText.formatInstant(startTime.get(), getTimeZone());
-      case "localtimestamp" -> DateTimeText.formatLocal(LocalDateTime.ofInstant(startTime.get(), getTimeZone()));
+      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" ->
+          DateTimeText.formatInstant(startTime.get(), getTimeZone());
+      case "localtimestamp" ->
+          DateTimeText.formatLocal(LocalDateTime.ofInstant(startTime.get(), getTimeZone()));
       case "current_date" -> LocalDate.ofInstant(startTime.get(), getTimeZone()).toString();
-      case "current_setting" -> readSetting(arguments.getFirst(), arguments.size() > 1 && SqlType.parseBoolean(arguments.getLast()));
+      case "current_setting" ->
+          readSetting(
+              arguments.getFirst(),
+              arguments.size() > 1 && SqlType.parseBoolean(arguments.getLast()));
       case "set_config" -> {
-        session.getTransaction().assignSetting(Setting.forName(arguments.getFirst()), arguments.get(1), SqlType.parseBoolean(arguments.getLast()));
+        session
+            .getTransaction()
+            .assignSetting(
+                Setting.forName(arguments.getFirst()),
+                arguments.get(1),
+                SqlType.parseBoolean(arguments.getLast()));
         yield arguments.get(1);
       }
-      case "has_table_privilege", "has_schema_privilege", "has_database_privilege" -> SqlType.formatBoolean(hasPrivilege(arguments.getLast()));
+      case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
+          SqlType.formatBoolean(hasPrivilege(arguments.getLast()));
       case "fdrepair.split_table" -> splitTable(arguments.getFirst());
- default -> catalog.get().callFunction(name, arguments);
+      default -> catalog.get().callFunction(name, arguments);
     };
   }
 
@@ -100,7 +116,9 @@ final class StatementContext implements PlanContext {
     session.getTransaction().addEndAction(view::close);
     return ArrayText.formatElements(
         view.selectShards(Filter.ALL).stream()
-            .<@Nullable String>map(shard -> new TableSplit(view.getSelector(), shard, table.table().getShardCount()).formatCondition())
+            .<@Nullable String>map(shard ->
+                new TableSplit(view.getSelector(), shard, table.table().getShardCount())
+                    .formatCondition())
             .toList());
   }
 
@@ -108,7 +126,9 @@ final class StatementContext implements PlanContext {
     if (name.equals(Transaction.READ_ONLY_PARAMETER)) {
       return session.getTransaction().isReadOnly() ? "on" : "off";
     }
-    return mayBeMissing && Setting.findByName(name).isEmpty() ? null : getSettings().getValue(Setting.forName(name));
+    return mayBeMissing && Setting.findByName(name).isEmpty()
+        ? null
+        : getSettings().getValue(Setting.forName(name));
   }
 
   /** A role has the same privileges on every object. */

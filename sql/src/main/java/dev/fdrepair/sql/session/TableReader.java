@@ -1,6 +1,7 @@
 package dev.fdrepair.sql.session;
-import com.google.common.collect.ImmutableListMultimap;
+
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -35,7 +36,7 @@ final class TableReader implements Relation {
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
   private boolean isRetained;
- private boolean isSplit;
+  private boolean isSplit;
 
   TableReader(Transaction transaction, OpenTable table) {
     this.transaction = transaction;
@@ -60,7 +61,8 @@ final class TableReader implements Relation {
       return scanRows(selection.filter(), columns, limit);
     }
     if (selection.isKeyOnly() && changesByKey.isEmpty()) {
-      Collection<Row> rows = fetchRows(keys.get(), getColumns().getNames(columns).toArray(String[]::new)).values();
+      Collection<Row> rows =
+          fetchRows(keys.get(), getColumns().getNames(columns).toArray(String[]::new)).values();
       return RowStream.of(Iterators.transform(rows.iterator(), Row::values)).limitRows(limit);
     }
     return RowStream.of(lookUpRows(keys.get(), columns, selection.filter())).limitRows(limit);
@@ -85,14 +87,20 @@ final class TableReader implements Relation {
     boolean isLocal =
         !changesByKey.isEmpty()
             || findKeys(selection).isPresent()
-            || table.table().tryIndexLookup(new Scan(getColumns().getSchema().getKeyNames(), selection.filter(), Long.MAX_VALUE)).isPresent();
+            || table
+                .table()
+                .tryIndexLookup(
+                    new Scan(
+                        getColumns().getSchema().getKeyNames(), selection.filter(), Long.MAX_VALUE))
+                .isPresent();
     return isLocal ? Optional.empty() : Optional.of(new ShardedTable(table.table(), getView()));
   }
 
   @Override
   public Relation openSplit(String token) {
     if (isSplit || !changesByKey.isEmpty()) {
-      throw SqlException.ofUnsupported("fdrepair.in_split beside another one, or after a write to its table");
+      throw SqlException.ofUnsupported(
+          "fdrepair.in_split beside another one, or after a write to its table");
     }
     var split = new TableReader(transaction, table);
     split.view = TableSplit.parseToken(token).openView(table);
@@ -101,7 +109,8 @@ final class TableReader implements Relation {
     return split;
   }
 
-  @Override public void retainVersion() {
+  @Override
+  public void retainVersion() {
     if (!isRetained) {
       var _ = getView();
       changesByKey = ImmutableListMultimap.copyOf(changesByKey);
@@ -129,23 +138,33 @@ final class TableReader implements Relation {
 
   private Optional<List<Key>> findKeys(Selection selection) {
     // A lookup would find the rows of other shards too.
- return isSplit ? Optional.empty() : selection.findKeys(getColumns().getSchema());
+    return isSplit ? Optional.empty() : selection.findKeys(getColumns().getSchema());
   }
 
   private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {
     var scan = new Scan(getColumns().getNames(columns), filter, limit);
     if (!changesByKey.isEmpty()) {
-      return scanChangedShards(filter, columns).concatRows(streamRows(getUnchangedShards().scan(scan))).limitRows(limit);
+      return scanChangedShards(filter, columns)
+          .concatRows(streamRows(getUnchangedShards().scan(scan)))
+          .limitRows(limit);
     }
-    Optional<List<Row>> rows = allowsLiveRead() ? table.table().tryIndexLookup(scan) : Optional.empty();
-    return rows.isPresent() ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values)) : streamRows(getView().scan(scan));
+    Optional<List<Row>> rows =
+        allowsLiveRead() ? table.table().tryIndexLookup(scan) : Optional.empty();
+    return rows.isPresent()
+        ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values))
+        : streamRows(getView().scan(scan));
   }
 
-  /** Reads the changed rows and their shards' other rows in one scan, so atomic writes are whole. */
+  /**
+   * Reads the changed rows and their shards' other rows in one scan, so atomic writes are whole.
+   */
   private RowStream scanChangedShards(Filter filter, List<Integer> columns) {
     var overlay = new PendingOverlay(getColumns().getSchema(), changesByKey, filter, columns);
-    RowStream storedRows = streamRows(getView().withShards(findChangedShards()::contains).scan(overlay.getScan()));
-    return new RowStream(getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter), storedRows::close);
+    RowStream storedRows =
+        streamRows(getView().withShards(findChangedShards()::contains).scan(overlay.getScan()));
+    return new RowStream(
+        getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter),
+        storedRows::close);
   }
 
   private TableView getUnchangedShards() {
@@ -173,12 +192,17 @@ final class TableReader implements Relation {
   }
 
   /** Fetches whole rows, applies the pending writes, and evaluates the filter on this node. */
-  private Iterator<List<@Nullable Value>> lookUpRows(List<Key> keys, List<Integer> columns, Filter filter) {
+  private Iterator<List<@Nullable Value>> lookUpRows(
+      List<Key> keys, List<Integer> columns, Filter filter) {
     Map<Key, Row> storedRows = fetchRows(keys);
     List<List<@Nullable Value>> rows = new ArrayList<>();
     for (Key key : keys) {
       Row storedRow = storedRows.get(key);
-      List<@Nullable Value> row = RowChange.applyAll(changesByKey.get(key), getColumns().getSchema(), storedRow == null ? null : storedRow.values());
+      List<@Nullable Value> row =
+          RowChange.applyAll(
+              changesByKey.get(key),
+              getColumns().getSchema(),
+              storedRow == null ? null : storedRow.values());
       if (row != null) {
         rows.add(row);
       }
@@ -188,6 +212,8 @@ final class TableReader implements Relation {
 
   /** A read of one row without a pin does not involve the controller. */
   private Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
-    return keys.size() == 1 && allowsLiveRead() ? table.fetchRow(keys.getFirst(), columns) : getView().getAll(keys, columns);
+    return keys.size() == 1 && allowsLiveRead()
+        ? table.fetchRow(keys.getFirst(), columns)
+        : getView().getAll(keys, columns);
   }
 }

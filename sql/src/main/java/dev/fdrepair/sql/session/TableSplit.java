@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.session;
+
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.sql.type.SqlException;
@@ -8,12 +9,16 @@ import java.util.regex.Pattern;
 
 /** One shard of one table version, which any connection can read while another keeps it pinned. */
 record TableSplit(ViewSelector view, int shard, int shardCount) {
-  private static final Pattern TOKEN = Pattern.compile("(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9})");
+  private static final Pattern TOKEN =
+      Pattern.compile("(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9})");
 
   static TableSplit parseToken(String token) {
     Matcher parts = TOKEN.matcher(token);
     if (!parts.matches()) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "\"%s\" is not a split that fdrepair.split_table has returned", token);
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"%s\" is not a split that fdrepair.split_table has returned",
+          token);
     }
     return new TableSplit(
         ViewSelector.newBuilder()
@@ -26,7 +31,9 @@ record TableSplit(ViewSelector view, int shard, int shardCount) {
   }
 
   String formatCondition() {
-    return "fdrepair.in_split('%x:%d:%d:%d/%d')".formatted(view.getTableId(), view.getVersion(), view.getStartTimeMillis(), shard, shardCount);
+    return "fdrepair.in_split('%x:%d:%d:%d/%d')"
+        .formatted(
+            view.getTableId(), view.getVersion(), view.getStartTimeMillis(), shard, shardCount);
   }
 
   TableView openView(OpenTable table) {

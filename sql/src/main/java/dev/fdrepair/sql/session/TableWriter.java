@@ -1,7 +1,4 @@
 package dev.fdrepair.sql.session;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -9,9 +6,12 @@ import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.WriteResult;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Executes the row changes of one statement. Each method returns the number that applied. */
 record TableWriter(Transaction transaction, OpenTable table) {
@@ -67,7 +67,8 @@ record TableWriter(Transaction transaction, OpenTable table) {
   Set<Key> findExistingKeys(List<Key> keys) {
     Map<Key, Row> storedRows = fetchRows(keys);
     return keys.stream()
-        .filter(key -> transaction.getWrites().applyChanges(table, key, storedRows.get(key)) != null)
+        .filter(
+            key -> transaction.getWrites().applyChanges(table, key, storedRows.get(key)) != null)
         .collect(Collectors.toCollection(HashSet::new));
   }
 

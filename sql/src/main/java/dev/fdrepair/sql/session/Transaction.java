@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   public static final String READ_ONLY_PARAMETER = "transaction_read_only";
 
- private static final int MAX_SAVEPOINTS = 10_000;
+  private static final int MAX_SAVEPOINTS = 10_000;
   private static final long SAVEPOINT_OVERHEAD_BYTES = 128;
 
   /** The states that ReadyForQuery reports. */
@@ -46,7 +46,10 @@ public final class Transaction {
       long sequence,
       int writeCount,
       boolean hasSkippedChange,
-      Settings settings, Settings sessionSettings, boolean isReadOnly, long totalBytes) {}
+      Settings settings,
+      Settings sessionSettings,
+      boolean isReadOnly,
+      long totalBytes) {}
 
   private final AdminClient admin;
   private final Cancellation cancellation;
@@ -76,7 +79,7 @@ public final class Transaction {
 
     this.committedSettings = settings;
     this.settings = settings;
- this.sessionSettings = settings;
+    this.sessionSettings = settings;
     this.isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
   }
 
@@ -135,7 +138,10 @@ public final class Transaction {
             name,
             ++savepointSequence,
             writes.size(),
-            hasSkippedChange, settings, sessionSettings, isReadOnly,
+            hasSkippedChange,
+            settings,
+            sessionSettings,
+            isReadOnly,
             getSavepointBytes() + SAVEPOINT_OVERHEAD_BYTES + 2L * name.length()));
   }
 
@@ -150,7 +156,7 @@ public final class Transaction {
     writes.truncate(savepoint.writeCount());
     hasSkippedChange = savepoint.hasSkippedChange();
     settings = savepoint.settings();
- sessionSettings = savepoint.sessionSettings();
+    sessionSettings = savepoint.sessionSettings();
     isReadOnly = savepoint.isReadOnly();
     state = State.EXPLICIT;
     return savepoint.sequence();

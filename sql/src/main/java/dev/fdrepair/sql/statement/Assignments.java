@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.statement;
+
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.relation.Columns;
@@ -18,7 +19,9 @@ public record Assignments(List<String> columnNames, List<Expression> values) {
     return values.stream().map(value -> new QueryTree.Item(value, "")).toList();
   }
 
-  /** Returns the new non-key cells of the row with {@code key}, given the first of {@code cells}. */
+  /**
+   * Returns the new non-key cells of the row with {@code key}, given the first of {@code cells}.
+   */
   Map<Integer, @Nullable Value> assignCells(Columns columns, Key key, List<@Nullable Value> cells) {
     List<Integer> targetColumns = resolveColumns(columns);
     Map<Integer, @Nullable Value> cellsByColumn = new LinkedHashMap<>();
@@ -27,7 +30,8 @@ public record Assignments(List<String> columnNames, List<Expression> values) {
       if (keyIndex < 0) {
         cellsByColumn.put(targetColumns.get(index), cells.get(index));
       } else if (!key.values().get(keyIndex).equals(cells.get(index))) {
-        throw SqlException.ofUnsupported("changing a primary key", "insert a new row and delete the old one");
+        throw SqlException.ofUnsupported(
+            "changing a primary key", "insert a new row and delete the old one");
       }
     }
     return cellsByColumn;

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.statement;
+
+import static java.util.Objects.requireNonNullElse;
+
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
@@ -15,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
 
 /**
  * UPDATE or DELETE. If WHERE lists the keys and SET has only constants, the shard evaluates it in
@@ -23,7 +25,9 @@ import static java.util.Objects.requireNonNullElse;
  *
  * @param assignments null for DELETE
  */
-public record ChangeStatement(WriteTarget target, @Nullable Assignments assignments, Expression where) implements WriteStatement {
+public record ChangeStatement(
+    WriteTarget target, @Nullable Assignments assignments, Expression where)
+    implements WriteStatement {
   @Override
   public String getCommand() {
     return getKind().name();
@@ -31,23 +35,29 @@ public record ChangeStatement(WriteTarget target, @Nullable Assignments assignme
 
   @Override
   public List<Field> describeResult(Session session, Planner planner) {
-    var _ = createChanger(session, session.openTable(target.name())).planChange(planner, where, Map.of());
+    var _ =
+        createChanger(session, session.openTable(target.name()))
+            .planChange(planner, where, Map.of());
     return List.of();
   }
 
   @Override
-  public int writeRows(Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
+  public int writeRows(
+      Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
     RowChanger changer = createChanger(session, table);
     try (Planner planner = session.createPlanner(arguments)) {
       QueryPlan plan = changer.planChange(planner, where, Map.of());
       Optional<Selection> selection = plan.findSelection();
-      Optional<List<Key>> keys = selection.flatMap(rows -> rows.findKeys(table.columns().getSchema()));
+      Optional<List<Key>> keys =
+          selection.flatMap(rows -> rows.findKeys(table.columns().getSchema()));
       Optional<List<@Nullable Value>> values = plan.findConstants();
       if (keys.isEmpty() || values.isEmpty() || returning != null) {
         return changer.changeSelectedRows(plan, returning);
       }
       var changes = new ChangeSet(table);
-      keys.get().forEach(key -> changes.addChange(changer.createChange(key, values.get(), selection.orElseThrow())));
+      keys.get()
+          .forEach(key ->
+              changes.addChange(changer.createChange(key, values.get(), selection.orElseThrow())));
       return session.changeRows(changes);
     }
   }
@@ -57,6 +67,11 @@ public record ChangeStatement(WriteTarget target, @Nullable Assignments assignme
   }
 
   private RowChanger createChanger(Session session, OpenTable table) {
-    return new RowChanger(session, table, target.alias(), getKind(), requireNonNullElse(assignments, Assignments.NONE));
+    return new RowChanger(
+        session,
+        table,
+        target.alias(),
+        getKind(),
+        requireNonNullElse(assignments, Assignments.NONE));
   }
 }

@@ -1,4 +1,7 @@
 package dev.fdrepair.sql.statement;
+
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
@@ -7,7 +10,6 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
 import dev.fdrepair.sql.relation.Columns;
-import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.relation.Selection;
 import dev.fdrepair.sql.session.ChangeSet;
 import dev.fdrepair.sql.session.OpenTable;
@@ -29,14 +31,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * INSERT.
  *
  * @param columnNames empty for the table's first columns
  */
-public record InsertStatement(WriteTarget target, List<String> columnNames, QueryTree source, @Nullable OnConflict onConflict)
+public record InsertStatement(
+    WriteTarget target, List<String> columnNames, QueryTree source, @Nullable OnConflict onConflict)
     implements WriteStatement {
   /**
    * ON CONFLICT.
@@ -44,7 +46,8 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
    * @param keyNames the conflict target, or empty if there is none
    * @param assignments null for DO NOTHING
    */
-  public record OnConflict(List<String> keyNames, @Nullable Assignments assignments, Expression where) {}
+  public record OnConflict(
+      List<String> keyNames, @Nullable Assignments assignments, Expression where) {}
 
   /** A row that the statement proposes. {@code cells} has its listed non-key columns. */
   private record NewRow(Key key, Map<Integer, @Nullable Value> cells) {
@@ -53,7 +56,8 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
     }
 
     Map<String, @Nullable Value> toNamedCells(Schema schema) {
-      List<@Nullable Value> row = requireNonNull(toChange(RowChange.Kind.PUT).applyTo(schema, null));
+      List<@Nullable Value> row =
+          requireNonNull(toChange(RowChange.Kind.PUT).applyTo(schema, null));
       Map<String, @Nullable Value> cellsByName = new LinkedHashMap<>();
       for (int column = 0; column < row.size(); column++) {
         cellsByName.put(schema.getColumnName(column), row.get(column));
@@ -72,9 +76,11 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
     OpenTable table = session.openTable(target.name());
     var _ = table.columns().resolveDistinctColumns(columnNames);
     if (source.body() instanceof QueryTree.Values values) {
-      values.rows().forEach(row -> {
-        var _ = planner.evaluateCells(row);
-      });
+      values
+          .rows()
+          .forEach(row -> {
+            var _ = planner.evaluateCells(row);
+          });
     } else {
       var _ = planner.planQuery(source);
     }
@@ -88,13 +94,15 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
   }
 
   @Override
-  public int writeRows(Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
+  public int writeRows(
+      Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
     checkConflictTarget(table.columns());
     List<NewRow> rows = evaluateRows(session, arguments, table.columns());
     RowChanger updater = findUpdater(session, table);
     var changes = new ChangeSet(table);
     for (NewRow row : rows) {
-      List<RowChange> alternatives = returning == null ? createChanges(row, updater, arguments) : List.of();
+      List<RowChange> alternatives =
+          returning == null ? createChanges(row, updater, arguments) : List.of();
       if (alternatives.isEmpty()) {
         return writeAfterReads(session, arguments, table, rows, returning);
       }
@@ -106,15 +114,20 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
   private @Nullable RowChanger findUpdater(Session session, OpenTable table) {
     return onConflict == null || onConflict.assignments() == null
         ? null
-        : new RowChanger(session, table, target.alias(), RowChange.Kind.UPDATE, onConflict.assignments());
+        : new RowChanger(
+            session, table, target.alias(), RowChange.Kind.UPDATE, onConflict.assignments());
   }
 
   private void checkConflictTarget(Columns columns) {
     List<Integer> keyColumns = columns.getSchema().keyColumns();
     if (onConflict != null
         && !onConflict.keyNames().isEmpty()
-        && !Set.copyOf(columns.resolveDistinctColumns(onConflict.keyNames())).equals(Set.copyOf(keyColumns))) {
-      throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "ON CONFLICT must name the primary key %s", columns.getNames(keyColumns));
+        && !Set.copyOf(columns.resolveDistinctColumns(onConflict.keyNames()))
+            .equals(Set.copyOf(keyColumns))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "ON CONFLICT must name the primary key %s",
+          columns.getNames(keyColumns));
     }
   }
 
@@ -124,30 +137,47 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
       if (source.body() instanceof QueryTree.Values list && source.equals(QueryTree.of(list))) {
         list.rows().forEach(row -> values.add(planner.evaluateCells(row)));
       } else {
-        try (RowStream stream = planner.planQuery(source).castToText().readRows()) {
-          stream.limitRows(ChangeSet.MAX_CHANGE_COUNT + 1L).iterator().forEachRemaining(row -> values.add(session.getMemory().reserveRow(row)));
-        }
+        values.addAll(
+            session
+                .getMemory()
+                .collectRows(
+                    planner
+                        .planQuery(source)
+                        .castToText()
+                        .readRows()
+                        .limitRows(ChangeSet.MAX_CHANGE_COUNT + 1L)));
       }
     }
     ChangeSet.checkChangeCount(values.size());
     List<Integer> targetColumns = columns.resolveDistinctColumns(columnNames);
     if (columnNames.isEmpty() && !values.isEmpty()) {
-      targetColumns = targetColumns.subList(0, Math.min(targetColumns.size(), values.getFirst().size()));
+      targetColumns =
+          targetColumns.subList(0, Math.min(targetColumns.size(), values.getFirst().size()));
     }
     List<NewRow> rows = new ArrayList<>();
     Set<Key> keys = new HashSet<>();
     for (List<@Nullable Value> cells : values) {
       rows.add(createRow(columns, targetColumns, cells));
-      if (onConflict != null && onConflict.assignments() != null && !keys.add(rows.getLast().key())) {
-        throw new SqlException(SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE cannot affect the row %s a second time", rows.getLast().key());
+      if (onConflict != null
+          && onConflict.assignments() != null
+          && !keys.add(rows.getLast().key())) {
+        throw new SqlException(
+            SqlState.CARDINALITY_VIOLATION,
+            "ON CONFLICT DO UPDATE cannot affect the row %s a second time",
+            rows.getLast().key());
       }
     }
     return rows;
   }
 
-  private static NewRow createRow(Columns columns, List<Integer> targetColumns, List<@Nullable Value> cells) {
+  private static NewRow createRow(
+      Columns columns, List<Integer> targetColumns, List<@Nullable Value> cells) {
     if (cells.size() != targetColumns.size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "INSERT has %d expressions for %d target columns", cells.size(), targetColumns.size());
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "INSERT has %d expressions for %d target columns",
+          cells.size(),
+          targetColumns.size());
     }
     Map<Integer, @Nullable Value> cellsByColumn = new LinkedHashMap<>();
     for (int index = 0; index < cells.size(); index++) {
@@ -158,9 +188,12 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
   }
 
   /** Returns changes of which at most one applies, or none if the row must be read first. */
-  private List<RowChange> createChanges(NewRow row, @Nullable RowChanger updater, List<Datum> arguments) {
+  private List<RowChange> createChanges(
+      NewRow row, @Nullable RowChanger updater, List<Datum> arguments) {
     if (updater == null) {
-      return List.of(row.toChange(onConflict == null ? RowChange.Kind.INSERT : RowChange.Kind.INSERT_IF_ABSENT));
+      return List.of(
+          row.toChange(
+              onConflict == null ? RowChange.Kind.INSERT : RowChange.Kind.INSERT_IF_ABSENT));
     }
     Columns columns = updater.table().columns();
     Expression where = requireNonNull(onConflict).where();
@@ -171,15 +204,23 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
       if (values.isEmpty() || selection.isEmpty()) {
         return List.of();
       }
-      Map<Integer, @Nullable Value> cells = updater.assignments().assignCells(columns, row.key(), values.get());
+      Map<Integer, @Nullable Value> cells =
+          updater.assignments().assignCells(columns, row.key(), values.get());
       Filter condition = where.equals(Expression.TRUE) ? null : selection.get().filter();
       return condition == null && cells.equals(row.cells())
           ? List.of(row.toChange(RowChange.Kind.PUT))
-          : List.of(new RowChange(RowChange.Kind.UPDATE, row.key(), cells, condition), row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
+          : List.of(
+              new RowChange(RowChange.Kind.UPDATE, row.key(), cells, condition),
+              row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
     }
   }
 
-  private int writeAfterReads(Session session, List<Datum> arguments, OpenTable table, List<NewRow> rows, @Nullable ReturnedRows returning) {
+  private int writeAfterReads(
+      Session session,
+      List<Datum> arguments,
+      OpenTable table,
+      List<NewRow> rows,
+      @Nullable ReturnedRows returning) {
     Schema schema = table.columns().getSchema();
     RowChanger updater = findUpdater(session, table);
     Set<Key> existingKeys = session.findExistingKeys(table, Lists.transform(rows, NewRow::key));
@@ -196,7 +237,11 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
         throw row.toChange(RowChange.Kind.INSERT).createDuplicateKeyError();
       } else if (updater != null) {
         try (Planner planner = session.createPlanner(arguments)) {
-          QueryPlan plan = updater.planChange(planner, restrictToKey(onConflict.where(), schema, row.key()), row.toNamedCells(schema));
+          QueryPlan plan =
+              updater.planChange(
+                  planner,
+                  restrictToKey(onConflict.where(), schema, row.key()),
+                  row.toNamedCells(schema));
           int updatedCount = updater.changeSelectedRows(plan, returning);
           if (updatedCount == 0 && session.findExistingKeys(table, List.of(row.key())).isEmpty()) {
             throw new WriteConflictException();
@@ -212,7 +257,10 @@ public record InsertStatement(WriteTarget target, List<String> columnNames, Quer
     List<Expression> conjuncts = Lists.newArrayList(condition);
     for (int index = 0; index < key.values().size(); index++) {
       conjuncts.add(
-          Expression.call("=", new Expression.Name(List.of(), schema.getKeyNames().get(index)), Expression.ofString(key.values().get(index).toString())));
+          Expression.call(
+              "=",
+              new Expression.Name(List.of(), schema.getKeyNames().get(index)),
+              Expression.ofString(key.values().get(index).toString())));
     }
     return new Expression.Call("and", conjuncts);
   }

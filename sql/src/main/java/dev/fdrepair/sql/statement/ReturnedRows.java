@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.statement;
+
 import dev.fdrepair.core.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.statement;
+
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
@@ -18,7 +19,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A write with RETURNING. Its rows are computed before it commits, so their errors undo it. */
-public record ReturningStatement(WriteStatement write, List<QueryTree.Item> items) implements Query {
+public record ReturningStatement(WriteStatement write, List<QueryTree.Item> items)
+    implements Query {
   @Override
   public List<Field> describeResult(Session session, Planner planner) {
     var _ = write.describeResult(session, planner);
@@ -32,17 +34,21 @@ public record ReturningStatement(WriteStatement write, List<QueryTree.Item> item
       List<List<@Nullable Value>> rows = new ArrayList<>();
       try (Planner planner = session.createPlanner(arguments)) {
         QueryPlan plan = planItems(planner, table, rows);
-        var _ = write.writeRows(session, arguments, table, new ReturnedRows(plan.listReferencedColumns(), rows));
-        List<List<@Nullable Value>> results = new ArrayList<>();
-        try (RowStream stream = plan.readRows()) {
-          stream.iterator().forEachRemaining(row -> results.add(session.getMemory().reserveRow(row)));
-        }
+        var _ =
+            write.writeRows(
+                session, arguments, table, new ReturnedRows(plan.listReferencedColumns(), rows));
+        List<List<@Nullable Value>> results = session.getMemory().collectRows(plan.readRows());
         return new Result.Rows(write.getCommand(), plan.getFields(), RowStream.of(results));
       }
     });
   }
 
   private QueryPlan planItems(Planner planner, OpenTable table, List<List<@Nullable Value>> rows) {
-    return planner.planProjection(new MemoryRelation(table.columns(), () -> rows), write.target().alias(), items, Expression.TRUE, Map.of());
+    return planner.planProjection(
+        new MemoryRelation(table.columns(), () -> rows),
+        write.target().alias(),
+        items,
+        Expression.TRUE,
+        Map.of());
   }
 }

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.statement;
+
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
@@ -17,11 +18,14 @@ public record SelectStatement(QueryTree query) implements Query {
   /** Selects {@code columns} of every row. An empty list selects every column. */
   public static SelectStatement ofRelation(RelationName source, List<String> columns) {
     List<Expression> outputs =
-        columns.isEmpty() ? List.of(new Expression.Wildcard(List.of())) : Lists.transform(columns, column -> new Expression.Name(List.of(), column));
+        columns.isEmpty()
+            ? List.of(new Expression.Wildcard(List.of()))
+            : Lists.transform(columns, column -> new Expression.Name(List.of(), column));
     return new SelectStatement(
         QueryTree.ofSelect(
             outputs.stream().map(output -> new QueryTree.Item(output, null)).toList(),
-            new QueryTree.TableReference(source.schema(), source.name(), new QueryTree.Alias(source.name(), List.of())),
+            new QueryTree.TableReference(
+                source.schema(), source.name(), new QueryTree.Alias(source.name(), List.of())),
             Expression.TRUE));
   }
 
@@ -35,7 +39,8 @@ public record SelectStatement(QueryTree query) implements Query {
     Planner planner = session.createPlanner(arguments);
     try {
       QueryPlan plan = planner.planQuery(query);
-      return new Result.Rows("SELECT", plan.getFields(), plan.readRows().withCloseAction(planner::close));
+      return new Result.Rows(
+          "SELECT", plan.getFields(), plan.readRows().withCloseAction(planner::close));
     } catch (RuntimeException failure) {
       planner.close();
       throw failure;

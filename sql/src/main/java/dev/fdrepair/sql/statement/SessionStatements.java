@@ -1,8 +1,6 @@
 package dev.fdrepair.sql.statement;
-import dev.fdrepair.sql.plan.Planner;
-import dev.fdrepair.sql.syntax.Expression;
-import dev.fdrepair.sql.syntax.QueryTree;
 
+import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.session.Portal;
 import dev.fdrepair.sql.session.Query;
@@ -11,18 +9,18 @@ import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.session.Setting;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.session.Transaction;
+import dev.fdrepair.sql.syntax.Expression;
+import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The statements that only concern the session: transaction control, settings and cursors. */
 public final class SessionStatements {
-  
 
   private SessionStatements() {}
 
@@ -47,10 +45,17 @@ public final class SessionStatements {
   }
 
   /** A null {@code value} restores the one with which the session started. */
-  public static Statement ofAssignment(String tag, Setting setting, @Nullable String value, boolean isLocal) {
+  public static Statement ofAssignment(
+      String tag, Setting setting, @Nullable String value, boolean isLocal) {
     return ofAction(
         tag,
-        session -> session.getTransaction().assignSetting(setting, value == null ? session.getInitialSettings().getValue(setting) : value, isLocal));
+        session ->
+            session
+                .getTransaction()
+                .assignSetting(
+                    setting,
+                    value == null ? session.getInitialSettings().getValue(setting) : value,
+                    isLocal));
   }
 
   public static Statement ofResetAll() {
@@ -72,8 +77,11 @@ public final class SessionStatements {
   }
 
   public static Statement ofShow(String name) {
-    String columnName = name.equals(Transaction.READ_ONLY_PARAMETER) ? name : Setting.forName(name).getSqlName();
-    var item = new QueryTree.Item(Expression.call("current_setting", Expression.ofString(name)), columnName);
+    String columnName =
+        name.equals(Transaction.READ_ONLY_PARAMETER) ? name : Setting.forName(name).getSqlName();
+    var item =
+        new QueryTree.Item(
+            Expression.call("current_setting", Expression.ofString(name)), columnName);
     return new SelectStatement(QueryTree.ofSelect(List.of(item), null, Expression.TRUE));
   }
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.statement;
+
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.session.OpenTable;
 import dev.fdrepair.sql.session.Result;
@@ -20,11 +21,13 @@ public sealed interface WriteStatement extends Statement permits InsertStatement
    *
    * @param returning null, or what receives each changed row
    */
-  int writeRows(Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning);
+  int writeRows(
+      Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning);
 
   @Override
   default Result execute(Session session, List<Datum> arguments) {
-    int rowCount = session.runAtomically(() -> writeRows(session, arguments, openTable(session), null));
+    int rowCount =
+        session.runAtomically(() -> writeRows(session, arguments, openTable(session), null));
     return new Result.Completion(getCommand() + " " + rowCount);
   }
 

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.statement;
+
 import dev.fdrepair.sql.relation.RelationName;
 
 /** The table of an INSERT, an UPDATE or a DELETE. */

@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.syntax;
+
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.List;
@@ -37,7 +38,11 @@ public sealed interface Expression {
   }
 
   /** The clauses that only an aggregate or a window function can have. */
-  record Modifiers(boolean isDistinct, List<SortKey> order, @Nullable Expression filter, @Nullable Window window) {
+  record Modifiers(
+      boolean isDistinct,
+      List<SortKey> order,
+      @Nullable Expression filter,
+      @Nullable Window window) {
     public static final Modifiers NONE = new Modifiers(false, List.of(), null, null);
   }
 
@@ -54,7 +59,8 @@ public sealed interface Expression {
   record Row(List<Expression> elements) implements Expression {}
 
   /** {@code left operator ANY (right)} or {@code ALL}, for an array or a {@link Subquery}. */
-  record Quantified(String operator, boolean isAll, Expression left, Expression right) implements Expression {}
+  record Quantified(String operator, boolean isAll, Expression left, Expression right)
+      implements Expression {}
 
   /** A query in an expression. */
   record Subquery(Kind kind, QueryTree query) implements Expression {

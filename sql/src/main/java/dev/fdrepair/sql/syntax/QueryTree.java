@@ -1,10 +1,15 @@
 package dev.fdrepair.sql.syntax;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A query with the clauses that apply to its whole body. A NULL limit or offset is absent. */
 public record QueryTree(
-    List<CommonTable> commonTables, Body body, List<Expression.SortKey> order, Expression limit, Expression offset) {
+    List<CommonTable> commonTables,
+    Body body,
+    List<Expression.SortKey> order,
+    Expression limit,
+    Expression offset) {
 
   public static QueryTree of(Body body) {
     return new QueryTree(List.of(), body, List.of(), Expression.NULL, Expression.NULL);
@@ -56,10 +61,13 @@ public record QueryTree(
   public record DerivedTable(QueryTree query, boolean isLateral, Alias alias) implements From {}
 
   /** A function in FROM. */
-  public record FunctionTable(Expression.Call call, boolean hasOrdinality, Alias alias) implements From {}
+  public record FunctionTable(Expression.Call call, boolean hasOrdinality, Alias alias)
+      implements From {}
 
   /** A cross join is an inner join on TRUE. */
-  public record Join(Kind kind, From left, From right, Expression condition, List<String> usingNames) implements From {
+  public record Join(
+      Kind kind, From left, From right, Expression condition, List<String> usingNames)
+      implements From {
     /** Which sides keep their unmatched rows. */
     public enum Kind {
       INNER,

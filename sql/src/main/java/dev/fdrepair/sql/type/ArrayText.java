@@ -1,11 +1,11 @@
 package dev.fdrepair.sql.type;
-import java.util.function.UnaryOperator;
 
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.client.table.wire.RowLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,9 @@ public final class ArrayText {
   }
 
   private static String quoteElement(String element) {
-    return element.isEmpty() || element.equalsIgnoreCase("null") || QUOTED_CHARACTERS.matchesAnyOf(element)
+    return element.isEmpty()
+            || element.equalsIgnoreCase("null")
+            || QUOTED_CHARACTERS.matchesAnyOf(element)
         ? '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
         : element;
   }

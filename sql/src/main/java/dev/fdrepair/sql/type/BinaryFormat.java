@@ -1,7 +1,10 @@
 package dev.fdrepair.sql.type;
-import com.google.common.io.ByteArrayDataOutput;
-import java.util.UUID;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Strings;
+import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
@@ -17,13 +20,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNullElse;
 
 /** Converts between the text and the binary formats of the protocol. */
 public final class BinaryFormat {
@@ -45,9 +47,15 @@ public final class BinaryFormat {
       String text = readValue(bytes, type, zone);
       checkArgument(!bytes.hasRemaining());
       return text;
-    } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException | ArithmeticException | DateTimeException _) {
+    } catch (BufferUnderflowException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException
+        | ArithmeticException
+        | DateTimeException _) {
       throw new SqlException(
-          SqlState.INVALID_BINARY_REPRESENTATION, "a binary parameter is not a value of type %s", type.getSqlName());
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "a binary parameter is not a value of type %s",
+          type.getSqlName());
     }
   }
 
@@ -66,10 +74,13 @@ public final class BinaryFormat {
       case DOUBLE -> output.writeDouble(Double.parseDouble(text));
       case NUMERIC -> writeNumeric(new BigDecimal(text), output);
       case UUID -> output.write(HexFormat.of().parseHex(text.replace("-", "")));
-      case DATE -> output.writeInt((int) ChronoUnit.DAYS.between(EPOCH, DateTimeText.parseLocal(text)));
+      case DATE ->
+          output.writeInt((int) ChronoUnit.DAYS.between(EPOCH, DateTimeText.parseLocal(text)));
       case TIMESTAMP, TIMESTAMPTZ ->
           output.writeLong(
-              ChronoUnit.MICROS.between(EPOCH.toInstant(ZoneOffset.UTC), DateTimeText.parseInstant(text, ZoneOffset.UTC)));
+              ChronoUnit.MICROS.between(
+                  EPOCH.toInstant(ZoneOffset.UTC),
+                  DateTimeText.parseInstant(text, ZoneOffset.UTC)));
       case TIME -> output.writeLong(DateTimeText.parseTime(text).getLong(ChronoField.MICRO_OF_DAY));
       case INTERVAL -> writeInterval(text, output);
       default -> {
@@ -96,9 +107,13 @@ public final class BinaryFormat {
       case DATE -> EPOCH.toLocalDate().plusDays(bytes.getInt()).toString();
       case TIMESTAMP -> DateTimeText.formatLocal(EPOCH.plus(bytes.getLong(), ChronoUnit.MICROS));
       case TIMESTAMPTZ ->
-          DateTimeText.formatInstant(EPOCH.plus(bytes.getLong(), ChronoUnit.MICROS).toInstant(ZoneOffset.UTC), zone);
-      case TIME -> DateTimeText.formatTime(LocalTime.MIDNIGHT.plus(bytes.getLong(), ChronoUnit.MICROS));
-      case INTERVAL -> "%d microseconds %d days %d months".formatted(bytes.getLong(), bytes.getInt(), bytes.getInt());
+          DateTimeText.formatInstant(
+              EPOCH.plus(bytes.getLong(), ChronoUnit.MICROS).toInstant(ZoneOffset.UTC), zone);
+      case TIME ->
+          DateTimeText.formatTime(LocalTime.MIDNIGHT.plus(bytes.getLong(), ChronoUnit.MICROS));
+      case INTERVAL ->
+          "%d microseconds %d days %d months"
+              .formatted(bytes.getLong(), bytes.getInt(), bytes.getInt());
       default -> {
         if (type.isString()) {
           yield TextDecoding.decodeUtf8(bytes);
@@ -112,7 +127,8 @@ public final class BinaryFormat {
   }
 
   private static SqlException createTypeError(SqlType type) {
-    return SqlException.ofUnsupported("the binary format of " + type.getSqlName(), "cast the value to text");
+    return SqlException.ofUnsupported(
+        "the binary format of " + type.getSqlName(), "cast the value to text");
   }
 
   /** The format is a header and groups of four digits; the weight is the first group's exponent. */
@@ -126,7 +142,9 @@ public final class BinaryFormat {
         Math.max(Math.abs(scale), NUMERIC_GROUP_DIGITS * Math.max(groupCount, Math.abs(weight))));
     BigDecimal magnitude = BigDecimal.ZERO;
     for (int group = 0; group < groupCount; group++) {
-      magnitude = magnitude.add(BigDecimal.valueOf(bytes.getShort(), NUMERIC_GROUP_DIGITS * (group - weight)));
+      magnitude =
+          magnitude.add(
+              BigDecimal.valueOf(bytes.getShort(), NUMERIC_GROUP_DIGITS * (group - weight)));
     }
     return (sign == 0 ? magnitude : magnitude.negate()).setScale(scale);
   }
@@ -134,7 +152,8 @@ public final class BinaryFormat {
   private static void writeNumeric(BigDecimal number, ByteArrayDataOutput output) {
     int scale = Math.max(0, number.scale());
     int fractionGroupCount = Math.ceilDiv(scale, NUMERIC_GROUP_DIGITS);
-    String digits = number.abs().setScale(fractionGroupCount * NUMERIC_GROUP_DIGITS).unscaledValue().toString();
+    String digits =
+        number.abs().setScale(fractionGroupCount * NUMERIC_GROUP_DIGITS).unscaledValue().toString();
     int groupCount = number.signum() == 0 ? 0 : Math.ceilDiv(digits.length(), NUMERIC_GROUP_DIGITS);
     String paddedDigits = Strings.padStart(digits, groupCount * NUMERIC_GROUP_DIGITS, '0');
     output.writeShort(groupCount);
@@ -142,14 +161,16 @@ public final class BinaryFormat {
     output.writeShort(number.signum() < 0 ? NUMERIC_NEGATIVE_SIGN : 0);
     output.writeShort(scale);
     for (int start = 0; start < groupCount * NUMERIC_GROUP_DIGITS; start += NUMERIC_GROUP_DIGITS) {
-      output.writeShort(Integer.parseInt(paddedDigits.substring(start, start + NUMERIC_GROUP_DIGITS)));
+      output.writeShort(
+          Integer.parseInt(paddedDigits.substring(start, start + NUMERIC_GROUP_DIGITS)));
     }
   }
 
   private static void writeInterval(String text, ByteArrayDataOutput output) {
     Matcher fields = INTERVAL.matcher(text);
     checkArgument(fields.matches(), "unexpected format of an interval");
-    Function<String, BigDecimal> getField = name -> new BigDecimal(requireNonNullElse(fields.group(name), "0"));
+    Function<String, BigDecimal> getField =
+        name -> new BigDecimal(requireNonNullElse(fields.group(name), "0"));
     long micros =
         TimeUnit.HOURS.toMicros(getField.apply("hours").longValue())
             + TimeUnit.MINUTES.toMicros(getField.apply("minutes").longValue())
@@ -169,13 +190,17 @@ public final class BinaryFormat {
     List<@Nullable String> elements = new ArrayList<>();
     while (bytes.hasRemaining()) {
       int length = bytes.getInt();
-      elements.add(length == NULL_LENGTH ? null : decodeValue(bytes.slice(bytes.position(), length), elementType, zone));
+      elements.add(
+          length == NULL_LENGTH
+              ? null
+              : decodeValue(bytes.slice(bytes.position(), length), elementType, zone));
       bytes.position(bytes.position() + Math.max(0, length));
     }
     return ArrayText.formatElements(elements);
   }
 
-  private static void writeArray(List<@Nullable String> elements, SqlType elementType, ByteArrayDataOutput output) {
+  private static void writeArray(
+      List<@Nullable String> elements, SqlType elementType, ByteArrayDataOutput output) {
     output.writeInt(elements.isEmpty() ? 0 : 1);
     output.writeInt(elements.contains(null) ? 1 : 0);
     output.writeInt(elementType.getOid());

@@ -1,13 +1,13 @@
 package dev.fdrepair.sql.type;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -20,7 +20,6 @@ import java.util.Locale;
 
 /** PostgreSQL's ISO format of dates and times, which has microseconds. */
 public final class DateTimeText {
-  
 
   private static final DateTimeFormatter INPUT =
       new DateTimeFormatterBuilder()

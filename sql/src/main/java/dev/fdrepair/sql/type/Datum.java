@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.type;
+
 import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ public record Datum(@Nullable String text, SqlType type) {
 
   /** Returns the result of a cast to text, which is what a cell stores. */
   public @Nullable String toCellText() {
-    return text != null && type == SqlType.BOOLEAN ? Boolean.toString(SqlType.parseBoolean(text)) : text;
+    return text != null && type == SqlType.BOOLEAN
+        ? Boolean.toString(SqlType.parseBoolean(text))
+        : text;
   }
 
   public int getLength() {

@@ -1,11 +1,15 @@
 package dev.fdrepair.sql.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** A resource with one definition per line. An indented line continues one, and # starts a comment. */
+/**
+ * A resource with one definition per line. An indented line continues one, and # starts a comment.
+ */
 public final class DefinitionFile {
   private DefinitionFile() {}
 

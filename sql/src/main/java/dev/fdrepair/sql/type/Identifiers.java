@@ -1,4 +1,5 @@
 package dev.fdrepair.sql.type;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
@@ -30,7 +31,9 @@ public final class Identifiers {
 
   /** Adds double quotes where they are required. */
   public static String quoteName(String name) {
-    return isWord(name) && !RESERVED_WORDS.contains(name) ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return isWord(name) && !RESERVED_WORDS.contains(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   /** Inverts {@link #quoteName}. */

@@ -1,5 +1,5 @@
 package dev.fdrepair.sql.type;
-import java.util.UUID;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,13 @@ public enum SqlType {
     this(oid, -1, "_" + element.catalogName, element.sqlName + "[]", Category.ARRAY, element);
   }
 
-  SqlType(int oid, int size, String catalogName, String sqlName, Category category, @Nullable SqlType elementType) {
+  SqlType(
+      int oid,
+      int size,
+      String catalogName,
+      String sqlName,
+      Category category,
+      @Nullable SqlType elementType) {
     this.oid = oid;
     this.size = size;
     this.catalogName = catalogName;
@@ -221,6 +228,9 @@ public enum SqlType {
 
   SqlException createInputError(String text) {
     return new SqlException(
-        SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type %s: \"%s\"", sqlName, text);
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type %s: \"%s\"",
+        sqlName,
+        text);
   }
 }

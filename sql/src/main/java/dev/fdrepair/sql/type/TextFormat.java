@@ -1,9 +1,10 @@
 package dev.fdrepair.sql.type;
-import java.util.UUID;
+
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;
+import java.util.UUID;
 
 /** Validates input, and returns the text that PostgreSQL would print for it. */
 public final class TextFormat {
@@ -22,7 +23,9 @@ public final class TextFormat {
         case TIME -> DateTimeText.formatTime(DateTimeText.parseTime(text));
         // Only the engine parses an interval.
         case INTERVAL -> text;
-        case ARRAY -> ArrayText.mapElements(text, element -> normalizeText(element, type.getElementType(), zone));
+        case ARRAY ->
+            ArrayText.mapElements(
+                text, element -> normalizeText(element, type.getElementType(), zone));
         case RECORD -> throw SqlException.ofUnsupported("a value of type record");
       };
     } catch (IllegalArgumentException _) {
@@ -39,7 +42,12 @@ public final class TextFormat {
   }
 
   private static String insertHyphens(String digits) {
-    return new StringBuilder(digits).insert(20, '-').insert(16, '-').insert(12, '-').insert(8, '-').toString();
+    return new StringBuilder(digits)
+        .insert(20, '-')
+        .insert(16, '-')
+        .insert(12, '-')
+        .insert(8, '-')
+        .toString();
   }
 
   private static String normalizeNumber(String text, SqlType type) {
@@ -56,7 +64,10 @@ public final class TextFormat {
                 : number.signum() >= 0 && number.compareTo(BigInteger.valueOf(MAX_OID)) <= 0;
         if (!isInRange) {
           throw new SqlException(
-              SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value \"%s\" is out of range for type %s", text, type.getSqlName());
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "value \"%s\" is out of range for type %s",
+              text,
+              type.getSqlName());
         }
         yield number.toString();
       }

@@ -1,7 +1,5 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.sql.type.SqlType;
 
-import com.google.common.collect.Lists;
 import dev.fdrepair.sql.parse.SqlParser;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.ParsedStatement;
@@ -11,14 +9,13 @@ import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
+import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Handles Parse, Bind, Describe, Execute and Close. */
-record ExtendedQueries(Session session, PortalRunner runner, MessageWriter output, boolean isJdbcClient) {
+record ExtendedQueries(
+    Session session, PortalRunner runner, MessageWriter output, boolean isJdbcClient) {
   private record Target(boolean isStatement, String name) {
     static Target parse(Message message) {
       byte kind = message.readByte();
@@ -85,12 +82,23 @@ record ExtendedQueries(Session session, PortalRunner runner, MessageWriter outpu
     int count = message.readUnsignedShort();
     if (count != types.size()) {
       throw new SqlException(
-          SqlState.PROTOCOL_VIOLATION, "the Bind message has %d parameters, but the statement requires %d", count, types.size());
+          SqlState.PROTOCOL_VIOLATION,
+          "the Bind message has %d parameters, but the statement requires %d",
+          count,
+          types.size());
     }
     List<Datum> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      SqlType type = isBinary[index] && types.get(index) == SqlType.UNKNOWN ? statement.inferTypes(session).get(index) : types.get(index);
-      Datum parameter = Parameters.decodeParameter(type, isBinary[index], message.readValue(), session.getTransaction().getSettings().timeZone());
+      SqlType type =
+          isBinary[index] && types.get(index) == SqlType.UNKNOWN
+              ? statement.inferTypes(session).get(index)
+              : types.get(index);
+      Datum parameter =
+          Parameters.decodeParameter(
+              type,
+              isBinary[index],
+              message.readValue(),
+              session.getTransaction().getSettings().timeZone());
       parameters.add(isJdbcClient ? Parameters.removeJdbcDateOffset(parameter) : parameter);
     }
     return parameters;
@@ -119,7 +127,9 @@ record ExtendedQueries(Session session, PortalRunner runner, MessageWriter outpu
           body.writeShort(types.size());
           types.forEach(type -> body.writeInt(type.getOid()));
         });
-    runner.describePortal(statement.bindPortal(PreparedStatement.createNullArguments(statement.getDeclaredTypes()), FormatCodes.TEXT));
+    runner.describePortal(
+        statement.bindPortal(
+            PreparedStatement.createNullArguments(statement.getDeclaredTypes()), FormatCodes.TEXT));
   }
 
   private void executePortal(Message message) {

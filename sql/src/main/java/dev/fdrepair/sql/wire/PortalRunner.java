@@ -1,5 +1,4 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.sql.session.Setting;
 
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
@@ -10,6 +9,7 @@ import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.Portal;
 import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.session.Setting;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -80,7 +80,9 @@ record PortalRunner(
       session
           .getCancellation()
           .runCancellably(
-              statement, session.getTransaction().getSettings().getDuration(Setting.STATEMENT_TIMEOUT), session.getClient().getEnvironment().scheduler());
+              statement,
+              session.getTransaction().getSettings().getDuration(Setting.STATEMENT_TIMEOUT),
+              session.getClient().getEnvironment().scheduler());
       isSuccess = true;
     } finally {
       observer.recordRequest(REQUEST_NAME, System.nanoTime() - startNanos, isSuccess);

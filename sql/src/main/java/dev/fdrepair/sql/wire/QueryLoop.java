@@ -1,7 +1,4 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.sql.session.Setting;
-import dev.fdrepair.sql.session.Settings;
-import org.jspecify.annotations.Nullable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -11,6 +8,8 @@ import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.ParsedStatement;
 import dev.fdrepair.sql.session.Portal;
 import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.session.Setting;
+import dev.fdrepair.sql.session.Settings;
 import dev.fdrepair.sql.session.Transaction;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +33,25 @@ final class QueryLoop {
 
   private static final List<Setting> REPORTED_SETTINGS =
       List.of(
-          Setting.APPLICATION_NAME, Setting.CLIENT_ENCODING, Setting.DATE_STYLE, Setting.DEFAULT_TRANSACTION_READ_ONLY, Setting.IN_HOT_STANDBY,
-          Setting.INTEGER_DATETIMES, Setting.INTERVAL_STYLE, Setting.IS_SUPERUSER, Setting.SERVER_ENCODING, Setting.SERVER_VERSION,
-          Setting.STANDARD_CONFORMING_STRINGS, Setting.TIME_ZONE);
+          Setting.APPLICATION_NAME,
+          Setting.CLIENT_ENCODING,
+          Setting.DATE_STYLE,
+          Setting.DEFAULT_TRANSACTION_READ_ONLY,
+          Setting.IN_HOT_STANDBY,
+          Setting.INTEGER_DATETIMES,
+          Setting.INTERVAL_STYLE,
+          Setting.IS_SUPERUSER,
+          Setting.SERVER_ENCODING,
+          Setting.SERVER_VERSION,
+          Setting.STANDARD_CONFORMING_STRINGS,
+          Setting.TIME_ZONE);
 
   private final Session session;
   private final MessageQueue input;
   private final MessageWriter output;
   private final PortalRunner runner;
   private final ExtendedQueries extendedQueries;
- private @Nullable Settings reportedSettings;
+  private @Nullable Settings reportedSettings;
 
   QueryLoop(
       SqlServer server,
@@ -50,7 +59,7 @@ final class QueryLoop {
       MessageQueue input,
       MessageWriter output,
       boolean isJdbcClient) {
-    
+
     this.session = session;
     this.input = input;
     this.output = output;
@@ -183,7 +192,8 @@ final class QueryLoop {
       return;
     }
     for (Setting setting : REPORTED_SETTINGS) {
-      if (reportedSettings == null || !reportedSettings.getValue(setting).equals(settings.getValue(setting))) {
+      if (reportedSettings == null
+          || !reportedSettings.getValue(setting).equals(settings.getValue(setting))) {
         reportParameter(setting.getSqlName(), settings.getValue(setting));
       }
     }
@@ -213,8 +223,15 @@ final class QueryLoop {
     output.flush();
     boolean isInTransaction = state != Transaction.State.IMPLICIT;
     Duration timeout =
-        session.getTransaction().getSettings().getDuration(isInTransaction ? Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT : Setting.IDLE_SESSION_TIMEOUT);
-    if (!isInTransaction || (timeout.isPositive() && timeout.compareTo(SqlConnection.STALL_TIMEOUT) < 0)) {
+        session
+            .getTransaction()
+            .getSettings()
+            .getDuration(
+                isInTransaction
+                    ? Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT
+                    : Setting.IDLE_SESSION_TIMEOUT);
+    if (!isInTransaction
+        || (timeout.isPositive() && timeout.compareTo(SqlConnection.STALL_TIMEOUT) < 0)) {
       input.setTimeout(timeout);
     }
   }

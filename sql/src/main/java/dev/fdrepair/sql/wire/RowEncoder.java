@@ -1,8 +1,8 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.sql.type.BinaryFormat;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.session.FormatCodes;
+import dev.fdrepair.sql.type.BinaryFormat;
 import dev.fdrepair.sql.type.Field;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -39,7 +39,9 @@ record RowEncoder(List<Field> fields, boolean[] isBinary) {
         body.writeInt(Message.NULL_LENGTH);
       } else {
         byte[] bytes =
-            isBinary[index] ? BinaryFormat.encodeValue(cell, fields.get(index).type()) : cell.getBytes();
+            isBinary[index]
+                ? BinaryFormat.encodeValue(cell, fields.get(index).type())
+                : cell.getBytes();
         body.writeInt(bytes.length).writeBytes(bytes);
       }
     }

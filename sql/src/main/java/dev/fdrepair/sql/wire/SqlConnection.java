@@ -5,13 +5,11 @@ import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.IdleClientHandler;
 import dev.fdrepair.sql.session.Session;
-import dev.fdrepair.sql.session.Setting;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
-import java.util.List;
 
 /** The life of one connection: startup, authentication, the session, and the close. */
 final class SqlConnection implements Runnable {
@@ -75,7 +73,8 @@ final class SqlConnection implements Runnable {
     Role role = request.getRole();
     server.getAuthenticator().authenticateRole(role, input, output);
     decoder.allowLargeMessages();
-    return new Session(server.getExecutor(), context.spoolDirectory(), role, request.createSettings(), memory);
+    return new Session(
+        server.getExecutor(), context.spoolDirectory(), role, request.createSettings(), memory);
   }
 
   private void serveSession(Session session, StartupRequest request) {
@@ -83,7 +82,8 @@ final class SqlConnection implements Runnable {
     try (session) {
       channel.closeFuture().addListener(_ -> session.getCancellation().cancelStatement());
       session.setProcessId((int) (cancelKey >>> Integer.SIZE));
-      new QueryLoop(server, session, input, output, request.isFromJdbcDriver()).serveBatches(cancelKey);
+      new QueryLoop(server, session, input, output, request.isFromJdbcDriver())
+          .serveBatches(cancelKey);
     } finally {
       server.unregisterSession(cancelKey);
     }

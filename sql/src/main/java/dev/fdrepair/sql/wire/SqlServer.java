@@ -1,14 +1,13 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.rpc.Dispatcher;
-import dev.fdrepair.sql.engine.Engine;
-import dev.fdrepair.sql.fragment.FragmentExecutor;
-import dev.fdrepair.sql.fragment.FragmentService;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.RequestObserver;
 import dev.fdrepair.rpc.netty.Listeners;
-import dev.fdrepair.sql.parse.SqlParser;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
+import dev.fdrepair.sql.fragment.FragmentService;
 import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -30,7 +29,8 @@ public final class SqlServer {
    * The parts of the node that the server uses.
    *
    * @param client has the node's privileges
-   * @param spoolDirectory holds the data of each COPY FROM until it is loaded, and what the engine spills
+   * @param spoolDirectory holds the data of each COPY FROM until it is loaded, and what the engine
+   *     spills
    */
   public record Context(
       Listeners listeners, FdRepairClient client, Path spoolDirectory, RequestObserver observer) {}
@@ -51,14 +51,17 @@ public final class SqlServer {
   private final Map<Long, Session> sessionsByCancelKey = new HashMap<>();
 
   private SqlServer(Context context, FragmentExecutor executor) {
- this.executor = executor;
+    this.executor = executor;
     this.context = context;
     this.authenticator = new ScramAuthenticator(context.listeners()::listClientPasswords);
   }
 
   /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
   public static void start(Context context, Dispatcher dispatcher) {
-    var engine = new Engine(context.spoolDirectory().resolve("sql-scratch"), context.client().getEnvironment().memory().getHeapBytes());
+    var engine =
+        new Engine(
+            context.spoolDirectory().resolve("sql-scratch"),
+            context.client().getEnvironment().memory().getHeapBytes());
     var executor = new FragmentExecutor(context.client(), engine);
     new FragmentService(executor).registerHandlers(dispatcher);
     Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, executor));
@@ -73,7 +76,9 @@ public final class SqlServer {
     return context;
   }
 
-  FragmentExecutor getExecutor() { return executor; }
+  FragmentExecutor getExecutor() {
+    return executor;
+  }
 
   ScramAuthenticator getAuthenticator() {
     return authenticator;

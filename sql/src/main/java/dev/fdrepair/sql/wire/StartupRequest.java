@@ -1,8 +1,7 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.sql.catalog.Catalog;
 
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.catalog.Catalog;
 import dev.fdrepair.sql.session.Setting;
 import dev.fdrepair.sql.session.Settings;
 import dev.fdrepair.sql.type.SqlException;

@@ -1,4 +1,8 @@
 package dev.fdrepair.sql.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.Iterators;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.type.SqlException;
@@ -14,8 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Checks the engine's own guards, which the planner's generated SQL never reaches. */
 class EngineTest {
@@ -36,29 +38,37 @@ class EngineTest {
   void sqlReachesNoFileOrSetting(String template) throws IOException {
     Files.writeString(directory.resolve("secret.txt"), "secret");
 
-    assertThatThrownBy(() -> execute(template.replace("%s", directory.toString()))).hasMessageMatching(".*(disabled|locked).*");
+    assertThatThrownBy(() -> execute(template.replace("%s", directory.toString())))
+        .hasMessageMatching(".*(disabled|locked).*");
     assertThat(directory).isDirectoryNotContaining("glob:**written*");
   }
 
   @Test
   void sqlReachesNoAddress() throws IOException {
-    try (var server = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+    try (var server =
+        ServerSocketChannel.open()
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       server.configureBlocking(false);
       String url = "http://127.0.0.1:" + server.socket().getLocalPort();
 
-      assertThatThrownBy(() -> execute("SELECT content FROM read_text('" + url + "/a')")).isInstanceOf(SqlException.class);
-      assertThatThrownBy(() -> execute("INSTALL example FROM '" + url + "'")).isInstanceOf(SqlException.class);
+      assertThatThrownBy(() -> execute("SELECT content FROM read_text('" + url + "/a')"))
+          .isInstanceOf(SqlException.class);
+      assertThatThrownBy(() -> execute("INSTALL example FROM '" + url + "'"))
+          .isInstanceOf(SqlException.class);
       assertThat(server.accept()).isNull();
     }
   }
 
   @Test
   void sortBeyondTheMemoryLimitSpills() {
-    assertThat(execute("SELECT md5(n::text) FROM range(2000000) t(n) ORDER BY 1")).isEqualTo(2_000_000);
+    assertThat(execute("SELECT md5(n::text) FROM range(2000000) t(n) ORDER BY 1"))
+        .isEqualTo(2_000_000);
   }
 
   private int execute(String sql) {
-    try (RowStream rows = new Engine(directory.resolve("spill"), 0).execute(new EngineQuery(sql, Map.of(), ZoneOffset.UTC, PureFunctions::callFunction))) {
+    try (RowStream rows =
+        new Engine(directory.resolve("spill"), 0)
+            .execute(new EngineQuery(sql, Map.of(), ZoneOffset.UTC, PureFunctions::callFunction))) {
       return Iterators.size(rows.iterator());
     }
   }

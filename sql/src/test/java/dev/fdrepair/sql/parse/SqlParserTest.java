@@ -4,25 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
-import dev.fdrepair.client.table.Filter;
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.sql.relation.Columns;
-import dev.fdrepair.sql.session.ParsedStatement;
-import dev.fdrepair.sql.statement.SelectStatement;
-import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
-import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlParserTest {
@@ -37,11 +27,7 @@ class SqlParserTest {
         "SELECT a FROM t FETCH FIRST 2 ROWS WITH TIES",
         "SELECT a::bytea FROM t",
         "INSERT INTO t VALUES (1), (2) LIMIT 1",
-        
         "INSERT INTO t VALUES (1) ON CONFLICT (id) WHERE a = 1 DO NOTHING",
-        
-        
-        
         "UPDATE t SET a = 1 FROM u WHERE id = 1",
         "UPDATE t SET a = 1 WHERE id = 1 LIMIT 0",
         "DELETE FROM t USING u WHERE id = 1",
@@ -59,7 +45,6 @@ class SqlParserTest {
         "TRUNCATE t",
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
         "COMMIT AND CHAIN",
-        
         "SET ROLE admin",
         "COPY t FROM 'input.csv'",
         "COPY t TO STDOUT (FORMAT binary)",
@@ -75,14 +60,14 @@ class SqlParserTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELEC 1", "SELECT a FROM t LIMIT 1, 2", "SELECT a = b = c",
+        "SELEC 1",
+        "SELECT a FROM t LIMIT 1, 2",
+        "SELECT a = b = c",
         "SELECT 'a",
         "SELECT 1 /*",
         "SELECT 0x1F",
         "SELECT a FROM t WHERE",
-        
         "SELECT 1; SELECT (",
-        
         "DROP TABLE"
       })
   void reportsSyntaxErrors(String sql) {

@@ -1,6 +1,11 @@
 package dev.fdrepair.sql.plan;
-import dev.fdrepair.client.table.Filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchRuntimeException;
+
 import com.google.common.collect.Streams;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -29,17 +34,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.catchRuntimeException;
 /** Runs queries on a relation in memory. PostgresComparisonProcessTest checks their semantics. */
 class PlannerTest implements PlanContext {
-  private static final Columns COLUMNS = Columns.ofTable(Schema.of(List.of("id", "Value"), List.of("id"), List.of()));
+  private static final Columns COLUMNS =
+      Columns.ofTable(Schema.of(List.of("id", "Value"), List.of("id"), List.of()));
   private static final List<List<Value>> ROWS =
       List.of(
-          SqlType.formatRow("1", "9"), SqlType.formatRow("2", "10"), SqlType.formatRow("3", "10.0"),
-          SqlType.formatRow("4", "it's\\"), SqlType.formatRow("5", null), SqlType.formatRow("01", "-2"));
+          SqlType.formatRow("1", "9"),
+          SqlType.formatRow("2", "10"),
+          SqlType.formatRow("3", "10.0"),
+          SqlType.formatRow("4", "it's\\"),
+          SqlType.formatRow("5", null),
+          SqlType.formatRow("01", "-2"));
 
   @TempDir private static Path directory;
   private static Engine engine;
@@ -83,7 +90,8 @@ class PlannerTest implements PlanContext {
           """)
   void filterAndEngineSelectTheSameRows(String condition, String expectedIds) {
     assertThat(selectCells("SELECT id FROM t WHERE " + condition + "\n")).isEqualTo(expectedIds);
-    assertThat(selectCells("SELECT id FROM t WHERE (" + condition + "\n) IS TRUE")).isEqualTo(expectedIds);
+    assertThat(selectCells("SELECT id FROM t WHERE (" + condition + "\n) IS TRUE"))
+        .isEqualTo(expectedIds);
   }
 
   @ParameterizedTest
@@ -115,24 +123,44 @@ class PlannerTest implements PlanContext {
     Filter filter = SqlParser.parseFilter("value > 9 AND NOT id = 3", COLUMNS.getSchema());
 
     assertThat(ROWS.stream().filter(COLUMNS.compileFilter(filter))).containsExactly(ROWS.get(1));
-    assertThatThrownBy(() -> SqlParser.parseFilter("value LIKE '1%'", COLUMNS.getSchema())).hasMessageContaining("compare columns with values");
+    assertThatThrownBy(() -> SqlParser.parseFilter("value LIKE '1%'", COLUMNS.getSchema()))
+        .hasMessageContaining("compare columns with values");
   }
 
-  @Test void namesAndLiteralsStayText() {
-    assertThat(selectCells("SELECT upper(\"a\"\"; --\") FROM (SELECT '''); $0 $* \\' AS \"a\"\"; --\") \"t0\"")).isEqualTo("'); $0 $* \\");
+  @Test
+  void namesAndLiteralsStayText() {
+    assertThat(
+            selectCells(
+                "SELECT upper(\"a\"\"; --\") FROM (SELECT '''); $0 $* \\' AS \"a\"\"; --\") \"t0\""))
+        .isEqualTo("'); $0 $* \\");
   }
 
   @Test
   void refusesAQueryThatExpandsExponentially() {
-    assertFailure("SELECT a FROM " + "(SELECT a || a AS a FROM ".repeat(25) + "(SELECT id AS a FROM t) t" + ") t".repeat(25), SqlState.PROGRAM_LIMIT_EXCEEDED);
-    assertFailure("SELECT " + "nullif(".repeat(40) + "id" + ", 'a')".repeat(40) + " FROM t", SqlState.PROGRAM_LIMIT_EXCEEDED);
-    assertFailure("SELECT " + "substr(".repeat(40) + "id" + ", 1, 2)".repeat(40) + " FROM t", SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertFailure(
+        "SELECT a FROM "
+            + "(SELECT a || a AS a FROM ".repeat(25)
+            + "(SELECT id AS a FROM t) t"
+            + ") t".repeat(25),
+        SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertFailure(
+        "SELECT " + "nullif(".repeat(40) + "id" + ", 'a')".repeat(40) + " FROM t",
+        SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertFailure(
+        "SELECT " + "substr(".repeat(40) + "id" + ", 1, 2)".repeat(40) + " FROM t",
+        SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   @Test
   void deepestAcceptedQueriesFitInTheStack() {
-    assertThat(selectCells("SELECT " + "lower(".repeat(95) + "id" + ")".repeat(95) + " FROM t LIMIT 1")).isEqualTo("1");
-    assertThat(selectCells("SELECT " + "(SELECT ".repeat(30) + "id" + ")".repeat(30) + " FROM t WHERE id = 1")).isEqualTo("1");
+    assertThat(
+            selectCells(
+                "SELECT " + "lower(".repeat(95) + "id" + ")".repeat(95) + " FROM t LIMIT 1"))
+        .isEqualTo("1");
+    assertThat(
+            selectCells(
+                "SELECT " + "(SELECT ".repeat(30) + "id" + ")".repeat(30) + " FROM t WHERE id = 1"))
+        .isEqualTo("1");
   }
 
   @Test
@@ -141,8 +169,12 @@ class PlannerTest implements PlanContext {
     var failure = new CompletableFuture<RuntimeException>();
     Thread thread =
         Thread.ofPlatform()
-            .start(() -> failure.complete(catchRuntimeException(() -> selectCells("SELECT sum(n) FROM generate_series(1, 1000000000000) n"))));
-    while (Stream.of(thread.getStackTrace()).noneMatch(frame -> frame.getMethodName().equals("query"))) {
+            .start(() ->
+                failure.complete(
+                    catchRuntimeException(() ->
+                        selectCells("SELECT sum(n) FROM generate_series(1, 1000000000000) n"))));
+    while (Stream.of(thread.getStackTrace())
+        .noneMatch(frame -> frame.getMethodName().equals("query"))) {
       Thread.onSpinWait();
     }
     thread.interrupt();
@@ -193,14 +225,20 @@ class PlannerTest implements PlanContext {
 
   private void assertFailure(String query, SqlState expectedState) {
     assertThatThrownBy(() -> selectCells(query))
-        .satisfies(failure -> assertThat(SqlException.from(failure).getState()).as(failure.toString()).isEqualTo(expectedState));
+        .satisfies(failure ->
+            assertThat(SqlException.from(failure).getState())
+                .as(failure.toString())
+                .isEqualTo(expectedState));
   }
 
   private String selectCells(String query) {
-    var select = (SelectStatement) SqlParser.parseStatements(query, getMemory()).getFirst().statement();
+    var select =
+        (SelectStatement) SqlParser.parseStatements(query, getMemory()).getFirst().statement();
     try (var planner = new Planner(this, List.of(), false);
         RowStream rows = planner.planQuery(select.query()).readRows()) {
-      return Streams.stream(rows.iterator()).map(row -> String.valueOf(row.getFirst())).collect(Collectors.joining(" "));
+      return Streams.stream(rows.iterator())
+          .map(row -> String.valueOf(row.getFirst()))
+          .collect(Collectors.joining(" "));
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.fdrepair.sql.wire;
-import dev.fdrepair.sql.type.SqlType;
-import java.time.ZoneOffset;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.sql.type.SqlType;
 import java.nio.ByteBuffer;
+import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +28,10 @@ class ParametersTest {
         "700|0.1|0.1",
         "701|-inf|-Infinity",
         "1700|1E+3|1000",
-        "1700|12.50|12.50", "1082|2026-01-31 +00|2026-01-31", "1114|2026-01-31T10:00:00.50+02|2026-01-31 10:00:00.5", "1184|2026-01-31 10:00+02|2026-01-31 08:00:00+00",
+        "1700|12.50|12.50",
+        "1082|2026-01-31 +00|2026-01-31",
+        "1114|2026-01-31T10:00:00.50+02|2026-01-31 10:00:00.5",
+        "1184|2026-01-31 10:00+02|2026-01-31 08:00:00+00",
         "1000|{t,NULL}|{t,NULL}"
       })
   void normalizesATextParameter(int oid, String text, String expectedText) {
@@ -63,6 +66,8 @@ class ParametersTest {
   }
 
   private static String decodeText(int oid, String text) {
-    return Parameters.decodeParameter(Parameters.resolveOid(oid), false, UTF_8.encode(text), ZoneOffset.UTC).toCellText();
+    return Parameters.decodeParameter(
+            Parameters.resolveOid(oid), false, UTF_8.encode(text), ZoneOffset.UTC)
+        .toCellText();
   }
 }

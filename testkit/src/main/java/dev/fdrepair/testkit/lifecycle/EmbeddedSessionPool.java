@@ -1,11 +1,11 @@
 package dev.fdrepair.testkit.lifecycle;
-import dev.fdrepair.sql.engine.Engine;
-import dev.fdrepair.sql.fragment.FragmentExecutor;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.parse.SqlParser;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.Portal;
@@ -22,15 +22,14 @@ import java.util.Queue;
 public final class EmbeddedSessionPool {
   private static final int SESSION_COUNT = 4;
 
-  
   private final Queue<Session> idleSessions = new ArrayDeque<>();
 
   public EmbeddedSessionPool(FdRepairClient client) {
     for (int index = 0; index < SESSION_COUNT; index++) {
       idleSessions.add(
           new Session(
-// The statements are point writes, which never start the engine.
- new FragmentExecutor(client, new Engine(Path.of("sql-scratch"), 0)),
+              // The statements are point writes, which never start the engine.
+              new FragmentExecutor(client, new Engine(Path.of("sql-scratch"), 0)),
               Path.of(""),
               Role.WRITER,
               Settings.DEFAULTS,

@@ -1,6 +1,4 @@
 package dev.fdrepair.testkit.scenario;
-import dev.fdrepair.sql.engine.Engine;
-import dev.fdrepair.sql.fragment.FragmentExecutor;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.sql.engine.Engine;
+import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.parse.SqlParser;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.Portal;
@@ -55,12 +55,14 @@ class RunningApplyViewTest {
     MemoryAccount memory = MemoryAccount.createUnlimited();
     try (var session =
             new Session(
-new FragmentExecutor(fixture.client, new Engine(Path.of("sql-scratch"), 0)), Path.of(""), Role.READER, Settings.DEFAULTS, memory);
+                new FragmentExecutor(fixture.client, new Engine(Path.of("sql-scratch"), 0)),
+                Path.of(""),
+                Role.READER,
+                Settings.DEFAULTS,
+                memory);
         var portal =
             new Portal(
-                SqlParser.parseStatements(query, memory).getFirst(),
-                List.of(),
-                FormatCodes.TEXT)) {
+                SqlParser.parseStatements(query, memory).getFirst(), List.of(), FormatCodes.TEXT)) {
       var rows = (Result.Rows) portal.execute(session);
       return Streams.stream(rows.stream().iterator())
           .map(row -> String.valueOf(row.getFirst()))
