@@ -163,7 +163,22 @@ public final class GroupSummary {
 
   /** Whether any value column {@linkplain #isDispersed is dispersed}. */
   public boolean hasDispersedColumn() {
-    return rowCount >= MIN_DISPERSED_VALUE_COUNT && Iterables.any(valueColumns, this::isDispersed);
+    if (rowCount < MIN_DISPERSED_VALUE_COUNT || valueColumns.isEmpty()) {
+      return false;
+    }
+    for (int position = findViolatedPosition(0); position >= 0; position = findViolatedPosition(position + 1)) {
+      int column = format.getColumns().get(position);
+      if (isDispersed(column) && valueColumns.contains(column)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether more than one value column is violated. */
+  public boolean hasSeveralViolatedColumns() {
+    int first = valueColumns.isEmpty() ? -1 : findViolatedPosition(0);
+    return first >= 0 && findViolatedPosition(first + 1) >= 0 && valueColumns.stream().filter(this::isViolated).count() > 1;
   }
 
   @Override
@@ -188,6 +203,19 @@ public final class GroupSummary {
     checkArgument(!valueColumns.isEmpty(), "column %s is not a value column of this group", column);
     int bit = SummaryFormat.FLAG_BITS * format.getPosition(column);
     return (encoding[flagsOffset + bit / Byte.SIZE] & (flag << (bit % Byte.SIZE))) != 0;
+  }
+
+  /** Returns the first position from {@code start} on whose column is violated, or -1. */
+  private int findViolatedPosition(int start) {
+    int end = SummaryFormat.FLAG_BITS * format.getColumns().size();
+    for (int bit = SummaryFormat.FLAG_BITS * start; bit < end; ) {
+      int flags = Byte.toUnsignedInt(encoding[flagsOffset + bit / Byte.SIZE]) >> (bit % Byte.SIZE);
+      if ((flags & SummaryFormat.VIOLATED_FLAG) != 0) {
+        return bit / SummaryFormat.FLAG_BITS;
+      }
+      bit += flags == 0 ? Byte.SIZE - bit % Byte.SIZE : SummaryFormat.FLAG_BITS;
+    }
+    return -1;
   }
 
   private MessageReader openColumn(int column) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.placeholder;
 
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.env.Scheduler;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Sets;
@@ -35,7 +37,8 @@ public final class IdSequences {
   /** Fewer neighbors may be further default codes, such as 99998. */
   private static final int MIN_TIE_NEIGHBOR_COUNT = 10;
 
-  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final int GROUPS_PER_TASK = 2048;
+ private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
   private IdSequences() {}
 
@@ -44,22 +47,16 @@ public final class IdSequences {
    * and lie among no other ids. Collective. It takes no round unless a dependent is a determinant.
    */
   public static Set<Condition> findIsolatedMarkers(
-      GroupCounter counter, Exchange exchange, List<GroupRows> groups) {
+      GroupCounter counter, Exchange exchange, Scheduler scheduler, List<GroupRows> groups) {
     Map<Integer, List<Grouping>> groupingsByColumn =
         indexDeterminedGroupings(counter.getDeterminants());
     if (groupingsByColumn.isEmpty()) {
       return Set.of();
     }
     Set<GroupKey> keys = new LinkedHashSet<>();
-    for (GroupRows group : groups) {
-      for (Rule rule : group.determinant().rules()) {
-        for (Grouping grouping : groupingsByColumn.getOrDefault(rule.dependent(), List.of())) {
-          listDefaultNumbers(group.summary(), rule.dependent())
-              .forEach(value -> keys.add(new GroupKey(grouping, List.of(value))));
-        }
-      }
-    }
-    Set<Condition> markers = shareKeys(exchange, keys);
+    scheduler.mapInParallel(Lists.partition(groups, GROUPS_PER_TASK), part -> listDefaultKeys(part, groupingsByColumn)).forEach(keys::addAll);
+
+  Set<Condition> markers = shareKeys(exchange, keys);
     return markers.isEmpty()
         ? markers
         : Sets.difference(
@@ -125,14 +122,24 @@ public final class IdSequences {
         .collect(Collectors.groupingBy(grouping -> grouping.getKeyColumns().getFirst()));
   }
 
-  private static List<Value> listDefaultNumbers(GroupSummary summary, int column) {
-    if (!summary.isViolated(column)) {
-      return List.of();
+  /** Returns the default numbers among the violated columns' top values, as keys of their own. */
+  private static Set<GroupKey> listDefaultKeys(List<GroupRows> groups, Map<Integer, List<Grouping>> groupingsByColumn) {
+    Set<GroupKey> keys = new LinkedHashSet<>();
+    for (GroupRows group : groups) {
+      GroupSummary summary = group.summary();
+      for (Rule rule : group.determinant().rules()) {
+        List<Grouping> groupings = summary.isViolated(rule.dependent()) ? groupingsByColumn.get(rule.dependent()) : null;
+        if (groupings == null) {
+          continue;
+        }
+        for (ValueAggregate top : summary.decodeColumn(rule.dependent()).topValues()) {
+          if (NullMarkers.isDefaultNumber(top.value()) && !NullMarkers.isMissingValue(top.value())) {
+            groupings.forEach(grouping -> keys.add(new GroupKey(grouping, List.of(top.value()))));
+          }
+        }
+      }
     }
-    return summary.decodeColumn(column).topValues().stream()
-        .map(ValueAggregate::value)
-        .filter(value -> NullMarkers.isDefaultNumber(value) && !NullMarkers.isMissingValue(value))
-        .toList();
+    return keys;
   }
 
   private static long countNeighbors(

@@ -161,7 +161,8 @@ public final class MinorityCells {
       GroupSummary summary = group.summary();
       int[] groupRows = group.rows();
       int determinant = group.determinant().index();
-      boolean needsTest = mayHaveMajorityCells(group.determinant(), summary);
+      // Only then may a selected row have the majority value of a violated column.
+ boolean needsTest = summary.hasSeveralViolatedColumns() || summary.hasDispersedColumn();
       for (int column : rules.getDependents(determinant)) {
         boolean requiresDecision = rules.requiresDecision(determinant, column, summary);
         for (int i = 0; requiresDecision && i < groupRows.length; i++) {
@@ -175,14 +176,5 @@ public final class MinorityCells {
     }
     memory.reserveBytes(BYTES_PER_ENTRY * chunk.rows.size());
     return chunk;
-  }
-
-  /** Whether a selected row may have the majority value of a violated column of its group. */
-  private static boolean mayHaveMajorityCells(Determinant determinant, GroupSummary summary) {
-    int violatedCount = 0;
-    for (int column : determinant.grouping().getValueColumns()) {
-      violatedCount += summary.isViolated(column) ? 1 : 0;
-    }
-    return violatedCount > 1 || summary.hasDispersedColumn();
   }
 }
