@@ -2,7 +2,6 @@ package dev.fdrepair.repair.count;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -166,7 +165,9 @@ public final class GroupSummary {
     if (rowCount < MIN_DISPERSED_VALUE_COUNT || valueColumns.isEmpty()) {
       return false;
     }
-    for (int position = findViolatedPosition(0); position >= 0; position = findViolatedPosition(position + 1)) {
+    for (int position = findViolatedPosition(0);
+        position >= 0;
+        position = findViolatedPosition(position + 1)) {
       int column = format.getColumns().get(position);
       if (isDispersed(column) && valueColumns.contains(column)) {
         return true;
@@ -178,7 +179,9 @@ public final class GroupSummary {
   /** Whether more than one value column is violated. */
   public boolean hasSeveralViolatedColumns() {
     int first = valueColumns.isEmpty() ? -1 : findViolatedPosition(0);
-    return first >= 0 && findViolatedPosition(first + 1) >= 0 && valueColumns.stream().filter(this::isViolated).count() > 1;
+    return first >= 0
+        && findViolatedPosition(first + 1) >= 0
+        && valueColumns.stream().filter(this::isViolated).count() > 1;
   }
 
   @Override

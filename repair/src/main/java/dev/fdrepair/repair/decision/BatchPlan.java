@@ -118,7 +118,8 @@ record BatchPlan(IntList starts, LongList byteCounts) {
         if (summaryBytes > MAX_UNMEASURED_SUMMARY_BYTES && measuredGroups.add(group)) {
           maxCopyBytes += SUMMARY_COPY_COUNT * summaryBytes;
         }
-        if (extraRowBytes > 0 && (end == 0 || rowsByEntry.applyAsInt(end) != rowsByEntry.applyAsInt(end - 1))) {
+        if (extraRowBytes > 0
+            && (end == 0 || rowsByEntry.applyAsInt(end) != rowsByEntry.applyAsInt(end - 1))) {
           batchBytes += extraRowBytes;
         }
         int extraCount =

@@ -1,12 +1,12 @@
 package dev.fdrepair.repair.placeholder;
 
-import com.google.common.collect.Lists;
-import dev.fdrepair.core.env.Scheduler;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
@@ -38,7 +38,7 @@ public final class IdSequences {
   private static final int MIN_TIE_NEIGHBOR_COUNT = 10;
 
   private static final int GROUPS_PER_TASK = 2048;
- private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
   private IdSequences() {}
 
@@ -54,9 +54,13 @@ public final class IdSequences {
       return Set.of();
     }
     Set<GroupKey> keys = new LinkedHashSet<>();
-    scheduler.mapInParallel(Lists.partition(groups, GROUPS_PER_TASK), part -> listDefaultKeys(part, groupingsByColumn)).forEach(keys::addAll);
+    scheduler
+        .mapInParallel(
+            Lists.partition(groups, GROUPS_PER_TASK),
+            part -> listDefaultKeys(part, groupingsByColumn))
+        .forEach(keys::addAll);
 
-  Set<Condition> markers = shareKeys(exchange, keys);
+    Set<Condition> markers = shareKeys(exchange, keys);
     return markers.isEmpty()
         ? markers
         : Sets.difference(
@@ -123,17 +127,20 @@ public final class IdSequences {
   }
 
   /** Returns the default numbers among the violated columns' top values, as keys of their own. */
-  private static Set<GroupKey> listDefaultKeys(List<GroupRows> groups, Map<Integer, List<Grouping>> groupingsByColumn) {
+  private static Set<GroupKey> listDefaultKeys(
+      List<GroupRows> groups, Map<Integer, List<Grouping>> groupingsByColumn) {
     Set<GroupKey> keys = new LinkedHashSet<>();
     for (GroupRows group : groups) {
       GroupSummary summary = group.summary();
       for (Rule rule : group.determinant().rules()) {
-        List<Grouping> groupings = summary.isViolated(rule.dependent()) ? groupingsByColumn.get(rule.dependent()) : null;
+        List<Grouping> groupings =
+            summary.isViolated(rule.dependent()) ? groupingsByColumn.get(rule.dependent()) : null;
         if (groupings == null) {
           continue;
         }
         for (ValueAggregate top : summary.decodeColumn(rule.dependent()).topValues()) {
-          if (NullMarkers.isDefaultNumber(top.value()) && !NullMarkers.isMissingValue(top.value())) {
+          if (NullMarkers.isDefaultNumber(top.value())
+              && !NullMarkers.isMissingValue(top.value())) {
             groupings.forEach(grouping -> keys.add(new GroupKey(grouping, List.of(top.value()))));
           }
         }

@@ -53,7 +53,9 @@ final class ImpliedRules {
     for (int previousSize = 0; closure.cardinality() > previousSize; ) {
       previousSize = closure.cardinality();
       for (Rule other : rules) {
-        if (!closure.get(other.dependent()) && closure.get(other.determinant().getFirst()) && !isImplied(other)
+        if (!closure.get(other.dependent())
+            && closure.get(other.determinant().getFirst())
+            && !isImplied(other)
             && !(other.dependent() == rule.dependent() && hasSameGroups(other, rule))
             && holdsWherever(other, rule)
             && other.determinant().stream().allMatch(closure::get)) {

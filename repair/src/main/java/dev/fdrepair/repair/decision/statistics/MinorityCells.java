@@ -2,7 +2,6 @@ package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -162,7 +161,7 @@ public final class MinorityCells {
       int[] groupRows = group.rows();
       int determinant = group.determinant().index();
       // Only then may a selected row have the majority value of a violated column.
- boolean needsTest = summary.hasSeveralViolatedColumns() || summary.hasDispersedColumn();
+      boolean needsTest = summary.hasSeveralViolatedColumns() || summary.hasDispersedColumn();
       for (int column : rules.getDependents(determinant)) {
         boolean requiresDecision = rules.requiresDecision(determinant, column, summary);
         for (int i = 0; requiresDecision && i < groupRows.length; i++) {

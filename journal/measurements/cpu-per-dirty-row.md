@@ -1,0 +1,63 @@
+# The CPU time of a dirty row
+
+## Goal and result
+
+The goal was 4 CPU-seconds per 10 million rows in the nightly pass, from 14.6. **It was missed.** The statistics, searches and stage
+take about a quarter less time than at `e273ac4d`, with an identical log. That is a tenth of a warm pass.
+
+
+## Method
+
+Two workers in one process repair 2 million `insurer` rows in real stores, like those of the warm-up: six first passes, a commit,
+the index build, two feeds of the nightly workload, and 14 nightly passes. The JVM has a node's options for two cores. The figures are
+milliseconds of async-profiler's CPU samples per pass, over the last three and six passes. Both builds of a comparison ran at the same time,
+once, on a machine with more runnable threads than cores, so a difference under 10% means nothing. The count, which no step changed, shows the noise.
+
+Every step kept a hash of all rewrites with their explanations. After step 2, 39 tables of `bench quality` had the oracle's `log_digest`, and three
+timelines its scores.
+
+## Each step
+
+| Step | Part | Nightly pass | First pass |
+|---|---|---|---|
+| 1. Flat arrays for the sampled values and traits; markers and edit distances without strings or copies | Models, once per worker | 419 to 222 | 430 to 255 |
+| | Searches | 534 to 460 | 1,330 to 1,242 |
+| | Count, unchanged | 897, 928 | 3,347, 3,036 |
+| 2. Candidates share a conflict's repairs and their evidence; bit filters; batched reads of dependents | Searches | 468 to 423 | 1,275 to 1,100 |
+| 2. The patch reads no history of a row without a client's write | Collecting the rewrites | 53 to 3 | 38 to 32 |
+| | Count, unchanged | 928, 926 | 3,440, 3,578 |
+| 3. Default keys on all cores; violated columns from their flags | Four steps on the pass's own task | Not measured | 47 to 25 |
+
+## What is left
+
+A nightly pass after step 3, with about 18,500 minority rows, of which 600 need lookups, and 3,600 voters of majorities:
+
+| Part | ms | Per unit | Roofline |
+|---|--:|---|---|
+| Difference, count and lookups | 815 | | |
+| Searches | 352 | 70 µs per search | 100 µs was assumed; a search builds about ten candidates |
+| Collector | 335 | Half is the fixed cost of about 40 collections | |
+| Clear repairs: read 133, violations 56, costs 91, outcome 81 | 361 | 20 µs per row | 11 µs for all of a row's work: 400 overlapped misses and 5 µs |
+| Models | 202 | Constant per worker | |
+| Other inference | 171 | | |
+| Retraction check | 87 | | |
+| Patch; recheck | 73; 64 | 2.5 and 2.2 µs per rewrite | |
+| Error statistics | 69 | Sampled beyond 500,000 groups | |
+| Compiler and other threads | 269 | | |
+
+The profile is flat: no method outside the collector has 2% of the samples.
+
+## Wrong guesses
+
+- **"The searches' objects are the cost."** A pass allocates 70 KB per dirty row, but no site has 3% of that. Candidates and their lists
+  are under 3% together.
+- **"A resumed search repeats its work."** Of the candidates of the nightly vote, 15% were built twice, and 34% again because a group had become
+  known. Retaining all would save at most a sixth, and make each survive a collection.
+- **A second, flat implementation of the clear repairs** was not built. It could save at most 230 of 2,800 ms, and would repeat the cost function.
+
+## Next
+
+- **Voters of a majority do 70% of the nightly searches' work:** 3,600 searches for 650 minority rows. Rows of one entity mostly have equal results,
+  but lie on different workers, so a cache gains nothing on a large cluster. Fewer voters would change the leads, and so the log. That needs the quality set.
+- A row's history is decoded for the statistics, for its repair, and for the retraction check of its neighbors.
+- One task encodes a whole shard's patch, and one sums all decisions. That limits a node with many cores.
