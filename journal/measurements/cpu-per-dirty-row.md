@@ -4,7 +4,7 @@
 
 The goal was 4 CPU-seconds per 10 million rows in the nightly pass, from 14.6. **It was missed.** The statistics, searches and stage
 take about a quarter less time than at `e273ac4d`, with an identical log. That is a tenth of a warm pass.
-
+[Compilation](compilation-in-a-pass.md) is the other part of this work.
 
 ## Method
 
