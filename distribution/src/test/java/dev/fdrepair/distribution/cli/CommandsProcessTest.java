@@ -251,6 +251,32 @@ class CommandsProcessTest {
         .contains("&lt;b&gt;\\u001b[31m", "zip -&gt; city");
   }
 
+  /** Each customer has three rows from a regional feed, and one from PORTAL. */
+  @Test
+  void namesTheFeedWhoseValuesAPassSpread() throws IOException {
+    var rows = new StringBuilder("id,feed,customer,street\n");
+    var wrongRows = new StringBuilder(rows);
+    for (int id = 0; id < 4000; id++) {
+      String feed = id % 4 == 3 ? "PORTAL" : "F" + id / 4 % 10;
+      rows.append("%d,%s,C%d,%3$d Oak Street\n".formatted(id, feed, id / 4));
+      if (feed.equals("F7")) {
+        wrongRows.append("%d,F7,C%d,%d Juniper Avenue\n".formatted(id, id / 4, 9000 - id / 4));
+      }
+    }
+    CLUSTER.createTable("spread", rows.toString(), "customer -> street");
+    CLUSTER.runJson("repair spread");
+    Files.writeString(CLUSTER.resolvePath("wrong.csv"), wrongRows);
+    CLUSTER.runJson("load spread DIR/wrong.csv");
+
+    JsonNode pass = CLUSTER.runJson("repair spread");
+    CLUSTER.runJson("report spread --pass 2 --output DIR/spread.html");
+
+    assertThat(pass.get("rewrites_by_source")).hasToString("{\"PORTAL\":100}");
+    assertThat(pass.get("rewrites_by_origin")).hasToString("{\"F7\":100}");
+    assertThat(Files.readString(CLUSTER.resolvePath("spread.html")))
+        .containsPattern("(?s)Overwritten cells by feed.*PORTAL.*one feed alone spread.*F7");
+  }
+
   @Test
   void printsTheRuleDifferenceAndTurnsTheScheduleOff() throws IOException {
     CLUSTER.createTable("scheduled", DIRTY_CSV, "zip -> city");
