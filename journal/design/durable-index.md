@@ -85,3 +85,8 @@ The last needs these steps:
 A moved shard would take its part along. After a split, both children must stay with the parent's worker until the next build.
 
 Determinants with a `prefer` time are still screened in every pass. Their maximum would have to be read again from the rows that remain in a variant.
+
+## Checks
+
+Eight minutes of passes on three nodes with 2.5 million rows, under writes, loads, kills and two restarts of all nodes, left no violation and no error in
+the logs. Zeroing 1% of the pages of a mapped `index` cost each of eight dry runs one attempt.

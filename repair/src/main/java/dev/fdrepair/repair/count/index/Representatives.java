@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,12 @@ final class Representatives {
 
   private final KeyIndex duplicateIndex;
   private final Sources sources;
+
+  // By source. They are views of the arrays below, or of an index file.
+  private final IntToLongFunction addressLookup;
+  private final IntToLongFunction rowCountLookup;
+
+  // Empty after a read from a file.
   private final long[] addresses;
   private final long[][] measures;
   private final byte[] smallRowCounts;
@@ -45,18 +52,21 @@ final class Representatives {
     addresses = new long[rows.length];
     measures = new long[width][rows.length];
     smallRowCounts = new byte[rows.length];
+    addressLookup = source -> addresses[source];
+    rowCountLookup = source -> measures[AggregateFormat.ROW_COUNT][source];
     context
         .scheduler()
         .runInParallel(parts.size(), index -> copyFields(parts.get(index), rowBitmap, ranks));
   }
 
-  /** Reads an instance that has only the row counts, because no scan uses it again. */
+  /** Reads an instance that keeps only its rows on the heap. No scan can use it. */
   Representatives(ArrayReader reader, CountContext context, KeyIndex duplicateIndex) {
     this.duplicateIndex = duplicateIndex;
     sources = new Sources(context.getSnapshot(), reader.readInts());
-    addresses = reader.readLongs();
+    addressLookup = reader.readStoredArray(Long.BYTES)::getLong;
+    rowCountLookup = reader.readStoredArray(Long.BYTES)::getLong;
+    addresses = new long[0];
     measures = new long[duplicateIndex.getSpec().aggregateFormat().getWidth()][0];
-    measures[AggregateFormat.ROW_COUNT] = reader.readLongs();
     smallRowCounts = new byte[0];
   }
 
@@ -82,9 +92,15 @@ final class Representatives {
   }
 
   long getHeapBytes() {
-    return (long) addresses.length * (Integer.BYTES + Long.BYTES)
+    return (long) Integer.BYTES * sources.getCount()
+        + (long) Long.BYTES * addresses.length
         + smallRowCounts.length
         + Long.BYTES * Arrays.stream(measures).mapToLong(values -> values.length).sum();
+  }
+
+  /** Returns the number of rows, on all workers, that {@code source} stands for. */
+  long getRowCount(int source) {
+    return rowCountLookup.applyAsLong(source);
   }
 
   KeyIndex getDuplicateIndex() {
@@ -103,9 +119,9 @@ final class Representatives {
 
   /** Visits this worker's duplicates of {@code source}, and adds an address if there are others. */
   void resolveSource(int source, IntConsumer rowVisitor, LongList remoteAddresses) {
-    if (duplicateIndex.visitSources(addresses[source], rowVisitor)
-        < measures[AggregateFormat.ROW_COUNT][source]) {
-      remoteAddresses.add(addresses[source]);
+    long address = addressLookup.applyAsLong(source);
+    if (duplicateIndex.visitSources(address, rowVisitor) < getRowCount(source)) {
+      remoteAddresses.add(address);
     }
   }
 
