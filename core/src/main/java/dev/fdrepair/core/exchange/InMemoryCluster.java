@@ -28,7 +28,7 @@ public final class InMemoryCluster {
   private final RequestServer[] servers;
   private Round round;
   private int roundCount;
-  private long callCount;
+  private int maxMessageBytes;
   private @Nullable Throwable firstFailure;
 
   public InMemoryCluster(Scheduler scheduler, int workerCount) {
@@ -67,17 +67,17 @@ public final class InMemoryCluster {
     return receivedByteCounts.clone();
   }
 
+  /** Returns the most bytes that one worker has sent to one worker in a round. */
+  public synchronized int getMaxMessageBytes() {
+    return maxMessageBytes;
+  }
+
   public long getTotalByteCount() {
     return Arrays.stream(receivedByteCounts).sum();
   }
 
   public synchronized int getRoundCount() {
     return roundCount;
-  }
-
-  /** Returns the number of {@link PeerRequests} between different workers. */
-  public synchronized long getCallCount() {
-    return callCount;
   }
 
   private <T> T runWorker(Function<Exchange, T> job, WorkerExchange exchange) {
@@ -98,7 +98,6 @@ public final class InMemoryCluster {
 
   private synchronized void countCall(int caller, int callee, byte[] request, byte[] response) {
     if (caller != callee) {
-      callCount++;
       countBytes(callee, request.length);
       countBytes(caller, response.length);
     }
@@ -126,6 +125,9 @@ public final class InMemoryCluster {
       int workerIndex, byte[][] outgoing, UnaryOperator<byte[][][]> finisher) {
     Round entered = round;
     entered.messagesBySender[workerIndex] = outgoing;
+    for (byte[] message : outgoing) {
+      maxMessageBytes = Math.max(maxMessageBytes, message.length);
+    }
     if (++entered.arrivalCount == workerCount) {
       roundListener.run();
       byte[][][] result = finisher.apply(entered.messagesBySender);

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import dev.fdrepair.repair.decision.model.Parameter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -66,13 +67,13 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
   MinorityRowBatch runTasks(long maxRowCount, Consumer<MinorityRowBatch.Outcome> stolenOutcomes) {
     var searches = new SearchRunner(context);
     searches.serveLookups();
+    int victimCount =
+        Math.ceilDiv(maxRowCount, ROWS_PER_TASK) < TaskQueue.MIN_REMAINING_TASK_COUNT
+            ? 0
+            : (int) context.parameters().get(Parameter.VICTIM_COUNT);
     var queue =
         new TaskQueue(
-            context.exchange(),
-            context.scheduler(),
-            waitingByTask.size(),
-            Math.ceilDiv(maxRowCount, ROWS_PER_TASK),
-            this);
+            context.exchange(), context.scheduler(), waitingByTask.size(), victimCount, this);
     queue.runOwnTasks();
     context.timer().endPhase("tasks");
     List<RowEvaluation> waiting = Lists.newArrayList(Iterables.concat(waitingByTask));

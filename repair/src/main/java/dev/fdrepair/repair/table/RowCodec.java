@@ -29,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class RowCodec {
   private static final List<CellOrigin> ORIGINS = List.of(CellOrigin.values());
 
+  private final BitSet columnSet;
   private final int[] columns;
 
   /** By column, its index in {@link #columns}, or -1. */
   private final int[] positions;
 
   public RowCodec(int columnCount, BitSet columnSet) {
+    this.columnSet = columnSet;
     columns = columnSet.stream().toArray();
     positions = new int[columnCount];
     Arrays.setAll(positions, column -> Ints.indexOf(columns, column));
@@ -55,11 +57,9 @@ public final class RowCodec {
   /** Appends the ascending {@code rows}. */
   public void writeRows(Snapshot snapshot, int[] rows, MessageWriter writer) {
     writer.writeVarint(rows.length);
-    int[] cellColumns = new int[rows.length];
-    for (int column : columns) {
-      Arrays.fill(cellColumns, column);
-      for (Value value : snapshot.getValues(rows, cellColumns)) {
-        writer.writeValue(value);
+    for (var cursor = new RowCursor(snapshot, columnSet, rows); cursor.advanceRow(); ) {
+      for (int column : columns) {
+        cursor.writeValue(column, writer);
       }
     }
     for (RowHistory history : snapshot.getHistories(rows)) {
@@ -99,7 +99,7 @@ public final class RowCodec {
       @Override
       public @Nullable Value getValue(int row, int column) {
         checkArgument(positions[column] >= 0, "a received row lacks column %s", column);
-        return cells[positions[column] * rowCount + row];
+        return cells[row * columns.length + positions[column]];
       }
 
       @Override

@@ -29,11 +29,8 @@ import java.util.concurrent.CompletableFuture;
  * too. The pass task owns an instance.
  */
 public final class TaskQueue {
-  /** So many thieves take three quarters of a worker's tasks. */
-  private static final int THIEF_COUNT = 3;
-
   /** A worker with fewer tasks finishes them about as soon as a thief would. */
-  private static final int MIN_REMAINING_TASK_COUNT = 3;
+  public static final int MIN_REMAINING_TASK_COUNT = 3;
 
   private static final int MAX_STOLEN_TASK_COUNT = 8;
 
@@ -65,6 +62,9 @@ public final class TaskQueue {
   private final Scheduler scheduler;
   private final Tasks tasks;
 
+  /** Also the number of thieves of each worker. */
+  private final int victimCount;
+
   // The state as a victim. Only the handler uses the responses.
   private final Map<Integer, Response> lastResponsesByThief = new HashMap<>();
   private int servedRoundCount = -1;
@@ -86,17 +86,16 @@ public final class TaskQueue {
   /**
    * Every worker creates its queue in the same interval, and offers its tasks from then on.
    *
-   * @param maxTaskCount an upper bound of any worker's tasks, which spares a small job the requests
+   * @param maxVictimCount the successors that each worker asks for tasks; equal on all workers
    */
   public TaskQueue(
-      Exchange exchange, Scheduler scheduler, int taskCount, long maxTaskCount, Tasks tasks) {
+      Exchange exchange, Scheduler scheduler, int taskCount, int maxVictimCount, Tasks tasks) {
     this.exchange = exchange;
     this.scheduler = scheduler;
     this.tasks = tasks;
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
-    int victimCount =
-        maxTaskCount < MIN_REMAINING_TASK_COUNT ? 0 : Math.min(THIEF_COUNT, workerCount - 1);
+    victimCount = Math.min(maxVictimCount, workerCount - 1);
     for (int distance = 1; distance <= victimCount; distance++) {
       victims.add((exchange.getWorkerIndex() + distance) % workerCount);
     }
@@ -128,7 +127,7 @@ public final class TaskQueue {
     request.writeBoolean(true);
     request.writeVarint(exchange.getWorkerIndex());
     request.writeVarint(++requestCount);
-    request.writeVarint(Math.clamp(maxBytes / THIEF_COUNT, 0, MAX_STOLEN_BYTES));
+    request.writeVarint(Math.clamp(maxBytes / Math.max(1, victimCount), 0, MAX_STOLEN_BYTES));
     List<StolenTask> stolenTasks = new ArrayList<>();
     callWorkers(Maps.toMap(victims, _ -> request.toByteArray()))
         .forEach((victim, response) -> {
@@ -231,7 +230,7 @@ public final class TaskQueue {
     int count =
         remainingCount < MIN_REMAINING_TASK_COUNT
             ? 0
-            : Math.clamp(remainingCount / (THIEF_COUNT + 1), 1, MAX_STOLEN_TASK_COUNT);
+            : Math.clamp(remainingCount / (victimCount + 1), 1, MAX_STOLEN_TASK_COUNT);
     SortedMap<Integer, Long> bytesByTask = new TreeMap<>();
     for (long freeBytes = maxBytes; bytesByTask.size() < count; ) {
       long byteCount = tasks.estimateBytes(taskLimit - 1);

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -70,6 +71,32 @@ final class LargeCountTest {
 
     assertThat(replayCalls(comparison, 400_000).getRoundCount()).isGreaterThan(roundCount);
     assertThat(fileCount).hasPositiveValue();
+  }
+
+  @Test
+  void longChangesSinceARetainedIndexTakeSeveralRounds() {
+    List<Value[]> rows = new ArrayList<>();
+    for (int row = 0; row < ROWS_PER_BATCH; row++) {
+      Value[] cells = new Value[SCHEMA.getColumnCount()];
+      for (int column = 0; column < cells.length; column++) {
+        cells[column] = batches.getFirst().getValue(row, column);
+      }
+      cells[1] = row < 100 ? Value.of(row + "-".repeat(40_000)) : cells[1];
+      rows.add(cells);
+    }
+    List<RowBatch> changedBatches = new ArrayList<>(batches);
+    int columnCount = SCHEMA.getColumnCount();
+ changedBatches.set(0, OverlaidRowBatch.of(batches.getFirst(), HeapRowBatch.of(columnCount, rows), columnCount));
+    var comparison =
+        new CounterComparison(
+            SCHEMA, RulesParser.parseRules("rules", "a -> b", SCHEMA), changedBatches);
+    comparison.setIndexedBatches(List.copyOf(batches));
+    comparison.findViolations(List.of(1), RowSelection.MINORITY);
+
+    InMemoryCluster cluster = replayCalls(comparison, 4 << 20);
+
+    assertThat(comparison.getPlans()).containsExactly(CountPlan.INDEXED);
+    assertThat(cluster.getMaxMessageBytes()).isLessThan(1 << 20);
   }
 
   private static CounterComparison recordCalls(List<RowBatch> batches) {

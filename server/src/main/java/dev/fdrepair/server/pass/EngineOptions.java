@@ -1,5 +1,7 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.ErrorCode;
@@ -20,7 +22,7 @@ import java.util.TreeMap;
 
 /**
  * Translates a pass's options for the repair module. The tuning keys are {@code
- * split-heavy-groups}, {@code balance} and {@code broadcast}, each true or false.
+ * split-heavy-groups}, {@code balance} and {@code broadcast}, each true or false, and the numbers {@code max-direct-call-count} and {@code victim-count}.
  */
 final class EngineOptions {
   private static final String BALANCE_KEY = "balance";
@@ -76,6 +78,11 @@ final class EngineOptions {
             removeChoice(tuning, "split-heavy-groups", List.of(true, false))
                 .orElse(defaults.splitsHeavyGroups()),
             memoryBudgetBytes);
+    InferenceParameters parameters = InferenceParameters.DEFAULT;
+    parameters =
+        applyChoice(
+            parameters, Parameter.MAX_DIRECT_CALL_COUNT, tuning, List.of(0, 16, 64, 256, 1024));
+    parameters = applyChoice(parameters, Parameter.VICTIM_COUNT, tuning, List.of(0, 1, 3, 7));
     var _ = removeChoice(tuning, BALANCE_KEY, List.of(true, false));
     var _ = removeChoice(tuning, BROADCAST_KEY, List.of(true, false));
     if (!tuning.isEmpty()) {
@@ -85,7 +92,18 @@ final class EngineOptions {
     RepairPolicy policy =
         options.getPolicy() == PassOptions.Policy.MERGE ? RepairPolicy.MERGE : RepairPolicy.GUARDED;
     return new RepairOptions(
-        policy, options.getMaxRewriteShare(), options.getDryRun(), countOptions);
+        policy, options.getMaxRewriteShare(), options.getDryRun(), countOptions).withParameters(parameters);
+  }
+
+  /** The tuning key is the name of {@code parameter}, in lower case and with hyphens. */
+  private static InferenceParameters applyChoice(
+      InferenceParameters parameters,
+      Parameter parameter,
+      Map<String, String> tuning,
+      List<Integer> choices) {
+    return removeChoice(tuning, parameter.name().toLowerCase(Locale.ROOT).replace('_', '-'), choices)
+        .map(choice -> parameters.withValue(parameter, choice))
+        .orElse(parameters);
   }
 
   private static <T> Optional<T> removeChoice(

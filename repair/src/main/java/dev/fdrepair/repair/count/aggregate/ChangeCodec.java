@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import dev.fdrepair.repair.spill.SpillableStringList;
+import org.jspecify.annotations.Nullable;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -7,10 +9,18 @@ import dev.fdrepair.repair.wire.MessageWriter;
 
 /** Writes and reads {@link MessageType#CHANGES} messages. One thread at a time uses it. */
 final class ChangeCodec {
+  /** A night's changes fit into this multiple of a round's usual size, and so into one round. */
+  private static final int DEFERRAL_ROUND_FACTOR = 8;
+
   private final GroupingChannel channel;
   private final MessageWriter encodedChanges = new MessageWriter();
   private final MessageWriter lastEncodedValues = new MessageWriter();
   private final long[] decodedAggregate;
+
+  /** Null unless messages are deferred. Each is an owner, followed by the message's fields. */
+  private @Nullable SpillableStringList deferredMessages;
+
+  private int sentDeferredCount;
 
   ChangeCodec(GroupingChannel channel) {
     this.channel = channel;
@@ -41,8 +51,48 @@ final class ChangeCodec {
     if (encodedChanges.getSize() == 0) {
       return;
     }
-    MessageWriter writer =
-        channel.startMessage(MessageType.CHANGES, channel.getContext().getOwner(keyHash));
+    int owner = channel.getContext().getOwner(keyHash);
+    if (deferredMessages != null && isRoundFull()) {
+      var message = new MessageWriter();
+      message.writeVarint(owner);
+      writeFields(key, message);
+      deferredMessages.addString(message.asSlice());
+    } else {
+      writeFields(key, channel.startMessage(MessageType.CHANGES, owner));
+    }
+  }
+
+  /** Until {@link #trySendDeferredMessages} succeeds, the messages beyond a round's size spill. */
+  void startDeferring() {
+    deferredMessages = new SpillableStringList(channel.getContext().slabs());
+  }
+
+  /** Returns false if the round is full before the last deferred message. */
+  boolean trySendDeferredMessages() {
+    if (deferredMessages == null) {
+      return true;
+    }
+    for (; sentDeferredCount < deferredMessages.getSize(); sentDeferredCount++) {
+      if (isRoundFull()) {
+        return false;
+      }
+      MessageReader message = deferredMessages.getString(sentDeferredCount).openReader();
+      channel
+          .startMessage(MessageType.CHANGES, message.readInt())
+          .writeRawBytes(message.readRemainingBytes());
+    }
+    deferredMessages.releaseMemory();
+    deferredMessages = null;
+    sentDeferredCount = 0;
+    return true;
+  }
+
+  private boolean isRoundFull() {
+    return channel.getChannel().getQueuedBytes() / DEFERRAL_ROUND_FACTOR
+        >= channel.getMaxRoundBytes();
+  }
+
+  private void writeFields(ByteSlice key, MessageWriter writer) {
     writer.writeByteString(key);
     writer.writeByteString(encodedChanges);
     encodedChanges.clear();

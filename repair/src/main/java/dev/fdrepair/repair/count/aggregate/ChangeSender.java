@@ -152,6 +152,14 @@ final class ChangeSender {
     keyListener = listener;
   }
 
+  /** Sends the changes that {@code producer} adds, in as many rounds as they need. */
+  void sendInRounds(Runnable producer) {
+    codec.startDeferring();
+    producer.run();
+    sendChanges();
+    sendBacklog();
+  }
+
   /** Starts to send the rewrites since {@code oldVersion}, and sends any other queued change. */
   void sendRewrites(int oldVersion) {
     rewrittenRows = findChangedRows(oldVersion);
@@ -177,7 +185,12 @@ final class ChangeSender {
     return expectsChanges;
   }
 
+  /** A rewrite must not overtake the change that has added its row's old tuple. */
   private void sendBacklog() {
+    if (!codec.trySendDeferredMessages()) {
+      var _ = channel.startBroadcast(MessageType.MORE_CHANGES);
+      return;
+    }
     int sliceSize = Math.clamp(channel.getMaxRoundBytes() / BYTES_PER_ROW, 1, 1 << 16);
     while (sentRowCount < rewrittenRows.length) {
       int end = Math.min(rewrittenRows.length, sentRowCount + sliceSize);
