@@ -71,6 +71,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
 - [Versions of messages and files](design/versions.md)
 - [Slow and lost machines](design/work-balancing.md)
+- [Lookups without rounds, stolen tasks, and replay](design/tasks.md)
 - [The CPU cost of replicated writes](design/write-batching.md)
 - [Write history and logical time](design/write-history.md)
 
@@ -246,7 +247,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One history of over 24 prices among short ones aborted a pass](bugs/long-history-among-short-ones-aborts.md)
 - [Long merges or undos could stop the writes to other tables](bugs/long-merges-starve-compactions.md)
 - [A pass on long primary keys ended its node](bugs/long-primary-keys-end-pass.md)
-- [A pass after an upsert of long values ends a node that has a retained index (open)](bugs/long-upsert-beside-retained-index.md)
+- [A pass after an upsert of long values ended a node that has a retained index (it still aborts)](bugs/long-upsert-beside-retained-index.md)
 - [A value of over 512 bytes hid a repeated load](bugs/long-value-hides-repeated-load.md)
 - [One group whose distinct values exceed the heap ended a node](bugs/long-variants-end-node.md)
 - [A pass aborted if a long value won a large group](bugs/long-winner-aborts-pass.md)

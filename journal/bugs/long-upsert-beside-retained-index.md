@@ -8,4 +8,6 @@ an upsert changed one row in each of 2,000 groups, including the long ones. The 
 **Cause.** The heap dump has a counter's outgoing message of 29 MB inside `CountPlanner.createCounters`. The counter probably
 queues all changes since the retained index for one round, through `GroupingCounter.addSnapshotChange`.
 
-No fix has been tried, and there is no test.
+**Partial fix.** `ChangeCodec` spills the changes beyond eight times a round's usual size, and sends them in further rounds
+(`LargeCountTest.longChangesSinceARetainedIndexTakeSeveralRounds`). The same steps then left the node running in two of two runs. The pass now gets past the count,
+but aborts during its inference with 97 MiB in use. That was not traced.

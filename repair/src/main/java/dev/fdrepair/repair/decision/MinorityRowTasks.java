@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.decision;
 
-import dev.fdrepair.repair.decision.model.Parameter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.task.TaskQueue;
 import dev.fdrepair.repair.wire.ByteSlice;

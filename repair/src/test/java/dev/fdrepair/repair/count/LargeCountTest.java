@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.count;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -13,6 +12,7 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,7 +86,9 @@ final class LargeCountTest {
     }
     List<RowBatch> changedBatches = new ArrayList<>(batches);
     int columnCount = SCHEMA.getColumnCount();
- changedBatches.set(0, OverlaidRowBatch.of(batches.getFirst(), HeapRowBatch.of(columnCount, rows), columnCount));
+    changedBatches.set(
+        0,
+        OverlaidRowBatch.of(batches.getFirst(), HeapRowBatch.of(columnCount, rows), columnCount));
     var comparison =
         new CounterComparison(
             SCHEMA, RulesParser.parseRules("rules", "a -> b", SCHEMA), changedBatches);

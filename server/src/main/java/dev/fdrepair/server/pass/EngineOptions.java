@@ -1,7 +1,5 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.repair.decision.model.Parameter;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.ErrorCode;
@@ -12,6 +10,8 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.controller.PassHistory;
 import java.util.List;
@@ -22,7 +22,8 @@ import java.util.TreeMap;
 
 /**
  * Translates a pass's options for the repair module. The tuning keys are {@code
- * split-heavy-groups}, {@code balance} and {@code broadcast}, each true or false, and the numbers {@code max-direct-call-count} and {@code victim-count}.
+ * split-heavy-groups}, {@code balance} and {@code broadcast}, each true or false, and the numbers
+ * {@code max-direct-call-count} and {@code victim-count}.
  */
 final class EngineOptions {
   private static final String BALANCE_KEY = "balance";
@@ -92,7 +93,8 @@ final class EngineOptions {
     RepairPolicy policy =
         options.getPolicy() == PassOptions.Policy.MERGE ? RepairPolicy.MERGE : RepairPolicy.GUARDED;
     return new RepairOptions(
-        policy, options.getMaxRewriteShare(), options.getDryRun(), countOptions).withParameters(parameters);
+            policy, options.getMaxRewriteShare(), options.getDryRun(), countOptions)
+        .withParameters(parameters);
   }
 
   /** The tuning key is the name of {@code parameter}, in lower case and with hyphens. */
@@ -101,7 +103,8 @@ final class EngineOptions {
       Parameter parameter,
       Map<String, String> tuning,
       List<Integer> choices) {
-    return removeChoice(tuning, parameter.name().toLowerCase(Locale.ROOT).replace('_', '-'), choices)
+    return removeChoice(
+            tuning, parameter.name().toLowerCase(Locale.ROOT).replace('_', '-'), choices)
         .map(choice -> parameters.withValue(parameter, choice))
         .orElse(parameters);
   }

@@ -1,11 +1,11 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.repair.spill.SpillableStringList;
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and reads {@link MessageType#CHANGES} messages. One thread at a time uses it. */
 final class ChangeCodec {

@@ -1,0 +1,105 @@
+# Lookups without rounds, stolen tasks, and replay
+
+## Problem
+
+Every worker ran one program in lockstep. On 64 machines the nightly pass took 52.9 s in 196 rounds, although the median node was busy for
+12.2 s: each round waits for its slowest machine. About two thirds of the rounds only looked up summaries that do not change during an iteration.
+A lost machine discards the attempt.
+
+Two designs were built far enough to compare them.
+
+| | Movable tasks | Replay of virtual workers |
+|---|---|---|
+| Idea | A worker calls single peers, and idle workers take tasks that carry their inputs | Several workers per node log their messages. Another replica repeats a lost or late one |
+| Removes barriers | Those of the lookups | None |
+| Moves | Only work that is cheaper to ship than to do | Every phase of every job |
+| Needs | A codec for each kind of task | The same bytes from every replica |
+| State | In use for lookups and the unambiguous repairs | A prototype in `410a23c4`, removed by the next commit of the exchange |
+
+## Replay
+
+`ReplayPrototype` logged a full pass over 2 million `insurer` rows in one process, and ran worker 0 again on its received messages. The figures are the
+last of two to four runs per line, on a shared machine.
+
+| Workers | CPU-seconds of the pass | Logs of all workers | CPU-seconds of one replay | Rounds of 118 to 120 whose bytes differ | The same, on other segment boundaries |
+|--:|--:|--:|--:|--:|--:|
+| 4 | 7.0 | 49 MB | 1.8 | 8 | 14 |
+| 8 | 7.5 | 59 MB | 0.8 | 7 | 12 |
+| 16 | 12.2 | 77 MB | 0.9 | 2 | 6 |
+| 32 | 15.1 | 105 MB | 0.5 | 4 | 6 |
+
+- A replay costs what the worker did, and logs are small. With four workers per node, spread over its four neighbors, a loss would add about a quarter
+  of the busy time at any moment (an estimate). **Only this design can meet the goal of 25% for a slow or lost node.**
+- Four workers per node cost 74% more CPU at this size, because each builds the statistics and has its own tables.
+- **A replay is not exact even on the same files.** The index's entries, one round of the count and the lookups differ, probably in the order of parallel
+  work. On other segments the plan's row counts and dictionary sizes differ too, from the first round. Replicas compact independently, and the
+  retained index of a worker exists on one node only.
+
+So replay needs equal segments on all replicas, a replicated index and ordered parallel steps first. Direct lookups and stealing would also have to
+stay outside its logs; both can, because they change no count.
+
+## Direct lookups
+
+`PeerRequests` belong to the interval between two rounds. A worker answers them on a background task, also while it waits in the round that
+ends the interval, so that round is the only barrier and detects termination.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Path | The requester calls the owner, and passes the owner's messages on to the holder. The counters' handlers are reused, and every call can be repeated | Owner to holder to requester saves a message, but needs acknowledgements and a test that nothing is in flight |
+| Many keys on a large cluster | A batch that would call over 64 workers takes rounds, which bundle messages. The choice is local | Always direct: at 0.7 ms per call between machines ([exchange.md](exchange.md)), a batch on 400 nodes takes an estimated 0.56 CPU-seconds |
+| A broadcast, a message beyond a round's size, a route's first use | Only that search waits for rounds | |
+| Loading a looked-up group, which saves the next count two rounds | The holder keeps the owner's request, and sends the tuple in the count's first round | |
+
+Rounds of a full pass on three workers in one process. The digests of the rewrite logs were equal.
+
+| Tables | Before | After |
+|---|--:|--:|
+| `insurer`, 100,000 rows | 74 | 45 |
+| `insurer` with 20% dirty rows | 97 | 52 |
+| `random`, mean of 8 seeds | 85 | 54 |
+| Chains of 8 to 20 rules, mean of 4 seeds | 178 | 69 |
+
+The limit of 64 rests on the message costs alone. `bench --tuning max-direct-call-count=0|16|64|256|1024` compares others on separate machines.
+
+## Stealing
+
+A task is 256 minority rows. It carries their cells under rules, their histories and their groups' summaries. The thief builds a table of only
+those rows and runs the same code on it. A worker asks its three successors, so nobody schedules the job, and a repeated request gets the same tasks.
+`bench --tuning victim-count=0` turns it off.
+
+| CPU microseconds per row of a nightly pass, on a busy machine | |
+|---|--:|
+| Running its first search | 44 to 64 |
+| Encoding it, with a `Value` for each cell | 26 to 44 |
+| Encoding it with `RowCursor`, as now | 12 to 15 |
+| Taking back its result | 0.7 to 0.9 |
+
+A node at a quarter of its speed gave away 26 of its 40 tasks.
+
+Dry runs of an indexed pass over 4 million rows, on four local nodes of one core, in six alternating runs. The load average was 60 to 107 on 32 cores,
+so **only the rounds are exact**. Stealing still had the slower encoder. The slow node was stopped for 15 of every 20 ms.
+
+| | Rounds | Inference in seconds: median (range) | With one slow node |
+|---|--:|--:|--:|
+| Lookups in rounds | 93 | 1.41 (0.97 to 2.12) | 5.53 (3.45 to 6.17) |
+| Direct lookups | 55 | 1.30 (1.00 to 2.04) | 5.02 (3.25 to 5.97) |
+| And stealing | 55 | 1.44 (0.96 to 3.06) | 4.20 (3.36 to 5.17) |
+
+The whole pass took a median of 2.1 s with equal nodes before these changes, and 5.9 s with the slow node after them. **The goal of 25% is not met,
+and stealing cannot meet it:** the stealable step is about a third of a node's busy time, and shipping a row costs a quarter of running it. The
+difference, the count, the lookups' answers and the patch stay where the rows and keys are.
+
+## Wrong guesses
+
+- Only searches that wait for lookups seemed worth stealing. After their first step they are a tenth of a node's busy time, and all unread rows a third.
+- Hedging a late thief gains nothing here: the phase's last round waits for that worker anyway.
+- The first size estimate of a task counted four copies of each column's longest cell, so no `insurer` task fit a request and nothing was stolen.
+
+## Next steps
+
+1. Measure both tuning keys on 64 and 400 machines.
+2. Make replicas agree on their segments, order the parallel steps that the prototype found, and keep each part of the index on a second node. Then run
+   a worker per shard, log its messages, and verify a replay by the hashes of what its peers have received. A mismatch can fall back to a new attempt.
+   The speed probes and fixed shares stay until then.
+3. Steal the searches of the first vote, about a tenth of the busy time. A task must carry the violations' sides, and stay with its thief until the verdicts.
+4. The first use of each route costs up to four rounds, 8 of the 55 in the first vote alone. The count could prepare the routes of the previous pass.
