@@ -115,19 +115,20 @@ final class Compactor {
         .filter(segment -> !segment.base().isDurable())
         .forEach(segment -> rewriteSegment(segment, writer));
     int maxRowCount = files.getLimits().otherSegments().maxRowCount();
-    // Loads of new keys copy no row, so their segments would otherwise accumulate.
-    boolean joinsAnySize =
-        writer.isEmpty()
-            && smallestFirst.stream()
-                    .filter(segment -> segment.getRowCount() <= maxRowCount / 2)
-                    .count()
-                > MAX_SMALL_SEGMENT_COUNT;
+    // Loads of new keys copy no row, so their segments would otherwise accumulate. The
+    // largest stay, because each retained snapshot would keep a copy of them.
+    long smallCount =
+        smallestFirst.stream().filter(segment -> segment.getRowCount() <= maxRowCount / 2).count();
+    long excessCount =
+        writer.isEmpty() && smallCount > MAX_SMALL_SEGMENT_COUNT
+            ? smallCount - MAX_SMALL_SEGMENT_COUNT / 2
+            : 0;
     // Segments age at the same rate, so rewriting all that are due would stall writes.
     int remainingRowCount = maxRowCount;
     List<TableSegment> earlySegments = new ArrayList<>();
     for (TableSegment segment :
         Iterables.filter(smallestFirst, segment -> segment.base().isDurable())) {
-      if (joinsAnySize ? writer.hasCapacityFor(segment) : writer.shouldJoin(segment)) {
+      if (excessCount-- > 0 ? writer.hasCapacityFor(segment) : writer.shouldJoin(segment)) {
         rewriteSegment(segment, writer);
       } else if (remainingRowCount > 0 && computeObsolescence(segment) > MAX_OBSOLESCENCE) {
         remainingRowCount -= segment.getLiveRowCount();

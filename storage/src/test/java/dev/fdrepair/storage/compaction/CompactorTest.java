@@ -9,6 +9,9 @@ import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
+import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.segment.SegmentLimits;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -21,6 +24,28 @@ class CompactorTest {
       Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of());
   private static final int SEGMENT_ROW_COUNT = 16;
   private static final int SEGMENT_COUNT = 13;
+
+  @Test
+  void manySmallLoadsDoNotRewriteALargerSegment() {
+    var limits = new SegmentLimits(4_096, 1 << 20);
+    var table =
+        new StoreFixture(StoreFixture.SCHEMA, new StorageLimits(limits, limits, 4_096, 1 << 20));
+    table.loadRows(
+        IntStream.range(0, 1_000).mapToObj(id -> List.of("old" + id, "zip", "city")).toList());
+    List<String> initialFiles =
+        table.store.getLiveFiles().stream().filter(FileKind.SEGMENT::matchesName).toList();
+
+    for (int id = 0; id < 12; id++) {
+      table.loadRows(List.of(List.of("new" + id, "zip", "city")));
+    }
+    table.store.releaseVersionsBefore(table.store.getVersion());
+    table.store.requestCompaction();
+    table.scheduler.runTasks();
+
+    assertThat(table.store.getLiveFiles()).containsAll(initialFiles);
+    assertThat(table.store.openLive().getBatches()).hasSizeLessThan(8);
+    assertThat(table.scanLiveRows()).hasSize(1_012);
+  }
 
   @Test
   void reportsTheSegmentOfAnOldValueThatAHistoryCopies() {
