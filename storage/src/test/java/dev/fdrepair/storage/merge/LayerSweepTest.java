@@ -8,6 +8,7 @@ import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.change.RowChange;
+import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.load.LoadEffect;
 import dev.fdrepair.storage.load.LoadWriter;
@@ -15,12 +16,16 @@ import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +89,47 @@ class LayerSweepTest {
     }
 
     assertThat(fixture.store.copyLiveLayers().overlays()).isEmpty();
+  }
+
+  /** The segments are large enough for the comparison in row order, which the long cells end. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void sweepOfLargeDictionariesRecordsExactlyTheDifferingCells(int cityLength) {
+    var fixture = new StoreFixture(StoreFixture.SCHEMA, StorageLimits.DEFAULT);
+    int rowCount = 6_000;
+    IntFunction<List<String>> storedRow =
+        id -> StoreFixture.createRow("" + id, id % 7 == 0 ? null : "z" + id, id + "c".repeat(cityLength));
+    IntFunction<List<String>> loadedRow =
+        id -> {
+          List<String> row = new ArrayList<>(storedRow.apply(id));
+          row.set(1, id % 3 == 0 ? row.get(1) : id % 2 == 0 ? null : "");
+          row.set(2, id % 5 == 0 ? "other" : row.get(2));
+          return row;
+        };
+    fixture.loadRows(IntStream.range(0, rowCount).mapToObj(storedRow).toList());
+    List<Long> loadIds = new ArrayList<>();
+    for (int load = 0; load < 3; load++) {
+      fixture.loadRows(IntStream.iterate(load, id -> id < rowCount, id -> id + 3).mapToObj(loadedRow).toList());
+      loadIds.add(fixture.position - 1);
+    }
+
+    Map<Integer, List<String>> undoneRows = new HashMap<>();
+    for (List<String> row : fixture.scanLiveRows()) {
+      assertThat(row).isEqualTo(loadedRow.apply(Integer.parseInt(row.getFirst())));
+      undoneRows.put(Integer.parseInt(row.getFirst()), new ArrayList<>(row));
+    }
+    for (long loadId : loadIds) {
+      fixture.store.openChangeLog().forEachLoadChange(loadId, change -> {
+        for (RowChange.ChangedCell cell : change.cells()) {
+          assertThat(cell.oldValue()).isNotEqualTo(cell.newValue());
+          undoneRows
+              .get(Integer.parseInt(change.key().getFirst().toString()))
+              .set(cell.column(), Objects.toString(cell.oldValue(), null));
+        }
+      });
+    }
+
+    assertThat(undoneRows).hasSize(rowCount).allSatisfy((id, row) -> assertThat(row).isEqualTo(storedRow.apply(id)));
   }
 
   /** Returns each load's counts and recorded changes, and then each key's final state. */

@@ -1,0 +1,34 @@
+# Loads and Parquet exports on all cores
+
+A node leads two shards, and both jobs ran one thread per shard. The figures are single runs on a shared machine with a load average of 60 to 100.
+
+## Loads
+
+| Option | Result |
+|---|---|
+| Encode a segment's columns in parallel | Encoding is 9 of 23 CPU-s per 10 million rows. Reading rows and the fsyncs stay serial |
+| Several workers per shard, each with segments of its own | Chosen. It parallelizes everything, and shares only the search for duplicate keys |
+
+A worker is added only after 262,144 rows per existing worker, while the node has fewer workers than cores, and if the heap of a whole segment can be
+reserved. So small loads and small heaps keep their segment sizes. A block is acknowledged when a worker takes it, so that writing one
+segment does not stall its sender.
+
+Generating and loading 10 million rows on one node with 8 cores and a heap of 7.2 GB took 22.2 s, against 51.5 s at 703d3f02. The data directory
+had 2,168 MB against 1,996 MB, after a pass in which other changes differ too.
+
+The filter of added keys has a fixed size, so it saturates after some tens of segments. Each row then probed each earlier segment by a separate call.
+Those probes are now batched. They still grow with the square of the segment count, and no load of that size has been timed.
+
+## Parquet export
+
+The first guess was that Snappy or the scan was the limit. In fact 16 of 37 CPU-s were lookups in the library's dictionaries, which miss the cache when
+a record alternates between 65 of them. `StringRowWriter` buffers a row group and passes one column at a time to the library's column writer.
+
+| 1.5 million rows, two shards | CPU-s of the writing threads | Elapsed | File |
+|---|--:|--:|--:|
+| Record writer | 37 | 20.6 and 28.1 s | 265.9 MB |
+| One column at a time | 20 | 17.7 s | 265.6 MB |
+| And up to four columns at once | | 13.7 s, directly before the 28.1 s | |
+
+pyarrow reads equal tables from both files. What remains is the library's dictionary (5 s), statistics (2 s) and one object per cell of the scan (3 s).
+Passing the scan's column chunks to the writer would remove the last.
