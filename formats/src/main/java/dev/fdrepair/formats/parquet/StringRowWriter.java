@@ -102,6 +102,7 @@ final class StringRowWriter implements RowWriter {
 
   @Override
   public void writeRow(List<@Nullable Value> cells) {
+    long startBytes = bufferedBytes;
     for (int column = 0; column < bytesByColumn.length; column++) {
       Value cell = cells.get(column);
       lengthsByColumn[column].add(cell == null ? NULL_LENGTH : cell.getLength());
@@ -111,7 +112,8 @@ final class StringRowWriter implements RowWriter {
         bufferedBytes += cell.getLength();
       }
     }
-    if (bufferedBytes >= maxRowGroupBytes) {
+    // Leaves room for two more such rows, because a reader's memory grows with the row group.
+    if (bufferedBytes + 2 * (bufferedBytes - startBytes) > maxRowGroupBytes) {
       FileErrors.runUnchecked(this::writeRowGroup);
     }
   }

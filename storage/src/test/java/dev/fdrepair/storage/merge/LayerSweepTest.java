@@ -98,7 +98,9 @@ class LayerSweepTest {
     var fixture = new StoreFixture(StoreFixture.SCHEMA, StorageLimits.DEFAULT);
     int rowCount = 6_000;
     IntFunction<List<String>> storedRow =
-        id -> StoreFixture.createRow("" + id, id % 7 == 0 ? null : "z" + id, id + "c".repeat(cityLength));
+        id ->
+            StoreFixture.createRow(
+                "" + id, id % 7 == 0 ? null : "z" + id, id + "c".repeat(cityLength));
     IntFunction<List<String>> loadedRow =
         id -> {
           List<String> row = new ArrayList<>(storedRow.apply(id));
@@ -109,7 +111,8 @@ class LayerSweepTest {
     fixture.loadRows(IntStream.range(0, rowCount).mapToObj(storedRow).toList());
     List<Long> loadIds = new ArrayList<>();
     for (int load = 0; load < 3; load++) {
-      fixture.loadRows(IntStream.iterate(load, id -> id < rowCount, id -> id + 3).mapToObj(loadedRow).toList());
+      fixture.loadRows(
+          IntStream.iterate(load, id -> id < rowCount, id -> id + 3).mapToObj(loadedRow).toList());
       loadIds.add(fixture.position - 1);
     }
 
@@ -119,17 +122,24 @@ class LayerSweepTest {
       undoneRows.put(Integer.parseInt(row.getFirst()), new ArrayList<>(row));
     }
     for (long loadId : loadIds) {
-      fixture.store.openChangeLog().forEachLoadChange(loadId, change -> {
-        for (RowChange.ChangedCell cell : change.cells()) {
-          assertThat(cell.oldValue()).isNotEqualTo(cell.newValue());
-          undoneRows
-              .get(Integer.parseInt(change.key().getFirst().toString()))
-              .set(cell.column(), Objects.toString(cell.oldValue(), null));
-        }
-      });
+      fixture
+          .store
+          .openChangeLog()
+          .forEachLoadChange(
+              loadId,
+              change -> {
+                for (RowChange.ChangedCell cell : change.cells()) {
+                  assertThat(cell.oldValue()).isNotEqualTo(cell.newValue());
+                  undoneRows
+                      .get(Integer.parseInt(change.key().getFirst().toString()))
+                      .set(cell.column(), Objects.toString(cell.oldValue(), null));
+                }
+              });
     }
 
-    assertThat(undoneRows).hasSize(rowCount).allSatisfy((id, row) -> assertThat(row).isEqualTo(storedRow.apply(id)));
+    assertThat(undoneRows)
+        .hasSize(rowCount)
+        .allSatisfy((id, row) -> assertThat(row).isEqualTo(storedRow.apply(id)));
   }
 
   /** Returns each load's counts and recorded changes, and then each key's final state. */
