@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.storage.base.RowLocation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -167,6 +168,23 @@ public final class TableStore implements AutoCloseable {
       }
       return row == null ? null : reader.apply(row::getValues);
     });
+  }
+
+  /** Brings into memory what a read needs of the row's segment. It waits for the disk without the lock. */
+  public void prefetchRow(List<Value> key, List<Integer> columns) {
+    try (var _ = files.openLease()) {
+      LayerStack layers;
+      synchronized (state) {
+        checkOpen();
+        layers = state.live.getSealedLayers();
+      }
+      ReadScope.runVerified(() -> {
+        RowLocation row = layers.base().findRow(createKey(key));
+        if (row != null) {
+          row.segment().base().prefetchRow(row.row(), columns);
+        }
+      });
+    }
   }
 
   /** Returns the verified result of {@code reader}, and reports a damaged file to the host. */

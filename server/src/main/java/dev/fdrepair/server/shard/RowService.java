@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.core.env.Scheduler;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.filter.ColumnIndexes;
@@ -39,8 +40,10 @@ final class RowService {
 
   private final LogicalClock clock;
   private final IntFunction<ShardReplica> replicas;
+  private final RowPrefetcher prefetcher;
 
-  RowService(LogicalClock clock, IntFunction<ShardReplica> replicas) {
+  RowService(Scheduler scheduler, LogicalClock clock, IntFunction<ShardReplica> replicas) {
+    prefetcher = new RowPrefetcher(scheduler);
     this.clock = clock;
     this.replicas = replicas;
   }
@@ -65,9 +68,9 @@ final class RowService {
           responseMemory.resizeTo(0);
           return readRows(table, request, responseMemory);
         };
-    return request.getKeysCount() == 1
+    return prefetcher.prefetchRows(replica, request).thenCompose(_ -> request.getKeysCount() == 1
         ? replica.readTableConcurrently(request.getView(), reader)
-        : replica.readTable(request.getView(), reader);
+        : replica.readTable(request.getView(), reader));
   }
 
   private CompletableFuture<WriteResponse> writeRows(WriteRequest request) {

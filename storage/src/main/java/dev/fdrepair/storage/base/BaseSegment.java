@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.base;
 
+import dev.fdrepair.core.Value;
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.RowBatch;
@@ -36,6 +37,7 @@ public final class BaseSegment implements RowBatch {
   private final int columnCount;
   private final boolean isSmall;
   private final Supplier<HistoryColumn> histories;
+  private final WholeRowReader wholeRows;
 
   private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
       new ColumnCache<>(ConcurrentHashMap::new, _ -> 0);
@@ -46,6 +48,7 @@ public final class BaseSegment implements RowBatch {
     this.segment = segment;
     columnCount = files.getSchema().getColumnCount();
     isSmall = segment.getRowCount() < files.getLimits().compactionRowCount();
+    wholeRows = new WholeRowReader(segment, columnCount);
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
@@ -109,6 +112,21 @@ public final class BaseSegment implements RowBatch {
   private ColumnIndex buildIndex(int column) {
     inMemoryIndexes.addBytes(INDEX_HEAP_BYTES + (long) Integer.BYTES * getRowCount());
     return HashIndex.buildInMemory(getColumn(column), getRowCount());
+  }
+
+  /** Returns the verified cells of {@code row}, or null if they must be read one by one. */
+  public @Nullable Value @Nullable [] readWholeRow(int row) {
+    return wholeRows.readRow(row);
+  }
+
+  /** Whether a read of {@code cellCount} cells of a row is faster through {@link #readWholeRow}. */
+  public boolean prefersWholeRow(int cellCount) {
+    return wholeRows.isFasterFor(cellCount);
+  }
+
+  /** Brings the cells into memory, unless they may be large. */
+  public void prefetchRow(int row, List<Integer> columns) {
+    wholeRows.prefetchCells(row, columns);
   }
 
   public String getFileName() {

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.base;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interners;
 import dev.fdrepair.core.Value;
@@ -104,8 +105,36 @@ public record TableSegment(
 
   @Override
   public @Nullable Value[] getValues(int[] rows, int[] columns) {
-    var sources = new EncodedColumn[rows.length];
     int[] positions = rows.clone();
+    EncodedColumn[] sources = findDeltaCells(rows, columns, positions);
+    for (int i = 0; i < rows.length; i++) {
+      if (sources[i] == null) {
+        sources[i] = base.getColumn(columns[i]);
+      }
+    }
+    return EncodedColumn.readCells(sources, positions);
+  }
+
+  /** Returns the verified cells of {@code row}, or null if they must be read one by one. */
+  public @Nullable Value @Nullable [] readWholeRow(int row) {
+    @Nullable Value[] cells = base.readWholeRow(row);
+    if (cells != null && !deltas.isEmpty()) {
+      int[] rows = new int[cells.length];
+      Arrays.fill(rows, row);
+      int[] positions = new int[cells.length];
+      EncodedColumn[] sources = findDeltaCells(rows, IntStream.range(0, cells.length).toArray(), positions);
+      for (int column = 0; column < cells.length; column++) {
+        if (sources[column] != null) {
+          cells[column] = sources[column].getValue(positions[column]);
+        }
+      }
+    }
+    return cells;
+  }
+
+  /** For each cell that a delta replaces, returns its values and sets its index in {@code positions}. */
+  private EncodedColumn[] findDeltaCells(int[] rows, int[] columns, int[] positions) {
+    var sources = new EncodedColumn[rows.length];
     for (int deltaIndex = deltas.size() - 1; deltaIndex >= 0; deltaIndex--) {
       SegmentDelta delta = deltas.get(deltaIndex);
       boolean hasRow = false;
@@ -121,12 +150,7 @@ public record TableSegment(
         }
       }
     }
-    for (int i = 0; i < rows.length; i++) {
-      if (sources[i] == null) {
-        sources[i] = base.getColumn(columns[i]);
-      }
-    }
-    return EncodedColumn.readCells(sources, positions);
+    return sources;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.column;
 
+import java.util.function.IntPredicate;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.MappedPages;
 import dev.fdrepair.core.table.ColumnVector;
@@ -35,8 +36,13 @@ public final class EncodedColumn implements ColumnVector {
    * of different cells overlap. So do the reads from the disk, if pages are missing.
    */
   public static @Nullable Value[] readCells(EncodedColumn[] columns, int[] rows) {
+    return readCells(columns, rows, _ -> true);
+  }
+
+  /** The caller must verify the cells at the indexes that {@code isRecorded} rejects. */
+  public static @Nullable Value[] readCells(EncodedColumn[] columns, int[] rows, IntPredicate isRecorded) {
     var reads = new ReadBlocks[columns.length];
-    Arrays.setAll(reads, i -> columns[i].dictionary.getReads());
+    Arrays.setAll(reads, i -> isRecorded.test(i) ? columns[i].dictionary.getReads() : ReadBlocks.UNTRACKED);
     int prefetchCount = MappedPages.getFaultEpoch() == MappedPages.NO_FAULTS ? 0 : columns.length;
     for (int i = 0; i < prefetchCount; i++) {
       columns[i].rowCodes.prefetch(rows[i]);

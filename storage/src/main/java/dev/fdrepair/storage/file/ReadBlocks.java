@@ -11,8 +11,8 @@ import java.util.function.IntConsumer;
  * read, so a concurrent verification that removes it has seen the same damage. Thread-safe.
  */
 public final class ReadBlocks {
-  /** Ignores all reads, for a section that is not in a file. */
-  static final ReadBlocks UNTRACKED = new ReadBlocks(MemorySegment.NULL);
+  /** Ignores all reads, for a section that is not in a file or that a row hash verifies. */
+  public static final ReadBlocks UNTRACKED = new ReadBlocks(MemorySegment.NULL);
 
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int WORD_SHIFT = 6;

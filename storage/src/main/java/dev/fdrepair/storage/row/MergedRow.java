@@ -39,6 +39,7 @@ public final class MergedRow {
   private final boolean recordsChanges;
 
   private @Nullable Cell @Nullable [] changedCells;
+  private @Nullable Value @Nullable [] storedCells;
   private @Nullable HistoryRecord history;
   private long changedByteCount;
   private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
@@ -109,9 +110,7 @@ public final class MergedRow {
       Objects.checkIndex(column, columnCount);
     }
     @Nullable Value[] values =
-        source == null
-            ? new Value[columnArray.length]
-            : source.segment().readRow(source.row(), columnArray);
+source == null ? new Value[columnArray.length] : readStoredCells(source, columnArray);
     for (int i = 0; changedCells != null && i < values.length; i++) {
       Cell changedCell = changedCells[columnArray[i]];
       if (changedCell != null) {
@@ -124,6 +123,20 @@ public final class MergedRow {
   /** Returns the cells in column order, in a list whose elements the caller may replace. */
   public List<@Nullable Value> getAllValues() {
     return getValues(IntStream.range(0, columnCount).boxed().toList());
+  }
+
+  private @Nullable Value[] readStoredCells(RowLocation location, int[] columns) {
+    if (storedCells == null && location.segment().base().prefersWholeRow(columns.length)) {
+      storedCells = location.segment().readWholeRow(location.row());
+    }
+    if (storedCells == null) {
+      return location.segment().readRow(location.row(), columns);
+    }
+    @Nullable Value[] values = new Value[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      values[i] = storedCells[columns[i]];
+    }
+    return values;
   }
 
   public HistoryRecord getHistory() {

@@ -79,6 +79,11 @@ public final class ShardReplica {
     return group;
   }
 
+  /** Returns the table if this replica acts as the leader. It may be outdated. */
+  public Optional<ShardTable> findLeaderTable(long tableId) {
+    return stateMachine.getState().findTable(tableId).filter(_ -> group.getStatus().isLeader());
+  }
+
   /** Calls {@code reader} on the Raft executor, at a time when {@code view} is up to date. */
   public <T> CompletableFuture<T> readTable(ViewSelector view, Function<ShardTable, T> reader) {
     return runRead(() ->
