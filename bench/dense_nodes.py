@@ -112,7 +112,7 @@ def run_benchmark(options: argparse.Namespace, bench_options: list[str]) -> None
     core_share = len(options.cores) * options.fraction
     command = (
         f"bench --nightly --json --rows {round(ROWS_PER_CORE * core_share)} --seed {options.seed}"
-        f" --read-rate {round(READS_PER_CORE_SECOND * core_share)}"
+        f" --read-rate {round(options.reads_per_core * core_share)}"
         f" --write-rate {round(WRITES_PER_CORE_SECOND * core_share)}"
         f" --write-time {options.write_time} --audit-rows 1000000"
     )
@@ -129,6 +129,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--cores", nargs="+", default=["0"], help="their numbers")
     parser.add_argument("--fraction", type=float, default=1.0)
+    parser.add_argument("--reads-per-core", type=int, default=READS_PER_CORE_SECOND)
     parser.add_argument("--heap-share", type=float, default=HEAP_SHARE)
     parser.add_argument("--write-time", default="10m")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))

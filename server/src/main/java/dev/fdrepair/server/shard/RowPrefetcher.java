@@ -1,5 +1,9 @@
 package dev.fdrepair.server.shard;
 
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.wire.CellReader;
 import dev.fdrepair.client.filter.ColumnIndexes;
@@ -16,22 +20,30 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
- * While the node reads pages from the disk, brings the rows of a request into memory on a thread of
- * its own. The read itself runs on a network thread or the Raft executor, where a wait for the disk
+ * While the node reads pages from the disk, brings the rows of a request into memory on separate
+ * threads. The read itself runs on a network thread or the Raft executor, where a wait for the disk
  * would delay heartbeats and writes. Thread-safe.
  */
 final class RowPrefetcher {
-  private static final int MAX_TASKS_PER_CORE = 32;
+  /** The pages of one row are already read in parallel, and more threads would starve Raft's. */
+  private static final int THREADS_PER_CORE = 2;
 
-  /** A task decodes at most 1 MiB at a time. */
-  private static final long HEAP_BYTES_PER_TASK = 8 << 20;
+  private static final int MAX_REQUESTS_PER_THREAD = 32;
 
-  private final Scheduler scheduler;
-  private final Semaphore permits =
-      new Semaphore((int) Math.min((long) MAX_TASKS_PER_CORE * Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK));
+  /** A thread decodes at most 1 MiB at a time. */
+  private static final long HEAP_BYTES_PER_THREAD = 16 << 20;
+
+  private final List<Executor> executors;
+  private final Semaphore permits;
+  private final AtomicInteger requestCount = new AtomicInteger();
 
   RowPrefetcher(Scheduler scheduler) {
-    this.scheduler = scheduler;
+    Runtime runtime = Runtime.getRuntime();
+    executors =
+        Stream.generate(() -> scheduler.createSerialExecutor("row-prefetch"))
+            .limit(Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, THREADS_PER_CORE * runtime.availableProcessors()))
+            .toList();
+    permits = new Semaphore(MAX_REQUESTS_PER_THREAD * executors.size());
   }
 
   /** Fails only with OVERLOADED. The read that follows reports every other problem. */
@@ -47,8 +59,7 @@ final class RowPrefetcher {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "too many reads are waiting for the node's disk");
     }
-    return scheduler
-        .startTask("row-prefetch", Executors.callable(() -> readStoredRows(table.get(), request)))
+    return CompletableFuture.runAsync(() -> readStoredRows(table.get(), request), executors.get(Math.floorMod(requestCount.getAndIncrement(), executors.size())))
         .handle((_, _) -> {
           permits.release();
           return true;
