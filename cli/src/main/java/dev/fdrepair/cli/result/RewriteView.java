@@ -68,8 +68,9 @@ public record RewriteView(
             .formatted(pass, time, column, quoteCell(oldValue), quoteCell(newValue)));
     lines.add("  reason  " + reason + (decision.isEmpty() ? "" : ": " + decision));
     Stream.concat(Stream.of(rule), rules.stream())
-        .distinct()
-        .forEach(text -> lines.add("  rule    " + text));
+        .filter(text -> !text.isEmpty())
+.distinct()
+.forEach(text -> lines.add("  rule    " + text));
     if (!values.isEmpty()) {
       lines.add("  class   " + classId + " with " + TerminalText.formatCount(classCells, "cell"));
       lines.add("  values  " + CountedValue.formatValues(values));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Range;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -35,6 +36,9 @@ final class FoldedCell {
 
   /** A spreadsheet replaces the further digits of a number with zeros. */
   private static final MathContext SPREADSHEET_PRECISION = new MathContext(15, RoundingMode.DOWN);
+
+  /** The significant digits of a number that was rounded to a float. */
+  private static final Range<Integer> FLOAT_PRECISIONS = Range.closed(7, 9);
 
   private final String original;
   private final String text;
@@ -108,9 +112,9 @@ final class FoldedCell {
         : Optional.of(number.round(rounding).stripTrailingZeros().toPlainString());
   }
 
-  /** Returns how a spreadsheet may have rounded a longer number to this one. */
+  /** Returns how a spreadsheet or a float column may have rounded a longer number to this one. */
   Optional<MathContext> findRounding() {
-    if (number != null && text.contains("e")) {
+    if (number != null && (text.contains("e") || hasFloatPrecision(number))) {
       return Optional.of(new MathContext(number.precision()));
     }
     int maxPrecision = SPREADSHEET_PRECISION.getPrecision();
@@ -119,6 +123,12 @@ final class FoldedCell {
             && number.precision() - number.scale() > maxPrecision
         ? Optional.of(SPREADSHEET_PRECISION)
         : Optional.empty();
+  }
+
+  private static boolean hasFloatPrecision(BigDecimal number) {
+    return number.scale() > 0
+        && FLOAT_PRECISIONS.contains(number.precision())
+        && new BigDecimal(Float.toString(number.floatValue())).compareTo(number) == 0;
   }
 
   boolean canBeDate() {
