@@ -6,11 +6,13 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 
 ## Design
 
+- [Adding columns](design/added-columns.md)
 - [Literal quotes and repeated headers in CSV](design/ambiguous-csv.md)
 - [Broken links between live nodes](design/broken-links.md)
 - [Bulk load and export](design/bulk-load.md)
 - [Giant classes under policy `merge`](design/cascades.md)
 - [Cell deltas, indexes and one compaction per shard](design/cell-deltas.md)
+- [Change files, and the change feed](design/change-files.md)
 - [The class stage of policy `guarded`](design/class-stage.md)
 - [Client failover and retried writes](design/client-failover.md)
 - [The commit quorum](design/commit-quorum.md)
@@ -26,6 +28,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A retained index that survives its process](design/durable-index.md)
 - [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
 - [The exchange between workers](design/exchange.md)
+- [Why a table's files grow](design/file-growth.md)
 - [Releasing file mappings](design/file-mappings.md)
 - [The false-rule guard judges shares of groups](design/guard.md)
 - [Checking histories](design/history-checker.md)
@@ -35,15 +38,19 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Fast paths and fewer rounds in inference](design/inference-fast-paths.md)
 - [Garbage collector, compiler and thread priorities](design/jvm-settings.md)
 - [Wrong rewrites in large entities and under copied keys](design/large-entities.md)
+- [The undo of a load](design/load-undo.md)
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
+- [Loads and Parquet exports on all cores](design/multi-core-loads.md)
 - [Near duplicates in place of key spellings](design/near-duplicates.md)
+- [Merging a night's feeds in one sweep](design/one-sweep-merge.md)
 - [Online backup and restore](design/online-backup.md)
 - [Files that exceed the memory](design/page-faults.md)
 - [Parquet in and out](design/parquet.md)
 - [Restarting without the reports of all voters](design/partial-reports.md)
 - [Coordinating a pass](design/pass-coordination.md)
 - [Continuing without nodes that never return (not built)](design/permanent-loss.md)
+- [Point reads of whole rows](design/point-reads.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
 - [The model of random passes](design/random-pass-model.md)
@@ -66,12 +73,12 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Replicas that return with an old or empty disk](design/stale-disks.md)
 - [Storage: a stack of immutable layers](design/storage-layers.md)
 - [Finding the superseded rewrites](design/superseded-flags.md)
+- [Lookups without rounds, stolen tasks, and replay](design/tasks.md)
 - [Timelines and start numbers](design/timelines-and-start-numbers.md)
 - [Tombstones for conditional loads](design/tombstones.md)
 - [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
 - [Versions of messages and files](design/versions.md)
 - [Slow and lost machines](design/work-balancing.md)
-- [Lookups without rounds, stolen tasks, and replay](design/tasks.md)
 - [The CPU cost of replicated writes](design/write-batching.md)
 - [Write history and logical time](design/write-history.md)
 
@@ -79,8 +86,10 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 
 - [Costs that grew with the number of passes](measurements/ageing.md)
 - [The baseline, v0.1.0](measurements/baseline.md)
+- [Compilation during a pass](measurements/compilation-in-a-pass.md)
 - [The cost of the fixes after 06095eaa](measurements/cost-of-fixes.md)
 - [CPU and memory of the count](measurements/count-speed.md)
+- [The CPU time of a dirty row](measurements/cpu-per-dirty-row.md)
 - [The speed figures of 0.2.0](measurements/figures-0.2.0.md)
 - [Fuzzing the exchange messages](measurements/fuzzing.md)
 - [Finding allocations outside the budget](measurements/heap-limits.md)
@@ -247,7 +256,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One history of over 24 prices among short ones aborted a pass](bugs/long-history-among-short-ones-aborts.md)
 - [Long merges or undos could stop the writes to other tables](bugs/long-merges-starve-compactions.md)
 - [A pass on long primary keys ended its node](bugs/long-primary-keys-end-pass.md)
-- [A pass after an upsert of long values ended a node that has a retained index (it still aborts)](bugs/long-upsert-beside-retained-index.md)
+- [A pass after an upsert of long values ends a node that has a retained index (open)](bugs/long-upsert-beside-retained-index.md)
 - [A value of over 512 bytes hid a repeated load](bugs/long-value-hides-repeated-load.md)
 - [One group whose distinct values exceed the heap ended a node](bugs/long-variants-end-node.md)
 - [A pass aborted if a long value won a large group](bugs/long-winner-aborts-pass.md)

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.storage.base.RowLocation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -14,6 +13,7 @@ import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.change.RowChangeLog;
 import dev.fdrepair.storage.compaction.BackgroundJob;
@@ -170,7 +170,10 @@ public final class TableStore implements AutoCloseable {
     });
   }
 
-  /** Brings into memory what a read needs of the row's segment. It waits for the disk without the lock. */
+  /**
+   * Brings into memory what a read needs of the row's segment. It waits for the disk without the
+   * lock.
+   */
   public void prefetchRow(List<Value> key, List<Integer> columns) {
     try (var _ = files.openLease()) {
       LayerStack layers;

@@ -69,8 +69,8 @@ public record RewriteView(
     lines.add("  reason  " + reason + (decision.isEmpty() ? "" : ": " + decision));
     Stream.concat(Stream.of(rule), rules.stream())
         .filter(text -> !text.isEmpty())
-.distinct()
-.forEach(text -> lines.add("  rule    " + text));
+        .distinct()
+        .forEach(text -> lines.add("  rule    " + text));
     if (!values.isEmpty()) {
       lines.add("  class   " + classId + " with " + TerminalText.formatCount(classCells, "cell"));
       lines.add("  values  " + CountedValue.formatValues(values));

@@ -1,23 +1,22 @@
 package dev.fdrepair.server.shard;
 
-import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.filter.ColumnIndexes;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.wire.CellReader;
-import dev.fdrepair.client.filter.ColumnIndexes;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.MappedPages;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
-import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * While the node reads pages from the disk, brings the rows of a request into memory on separate
@@ -41,7 +40,11 @@ final class RowPrefetcher {
     Runtime runtime = Runtime.getRuntime();
     executors =
         Stream.generate(() -> scheduler.createSerialExecutor("row-prefetch"))
-            .limit(Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_THREAD, 1, THREADS_PER_CORE * runtime.availableProcessors()))
+            .limit(
+                Math.clamp(
+                    runtime.maxMemory() / HEAP_BYTES_PER_THREAD,
+                    1,
+                    THREADS_PER_CORE * runtime.availableProcessors()))
             .toList();
     permits = new Semaphore(MAX_REQUESTS_PER_THREAD * executors.size());
   }
@@ -59,7 +62,9 @@ final class RowPrefetcher {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "too many reads are waiting for the node's disk");
     }
-    return CompletableFuture.runAsync(() -> readStoredRows(table.get(), request), executors.get(Math.floorMod(requestCount.getAndIncrement(), executors.size())))
+    return CompletableFuture.runAsync(
+            () -> readStoredRows(table.get(), request),
+            executors.get(Math.floorMod(requestCount.getAndIncrement(), executors.size())))
         .handle((_, _) -> {
           permits.release();
           return true;

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.core.env.Scheduler;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.filter.ColumnIndexes;
@@ -14,6 +13,7 @@ import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
@@ -68,9 +68,12 @@ final class RowService {
           responseMemory.resizeTo(0);
           return readRows(table, request, responseMemory);
         };
-    return prefetcher.prefetchRows(replica, request).thenCompose(_ -> request.getKeysCount() == 1
-        ? replica.readTableConcurrently(request.getView(), reader)
-        : replica.readTable(request.getView(), reader));
+    return prefetcher
+        .prefetchRows(replica, request)
+        .thenCompose(_ ->
+            request.getKeysCount() == 1
+                ? replica.readTableConcurrently(request.getView(), reader)
+                : replica.readTable(request.getView(), reader));
   }
 
   private CompletableFuture<WriteResponse> writeRows(WriteRequest request) {

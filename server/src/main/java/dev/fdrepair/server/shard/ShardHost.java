@@ -80,7 +80,8 @@ public final class ShardHost {
   /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
   public void registerHandlers(Dispatcher dispatcher, RaftService raft) {
     var memory = new RequestMemory(environment.memory());
-    new RowService(environment.scheduler(), clock, this::getReplica).registerHandlers(dispatcher, memory);
+    new RowService(environment.scheduler(), clock, this::getReplica)
+        .registerHandlers(dispatcher, memory);
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher, memory);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher, memory);
     new ReviewService(this::getReplica).registerHandlers(dispatcher, memory);

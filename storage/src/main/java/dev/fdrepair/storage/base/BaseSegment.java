@@ -1,7 +1,7 @@
 package dev.fdrepair.storage.base;
 
-import dev.fdrepair.core.Value;
 import com.google.common.base.Suppliers;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;

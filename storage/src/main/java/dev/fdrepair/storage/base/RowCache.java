@@ -1,10 +1,10 @@
 package dev.fdrepair.storage.base;
 
-import dev.fdrepair.storage.segment.Segment;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.MappedPages;
+import dev.fdrepair.storage.segment.Segment;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.base;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interners;
 import dev.fdrepair.core.Value;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +122,8 @@ public record TableSegment(
       int[] rows = new int[cells.length];
       Arrays.fill(rows, row);
       int[] positions = new int[cells.length];
-      EncodedColumn[] sources = findDeltaCells(rows, IntStream.range(0, cells.length).toArray(), positions);
+      EncodedColumn[] sources =
+          findDeltaCells(rows, IntStream.range(0, cells.length).toArray(), positions);
       for (int column = 0; column < cells.length; column++) {
         if (sources[column] != null) {
           cells[column] = sources[column].getValue(positions[column]);
@@ -132,7 +133,10 @@ public record TableSegment(
     return cells;
   }
 
-  /** For each cell that a delta replaces, returns its values and sets its index in {@code positions}. */
+  /**
+   * For each cell that a delta replaces, returns its values and sets its index in {@code
+   * positions}.
+   */
   private EncodedColumn[] findDeltaCells(int[] rows, int[] columns, int[] positions) {
     var sources = new EncodedColumn[rows.length];
     for (int deltaIndex = deltas.size() - 1; deltaIndex >= 0; deltaIndex--) {

@@ -68,7 +68,8 @@ final class WholeRowReader {
       var _ = readRow(row);
       return;
     }
-    EncodedColumn[] sources = columns.stream().map(segment::getColumn).toArray(EncodedColumn[]::new);
+    EncodedColumn[] sources =
+        columns.stream().map(segment::getColumn).toArray(EncodedColumn[]::new);
     if (Arrays.stream(sources).mapToLong(EncodedColumn::getMaxCellBytes).sum() <= MAX_ROW_BYTES) {
       var _ = EncodedColumn.readCells(sources, repeatRow(row, sources.length));
     }
@@ -83,7 +84,12 @@ final class WholeRowReader {
     if (hashes == null) {
       return null;
     }
-    return RowCache.getOrRead(cacheId, row, columnCount, () -> ReadScope.<@Nullable Value @Nullable []>readVerified(() -> readHashedRow(hashes, row)));
+    return RowCache.getOrRead(
+        cacheId,
+        row,
+        columnCount,
+        () ->
+            ReadScope.<@Nullable Value @Nullable []>readVerified(() -> readHashedRow(hashes, row)));
   }
 
   private @Nullable Value @Nullable [] readHashedRow(RowHashes hashes, int row) {

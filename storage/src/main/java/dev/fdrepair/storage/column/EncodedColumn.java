@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.column;
 
-import java.util.function.IntPredicate;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.MappedPages;
 import dev.fdrepair.core.table.ColumnVector;
@@ -8,6 +7,7 @@ import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionReader;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A column that is read directly from its encoded section. Immutable and thread-safe. */
@@ -40,9 +40,11 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   /** The caller must verify the cells at the indexes that {@code isRecorded} rejects. */
-  public static @Nullable Value[] readCells(EncodedColumn[] columns, int[] rows, IntPredicate isRecorded) {
+  public static @Nullable Value[] readCells(
+      EncodedColumn[] columns, int[] rows, IntPredicate isRecorded) {
     var reads = new ReadBlocks[columns.length];
-    Arrays.setAll(reads, i -> isRecorded.test(i) ? columns[i].dictionary.getReads() : ReadBlocks.UNTRACKED);
+    Arrays.setAll(
+        reads, i -> isRecorded.test(i) ? columns[i].dictionary.getReads() : ReadBlocks.UNTRACKED);
     int prefetchCount = MappedPages.getFaultEpoch() == MappedPages.NO_FAULTS ? 0 : columns.length;
     for (int i = 0; i < prefetchCount; i++) {
       columns[i].rowCodes.prefetch(rows[i]);

@@ -110,7 +110,7 @@ public final class MergedRow {
       Objects.checkIndex(column, columnCount);
     }
     @Nullable Value[] values =
-source == null ? new Value[columnArray.length] : readStoredCells(source, columnArray);
+        source == null ? new Value[columnArray.length] : readStoredCells(source, columnArray);
     for (int i = 0; changedCells != null && i < values.length; i++) {
       Cell changedCell = changedCells[columnArray[i]];
       if (changedCell != null) {

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -55,9 +56,11 @@ public final class JdbcHistoryClient implements HistoryClient {
     return submitRequest(
         wrapInTransaction(connection -> {
           Map<Integer, RowState> states = new HashMap<>();
+          setVersionPinning(connection, "on");
           for (int row : rows) {
             states.putAll(selectRows(connection, "id = ?", row));
           }
+          setVersionPinning(connection, "off");
           return states;
         }));
   }
@@ -65,6 +68,13 @@ public final class JdbcHistoryClient implements HistoryClient {
   @Override
   public Map<Integer, RowState> scanRows() {
     return pool.executeRequest(wrapInTransaction(connection -> selectRows(connection, "TRUE")));
+  }
+
+  /** Without the pin, each statement of a transaction reads the current version. */
+  private static void setVersionPinning(Connection connection, String value) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET fdrepair.pin_version = " + value);
+    }
   }
 
   private boolean shouldUseTransaction() {
