@@ -66,7 +66,10 @@ class DecisionRelayTest {
     Transport transport =
         Reflection.newProxy(
             Transport.class,
-            (_, _, arguments) -> {
+            (_, method, arguments) -> {
+              if (!method.getName().equals("call")) {
+                return null;
+              }
               var call = new Call((int) arguments[0], new CompletableFuture<>());
               calls.add(call);
               return (Object) call.response();
