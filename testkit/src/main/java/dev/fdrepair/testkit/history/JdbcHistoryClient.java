@@ -56,11 +56,10 @@ public final class JdbcHistoryClient implements HistoryClient {
     return submitRequest(
         wrapInTransaction(connection -> {
           Map<Integer, RowState> states = new HashMap<>();
-          setVersionPinning(connection, "on");
+          pinVersion(connection);
           for (int row : rows) {
             states.putAll(selectRows(connection, "id = ?", row));
           }
-          setVersionPinning(connection, "off");
           return states;
         }));
   }
@@ -71,9 +70,9 @@ public final class JdbcHistoryClient implements HistoryClient {
   }
 
   /** Without the pin, each statement of a transaction reads the current version. */
-  private static void setVersionPinning(Connection connection, String value) throws SQLException {
+  private static void pinVersion(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute("SET fdrepair.pin_version = " + value);
+      statement.execute("SET LOCAL fdrepair.pin_version = on");
     }
   }
 
