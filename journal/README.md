@@ -66,6 +66,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Segment encoding and build speed](design/segment-encoding.md)
 - [Exact sequence numbers and timestamps](design/sequence-values.md)
 - [The cluster simulator](design/simulator.md)
+- [Queries in an embedded engine](design/sql-engine.md)
 - [Parsing SQL without ignoring any of it](design/sql-parsing.md)
 - [SQL connection pools under faults](design/sql-pools.md)
 - [The SQL server's threads, speed and start-up cost](design/sql-server.md)
