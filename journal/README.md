@@ -6,11 +6,13 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 
 ## Design
 
+- [Adding columns](design/added-columns.md)
 - [Literal quotes and repeated headers in CSV](design/ambiguous-csv.md)
 - [Broken links between live nodes](design/broken-links.md)
 - [Bulk load and export](design/bulk-load.md)
 - [Giant classes under policy `merge`](design/cascades.md)
 - [Cell deltas, indexes and one compaction per shard](design/cell-deltas.md)
+- [Change files, and the change feed](design/change-files.md)
 - [The class stage of policy `guarded`](design/class-stage.md)
 - [Client failover and retried writes](design/client-failover.md)
 - [The commit quorum](design/commit-quorum.md)
@@ -34,12 +36,16 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Fast paths and fewer rounds in inference](design/inference-fast-paths.md)
 - [Garbage collector, compiler and thread priorities](design/jvm-settings.md)
 - [Wrong rewrites in large entities and under copied keys](design/large-entities.md)
+- [The undo of a load](design/load-undo.md)
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
 - [Near duplicates in place of key spellings](design/near-duplicates.md)
+- [Online backup and restore](design/online-backup.md)
 - [Files that exceed the memory](design/page-faults.md)
 - [Parquet in and out](design/parquet.md)
+- [Restarting without the reports of all voters](design/partial-reports.md)
 - [Coordinating a pass](design/pass-coordination.md)
+- [Continuing without nodes that never return](design/permanent-loss.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
 - [The model of random passes](design/random-pass-model.md)
@@ -83,6 +89,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The rounds of the inference](measurements/inference-rounds.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
 - [Checking the promises on separate machines](measurements/promise-check.md)
+- [Quality after the eight fixes of wrong repairs](measurements/quality-after-pass-fixes.md)
 - [Evidence for repair quality](measurements/quality-evidence.md)
 - [A held-out timeline, written without the engine](measurements/rental-timeline.md)
 - [The CPU cost and the latency of a few requests](measurements/request-cost.md)

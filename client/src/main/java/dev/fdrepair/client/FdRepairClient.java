@@ -1,5 +1,7 @@
 package dev.fdrepair.client;
 
+import dev.fdrepair.client.recovery.RecoveryClient;
+
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.backup.BackupClient;
@@ -109,6 +111,11 @@ public final class FdRepairClient implements AutoCloseable {
   /** Returns the client for backups and restores. */
   public BackupClient getBackupClient() {
     return new BackupClient(environment, controller);
+  }
+
+  /** Returns the client for the recovery from a permanent loss of nodes. */
+  public RecoveryClient getRecoveryClient() {
+    return new RecoveryClient(environment.scheduler(), transport, controller);
   }
 
   public ControllerClient getControllerClient() {

@@ -180,8 +180,7 @@ public final class Node implements AutoCloseable {
             environment,
             node.controller,
             node.controllerClient.getRouter(),
-            node.clocks.getClock(),
-            options.config().clusterId(),
+            node.clocks.getClock(), node.membership.getShardCountChanger(), options.config().clusterId(),
             rowHashSecret)
         .start(dispatcher, node.shards::getReplica);
     node.startReplicas(dispatcher);
@@ -375,6 +374,6 @@ public final class Node implements AutoCloseable {
         controllerClient.getShardMap().getInitialReplicas(ShardMap.CONTROLLER_GROUP);
     raft.registerHandlers(dispatcher);
     raft.register(GroupId.CONTROLLER, controllerNodes, controller.getStateMachineFactory());
-    shards.registerShards(raft, controllerClient.getShardMap());
+    shards.registerShards(raft);
   }
 }

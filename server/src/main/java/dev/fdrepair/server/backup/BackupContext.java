@@ -1,5 +1,7 @@
 package dev.fdrepair.server.backup;
 
+import dev.fdrepair.server.membership.ShardCountChanger;
+
 import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.env.Environment;
@@ -18,6 +20,7 @@ record BackupContext(
     Controller controller,
     LeaderRouter router,
     LogicalClock clock,
+    ShardCountChanger shardCountChanger,
     TransferQueue queue,
     String clusterId,
     long rowHashSecret) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.backup;
 
+import dev.fdrepair.server.membership.ShardCountChanger;
+
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.backup.BackupClient;
@@ -39,6 +41,7 @@ public final class BackupService {
       Controller controller,
       LeaderRouter router,
       LogicalClock clock,
+      ShardCountChanger shardCountChanger,
       String clusterId,
       long rowHashSecret) {
     this.context =
@@ -47,7 +50,7 @@ public final class BackupService {
             controller,
             router,
             clock,
-            new TransferQueue(environment),
+            shardCountChanger, new TransferQueue(environment),
             clusterId,
             rowHashSecret);
     this.controller = controller;

@@ -46,7 +46,9 @@ final class ShardAssignment {
       }
     }
     Map<Integer, Integer> leaders = findLeaders(nodes);
-    leaders.forEach(
+// The groups from shardCount on have no tables.
+leaders.keySet().removeIf(group -> group >= shardCount);
+leaders.forEach(
         (shard, leader) -> shardsByNode.computeIfAbsent(leader, _ -> new ArrayList<>()).add(shard));
     for (int shard = 0; shard < shardCount; shard++) {
       if (!leaders.containsKey(shard)) {

@@ -31,9 +31,7 @@ record LoadContext(
     return calls.scheduler();
   }
 
-  int getShardCount() {
-    return controller.getShardMap().getShardCount();
-  }
+  
 
   /** Opens {@code part} with the provider that it names. It may access the disk. */
   static RowSource openSource(SourcePart part) {

@@ -124,6 +124,11 @@ public final class ShardMapView implements MembershipView {
   }
 
   @Override
+  public boolean isNewGroup(GroupId group) {
+    return controller.getShardMap().isNewGroup(group.value());
+  }
+
+  @Override
   public int getLocalStartNumber() {
     return Math.max(startNumber, getRecordedStartNumber(localNode));
   }
@@ -151,6 +156,14 @@ public final class ShardMapView implements MembershipView {
   CompletableFuture<Void> confirmWithLeader() {
     askLeader();
     return leaderConfirmation;
+  }
+
+  /** Stops waiting for the maps of {@code lostNodes}, which have none any more. */
+  void declareLost(List<Integer> lostNodes) {
+    respondedNodes.addAll(lostNodes);
+    if (isAskingAllNodes.get()) {
+      askAllNodes();
+    }
   }
 
   private void askLeader() {

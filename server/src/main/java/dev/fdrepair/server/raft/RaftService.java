@@ -1,5 +1,10 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.client.recovery.proto.DeclareLostRequest;
+import java.util.Optional;
+import dev.fdrepair.client.recovery.proto.ReplicaLog;
+import java.util.Set;
+
 import com.google.protobuf.Empty;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -176,6 +181,25 @@ public final class RaftService {
     return Futures.collectResults(
             hostsByGroup.values().stream().map(GroupHost::storeStartNumber).toList())
         .thenApply(results -> !results.contains(false));
+  }
+
+  /** Yields the local replicas whose logs are intact. */
+  public CompletableFuture<List<ReplicaLog>> describeLogs() {
+    return Futures.collectResults(
+            hostsByGroup.values().stream().map(GroupHost::describeLog).toList())
+        .thenApply(logs -> logs.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Applies an operator's assertion to the local replicas. */
+  public CompletableFuture<?> declareLost(DeclareLostRequest request) {
+    Set<Integer> lostNodes = Set.copyOf(request.getLostNodesList());
+    return Futures.collectResults(
+        hostsByGroup.entrySet().stream()
+            .map(entry ->
+                entry
+                    .getValue()
+                    .declareLost(lostNodes, request.getPromotionTermsOrDefault(entry.getKey(), 0)))
+            .toList());
   }
 
   /** Closes the replicas. The transport should stay open until the result completes. */

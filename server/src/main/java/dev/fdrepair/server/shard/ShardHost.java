@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import java.util.concurrent.Executor;
+
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -52,6 +54,7 @@ public final class ShardHost {
   private final DecisionRelay decisions;
   private final long rowHashSecret;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
+private int registeredGroupCount;
 
   public ShardHost(
       Environment environment,
@@ -68,14 +71,20 @@ public final class ShardHost {
     this.decisions = new DecisionRelay(environment.scheduler(), transport, controller, nodeId);
   }
 
-  /** Declares all shards of the cluster to {@code raft}, which opens this node's replicas. */
-  public void registerShards(RaftService raft, ShardMap shardMap) {
-    for (int shard = 0; shard < shardMap.getShardCount(); shard++) {
-      raft.register(GroupId.ofShard(shard), shardMap.getInitialReplicas(shard), this::openReplica);
-    }
+  /** Declares all groups to {@code raft}, which opens this node's replicas, and later each new group. */
+public void registerShards(RaftService raft) {
+  Executor executor = environment.scheduler().createSerialExecutor("register-shards");
+  controller.setNewGroupListener(() -> executor.execute(() -> registerNewGroups(raft)));
+  registerNewGroups(raft);
+  scheduleUnmapping();
+}
 
-    scheduleUnmapping();
+private synchronized void registerNewGroups(RaftService raft) {
+  ShardMap shardMap = controller.getShardMap();
+  for (; registeredGroupCount < shardMap.getGroupCount(); registeredGroupCount++) {
+    raft.register(GroupId.ofShard(registeredGroupCount), shardMap.getInitialReplicas(registeredGroupCount), this::openReplica);
   }
+}
 
   /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
   public void registerHandlers(Dispatcher dispatcher, RaftService raft) {
@@ -100,8 +109,7 @@ public final class ShardHost {
   public List<Integer> listActiveShards() {
     return replicasByShard.entrySet().stream()
         .filter(entry -> entry.getValue().getGroup().getStatus().state() == ReplicaState.ACTIVE)
-        .map(Map.Entry::getKey)
-        .sorted()
+        .map(Map.Entry::getKey).filter(shard -> shard < controller.getShardMap().getShardCount()).sorted()
         .toList();
   }
 

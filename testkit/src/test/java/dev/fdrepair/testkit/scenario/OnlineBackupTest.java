@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.Schema;
+
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -277,14 +280,45 @@ class OnlineBackupTest {
     }
   }
 
-  @Test
-  void backupWithAnotherShardCountIsRefused() {
-    var _ = backUpTwoTables();
-
-    try (var fixture = new ClusterFixture(2, 1)) {
-      assertRefused(fixture, "shard_count=6");
-    }
+  @ParameterizedTest
+@ValueSource(ints = {1, 2, 5})
+void clusterWithoutTablesTakesTheShardCountOfTheBackup(int nodeCount) {
+  Map<String, String> expectedRows;
+  try (var original = new ClusterFixture(1, 3)) {
+    original.loadDirtyTable(20);
+    expectedRows = readRows(original, ClusterFixture.TABLE);
+    createBackup(original);
   }
+
+  try (var copy = new ClusterFixture(2, nodeCount)) {
+    FdRepairClient outdatedClient = copy.cluster.connectClient(copy.cluster.startClientProcess());
+    restoreBackup(copy, LATEST);
+    assertThat(readRows(copy, ClusterFixture.TABLE)).isEqualTo(expectedRows);
+    assertThat(copy.admin.getClusterStatus().getShardCount()).isEqualTo(6);
+    Table table = outdatedClient.openTable(ClusterFixture.TABLE);
+    assertThat(expectedRows.keySet()).allMatch(id -> table.get(Key.of(id)).isPresent());
+
+    IntStream.range(0, nodeCount).forEach(node -> copy.cluster.getProcess(node).losePower());
+    IntStream.range(0, nodeCount).forEach(copy.cluster::startNode);
+    copy.cluster.awaitReady();
+    copy.loadDirtyTable(30);
+    assertThat(copy.passes.repairTable(ClusterFixture.TABLE, PassOptions.getDefaultInstance()).getStatistics().getRewrites()).isEqualTo(30);
+    assertThat(copy.countViolations()).isZero();
+    assertThat(readRows(copy, ClusterFixture.TABLE)).hasSize(150);
+  }
+}
+
+@Test
+void clusterWithATableKeepsItsShardCount() {
+  var _ = backUpTwoTables();
+
+  try (var fixture = new ClusterFixture(2, 1)) {
+    fixture.admin.createTable("existing", Schema.of(List.of("id"), List.of("id"), List.of()));
+
+    assertThatThrownBy(() -> restoreBackup(fixture, LATEST)).hasMessageContaining("it has 6 shards, but the cluster has 2 and other tables");
+    assertThat(fixture.admin.getClusterStatus().getShardCount()).isEqualTo(2);
+  }
+}
 
   @Test
   void backupOfALaterReleaseIsRefused() throws IOException {

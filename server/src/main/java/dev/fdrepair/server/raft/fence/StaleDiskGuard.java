@@ -67,7 +67,7 @@ public final class StaleDiskGuard {
     this.context = context;
     this.peers = peers;
     this.owner = owner;
-    this.dataLoss = new DataLoss(context.membership(), peers, reportsByNode);
+    this.dataLoss = new DataLoss(context.group(), context.membership(), peers, reportsByNode);
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
     this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
@@ -99,6 +99,21 @@ public final class StaleDiskGuard {
     nodes.addAll(reportsByNode.keySet());
     nodes.remove(context.localNode());
     nodes.forEach(node -> requestReport(node, listener));
+  }
+
+  /** Takes each of {@code lostNodes} that has not reported for a node with an empty disk. */
+  public void assumeEmptyDisks(Set<Integer> lostNodes) {
+    for (int node : getMissingNodes()) {
+      if (lostNodes.contains(node)) {
+        reportsByNode.put(node, Report.getDefaultInstance());
+        requestedReplacementCounts.remove(node);
+      }
+    }
+  }
+
+  /** Returns the greatest log end of any report or fence. */
+  public EntryId getGreatestLogEnd() {
+    return reportsByNode.values().stream().map(Report::getLogEnd).max(EntryIds.ORDER).orElseThrow();
   }
 
   /** Requests the missing reports one by one, and runs {@code listener} if all arrive. */
@@ -307,7 +322,7 @@ public final class StaleDiskGuard {
         ? Optional.empty()
         : Optional.of(
             ("most replicas have lost data, because the data directories of nodes %s are empty or old copies;"
-                    + " restart those nodes with the directories that they last wrote, or restore the same backup on all nodes")
+                    + " restart those nodes with the directories that they last wrote, restore the same backup on all nodes, or run `cluster recover`")
                 .formatted(lostNodes));
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.raft.lifecycle;
 
+import dev.fdrepair.client.recovery.proto.ReplicaLog;
+
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -142,6 +144,30 @@ public final class GroupHost<R> {
             .findInstance()
             .map(RaftInstance::handOverLeadership)
             .orElse(CompletableFuture.completedFuture(true));
+  }
+
+  /** Yields nothing if this node has no replica with an intact log. */
+  public CompletableFuture<Optional<ReplicaLog>> describeLog() {
+    Replica<R> current = replica;
+    if (current == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return CompletableFuture.supplyAsync(
+        () ->
+            current
+                .getLifecycle()
+                .describeLog()
+                .map(log -> log.setHasLeader(current.getOperatorStatus().leader().isPresent()).build()),
+        context.executor());
+  }
+
+  /** See {@link ReplicaLifecycle#declareLost}. */
+  public CompletableFuture<Void> declareLost(Set<Integer> lostNodes, int promotionTerm) {
+    Replica<R> current = replica;
+    return current == null
+        ? CompletableFuture.allOf()
+        : CompletableFuture.runAsync(
+            () -> current.getLifecycle().declareLost(lostNodes, promotionTerm), context.executor());
   }
 
   public CompletableFuture<?> shutDown() {

@@ -1,5 +1,10 @@
 package dev.fdrepair.server.raft.lifecycle;
 
+import dev.fdrepair.server.raft.proto.EntryId;
+import dev.fdrepair.client.recovery.proto.LogEnd;
+import dev.fdrepair.server.raft.proto.Member;
+import dev.fdrepair.client.recovery.proto.ReplicaLog;
+
 import com.google.common.collect.Comparators;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -78,6 +83,15 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   /** The most recently opened log. It is closed while the replica is stopped. */
   private volatile @Nullable LogStore log;
 
+  /** What an operator has declared for the start that is in progress. */
+  private Set<Integer> lostNodes = Set.of();
+
+  /** The term in which that start makes this replica the only voter, or 0. */
+  private int promotionTerm;
+
+  /** The guard of the latest start. */
+  private @Nullable StaleDiskGuard lastGuard;
+
   private sealed interface Phase<R> {}
 
   private record Stopped<R>() implements Phase<R> {}
@@ -152,6 +166,51 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     Report.Builder report = createLogReport();
     findInstance().ifPresent(instance -> instance.completeReport(report));
     return report;
+  }
+
+  /** Returns nothing unless the log is open and intact. */
+  Optional<ReplicaLog.Builder> describeLog() {
+    if (log == null || isDamaged || phase instanceof Closed) {
+      return Optional.empty();
+    }
+    Report report = log.createReport(parts.id()).build();
+    ReplicaLog.Builder description =
+        ReplicaLog.newBuilder()
+            .setGroup(context.group().value())
+            .setTerm(report.getTerm())
+            .setStartNumber(report.getStartNumber())
+            .setLogEnd(toLogEnd(report.getLogEnd()));
+    if (lastGuard != null && findInstance().filter(RaftInstance::isCaughtUp).isEmpty()) {
+      description.setRequiredLogEnd(toLogEnd(lastGuard.getGreatestLogEnd()));
+    }
+    for (MemberList list : report.getMemberListsList()) {
+      description
+          .addVoterListsBuilder()
+          .addAllNodeIds(list.getVotersList().stream().map(Member::getNode).toList());
+    }
+    return Optional.of(description);
+  }
+
+  private static LogEnd toLogEnd(EntryId id) {
+    return LogEnd.newBuilder().setTerm(id.getTerm()).setPosition(id.getPosition()).build();
+  }
+
+  /**
+   * Lets a starting replica do without the reports of {@code nodes}. With a positive {@code term},
+   * the replica restarts as the group's only voter.
+   */
+  void declareLost(Set<Integer> nodes, int term) {
+    if (term == 0 && phase instanceof Running) {
+      return;
+    }
+    lostNodes = nodes;
+    promotionTerm = term;
+    if (term > 0 && !(phase instanceof Stopped || phase instanceof Closed)) {
+      stop(new Stopped<>());
+      start();
+    } else {
+      checkReports();
+    }
   }
 
   /** Returns the report of a replica whose executor is blocked. Thread-safe. */
@@ -404,18 +463,32 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       return;
     }
     canDiscardLog = false;
-    phase =
-        new AwaitingReports<>(
-            openLog,
-            new StaleDiskGuard(
-                context, parts.peers(), parts.id(), openLog.createReport(parts.id()).build()));
+    runOrFail(() -> {
+      if (promotionTerm > 0) {
+        promoteReplica(openLog);
+      }
+      lastGuard =
+          new StaleDiskGuard(
+              context, parts.peers(), parts.id(), openLog.createReport(parts.id()).build());
+      phase = new AwaitingReports<>(openLog, lastGuard);
+    });
     runMaintenance();
+  }
+
+  /** Whatever this log lacks is given up, so it no longer counts as an old copy. */
+  private void promoteReplica(LogStore openLog) {
+    LOGGER.warn("{} continues with this replica as its only voter", context.group());
+    openLog.appendSoleMember(
+        parts.id(), Math.max(promotionTerm, openLog.getMetadata().getTerm() + 1));
+    openLog.writeStartNumber(context.membership().getLocalStartNumber());
+    promotionTerm = 0;
   }
 
   private void checkReports() {
     if (!(phase instanceof AwaitingReports<R>(var openLog, var guard))) {
       return;
     }
+    guard.assumeEmptyDisks(lostNodes);
     boolean isPlacementConfirmed = guard.confirmPlacement(this::checkReports);
     if (context.membership().isHistoryAbandoned()) {
       abandonReplica();
@@ -429,7 +502,7 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       guard.requestFenceConfirmation(this::checkReports);
       publishWait(
           guard,
-          "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or restart this node with --trust-disk"
+          "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or if their disks are gone, run `cluster declare-lost`"
               .formatted(guard.getMissingNodes()));
     } else if (guard.shouldDiscardLog()) {
       runOrFail(this::discardOldCopy);
@@ -461,6 +534,7 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   }
 
   private void startInstance(LogStore openLog, StaleDiskGuard guard) {
+    lostNodes = Set.of();
     openLog.flush();
     openLog.writeTerm(guard.chooseResumeTerm(parts.id()), null);
     var instance = new RaftInstance<>(parts, openLog, guard, this);

@@ -211,6 +211,25 @@ public final class LogStore implements RaftStore, AutoCloseable {
     writeMetadata(metadata.toBuilder().setStartNumber(startNumber).build());
   }
 
+  /**
+   * Durably appends an entry of {@code term} that makes {@code survivor} the only member. It commits
+   * with the survivor's next election, and so does every entry before it.
+   */
+  public void appendSoleMember(ReplicaId survivor, int term) {
+    long position = getLogEnd().getPosition() + 1;
+    Entry.Builder entry = Entry.newBuilder().setPosition(position).setTerm(term);
+    entry
+        .getMemberChangeBuilder()
+        .setMember(survivor.toMessage())
+        .getNewListBuilder()
+        .setPosition(position)
+        .addMembers(survivor.toMessage())
+        .addVoters(survivor.toMessage());
+    writeTerm(term, null);
+    persistLogEntries(EntryCodec.decodeEntries(List.of(entry.build())));
+    flush();
+  }
+
   /** Durably replaces the stored fences, unless they equal {@code fences}. */
   public void writeFences(List<Fence> fences) {
     if (!metadata.getFencesList().equals(fences)) {
