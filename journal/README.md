@@ -289,6 +289,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`load --on-nodes` omitted the parts of a larger cluster](bugs/on-nodes-surplus-parts.md)
 - [One pair of codes let feeds duplicate a table](bugs/one-code-pair-disables-key-check.md)
 - [A single node without a replica's directory answered as if it were empty](bugs/only-replica-missing.md)
+- [Open variants of the wrong-answer bugs](bugs/open-variants.md)
 - [`--output /dev/stdout >> FILE` replaced the file](bugs/output-behind-descriptor.md)
 - [Commands exited with 0 when their output was lost](bugs/output-error-ignored.md)
 - [An output directory failed after all the work](bugs/output-fails-after-work.md)
