@@ -263,7 +263,7 @@ public final class MembershipService {
     return RebuildProgress.newBuilder()
         .setReplicaCount(groups.size())
         .setActiveReplicaCount((int) activeCount)
-        .setIsComplete(activeCount == groups.size())
+        .setIsComplete(activeCount == groups.size() && status.getState() == NodeStatus.State.UP)
         .build();
   }
 
