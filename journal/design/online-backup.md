@@ -79,9 +79,9 @@ to a directory ran 57 to 66% of the time, and were deleted in between.
 | 2 | 18.7 | 42.8 | 2.3 | 271 |
 | 3 | 37.0 | 41.8 | 1.1 | 152 |
 
-## Next: a running cluster takes the shard count
+## A running cluster takes the shard count
 
-Not built. For a cluster without tables or open operations:
+For a cluster without tables or open operations:
 
 1. Add `shard_count`, the initial replicas of added groups and the highest count so far to `ShardMapChanges`. Only add groups. Surplus ones stay empty and
    in `streamGroups`, which avoids a protocol for deleting them.
@@ -90,6 +90,9 @@ Not built. For a cluster without tables or open operations:
 3. Put the count into `TableDescriptor` and `LoadPlan`, and partition by those. A client or node with an old map would otherwise put rows on the wrong shard. For an
    unknown group, the router must refresh its map.
 4. After a failure, abort the staged tables, wait for their close, and change the count back.
+
+A load reads the map from the controller first, and compares its count with the descriptor's once it has the table. The empty surplus groups still count as load when
+a later resize balances the replicas.
 
 ## Open
 

@@ -181,6 +181,7 @@ public final class Node implements AutoCloseable {
             node.controller,
             node.controllerClient.getRouter(),
             node.clocks.getClock(),
+            node.membership.getShardCountChanger(),
             options.config().clusterId(),
             rowHashSecret)
         .start(dispatcher, node.shards::getReplica);
@@ -375,6 +376,6 @@ public final class Node implements AutoCloseable {
         controllerClient.getShardMap().getInitialReplicas(ShardMap.CONTROLLER_GROUP);
     raft.registerHandlers(dispatcher);
     raft.register(GroupId.CONTROLLER, controllerNodes, controller.getStateMachineFactory());
-    shards.registerShards(raft, controllerClient.getShardMap());
+    shards.registerShards(raft);
   }
 }

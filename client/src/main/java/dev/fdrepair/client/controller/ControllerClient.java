@@ -43,6 +43,7 @@ public final class ControllerClient {
   private final LeaderRouter router;
   private final int shardMapSourceOffset;
   private volatile ShardMap shardMap;
+  private volatile Runnable newGroupListener = () -> {};
 
   public ControllerClient(Environment environment, Transport transport, ClusterConfig config) {
     this.environment = environment;
@@ -52,10 +53,18 @@ public final class ControllerClient {
     transport.setNodes(shardMap.listNodes());
     this.router =
         new LeaderRouter(
-            environment.scheduler(),
-            transport,
-            group -> getShardMap().getReplicas(group),
-            this::refreshShardMap);
+            environment.scheduler(), transport, this::getReplicas, this::refreshShardMap);
+  }
+
+  /** The nodes that stand in for an unknown group refuse the call, which refreshes the map. */
+  private List<Integer> getReplicas(int group) {
+    ShardMap current = shardMap;
+    return current.getReplicas(group < current.getGroupCount() ? group : ShardMap.CONTROLLER_GROUP);
+  }
+
+  /** {@code listener} runs whenever the cached map has gained groups, and must not block. */
+  public void setNewGroupListener(Runnable listener) {
+    newGroupListener = listener;
   }
 
   /** Returns the router for all groups of the cached shard map. */
@@ -159,7 +168,11 @@ public final class ControllerClient {
       }
     }
     transport.setNodes(newMap.listNodes());
+    boolean hasNewGroups = newMap.getGroupCount() > shardMap.getGroupCount();
     shardMap = newMap;
+    if (hasNewGroups) {
+      newGroupListener.run();
+    }
   }
 
   /** Yields the table with its current version, or fails with TABLE_NOT_FOUND. */

@@ -2,8 +2,10 @@ package dev.fdrepair.client.controller;
 
 import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.client.controller.proto.GroupTarget;
 import dev.fdrepair.client.controller.proto.ReplicaPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeState;
@@ -68,7 +70,10 @@ public final class ShardMap {
 
   /** Returns the map that differs from the initial one by {@code newChanges}. */
   public ShardMap withChanges(ShardMapChanges newChanges) {
-    return new ShardMap(config, initialNodesByGroup, newChanges);
+    List<List<Integer>> nodesByGroup =
+        new ArrayList<>(initialNodesByGroup.subList(0, config.shardCount() + 1));
+    newChanges.getAddedGroupsList().forEach(group -> nodesByGroup.add(group.getNodeIdsList()));
+    return new ShardMap(config, nodesByGroup, newChanges);
   }
 
   public ShardMapChanges getChanges() {
@@ -80,7 +85,44 @@ public final class ShardMap {
   }
 
   public int getShardCount() {
-    return config.shardCount();
+    return changes.getShardCount() == 0 ? config.shardCount() : changes.getShardCount();
+  }
+
+  /** Returns the shard count of {@code table}, which can be newer than this map. */
+  public int getShardCount(TableDescriptor table) {
+    return table.getShardCount() == 0 ? config.shardCount() : table.getShardCount();
+  }
+
+  /** Returns the number of groups besides the controller, which is at least the shard count. */
+  public int getGroupCount() {
+    return initialNodesByGroup.size() - 1;
+  }
+
+  /** Whether {@code group} was added, and has never held a table. */
+  public boolean isNewGroup(int group) {
+    return group >= Math.max(config.shardCount(), changes.getMaxShardCount());
+  }
+
+  /** Places the groups below {@code groupCount} that this map lacks, as a new cluster would. */
+  public List<GroupTarget> planNewGroups(int groupCount) {
+    List<Integer> members =
+        listNodes().stream()
+            .filter(node -> getState(node) == NodeState.MEMBER && !isJoining(node))
+            .toList();
+    var placement =
+        new InitialPlacement(
+            ClusterConfig.of(
+                config.clusterId(),
+                members.stream()
+                    .map(node -> new NodeConfig(getAddress(node), getZone(node)))
+                    .toList()));
+    return IntStream.range(getGroupCount(), groupCount)
+        .mapToObj(group ->
+            GroupTarget.newBuilder()
+                .setGroup(group)
+                .addAllNodeIds(placement.placeShard(group).stream().map(members::get).toList())
+                .build())
+        .toList();
   }
 
   /** Returns the size of {@link #listNodes}. Ids can be higher. */
@@ -123,7 +165,7 @@ public final class ShardMap {
 
   /** Returns the numbers of all groups, the controller's first. */
   public IntStream streamGroups() {
-    return IntStream.range(CONTROLLER_GROUP, getShardCount());
+    return IntStream.range(CONTROLLER_GROUP, getGroupCount());
   }
 
   /** Returns the nodes of the replicas with which {@code group} was created. */

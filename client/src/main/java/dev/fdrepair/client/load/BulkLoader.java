@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
@@ -96,18 +97,25 @@ public final class BulkLoader {
   @CanIgnoreReturnValue
   public LoadResult loadRows(LoadRequest request, RowSource source, LongConsumer progressListener) {
     return loadInput(
-        request, new ClientInput(calls, getShardMap().getShardCount(), source), progressListener);
+        request,
+        shardMap -> new ClientInput(calls, shardMap.getShardCount(), source),
+        progressListener);
   }
 
   /** Loads rows that the nodes read. This requires the admin role. */
   @CanIgnoreReturnValue
   public LoadResult loadRows(
       LoadRequest request, NodeSource source, LongConsumer progressListener) {
-    return loadInput(request, new NodeInput(calls, getShardMap(), source), progressListener);
+    return loadInput(request, shardMap -> new NodeInput(calls, shardMap, source), progressListener);
   }
 
   private LoadResult loadInput(
-      LoadRequest request, LoadInput input, LongConsumer progressListener) {
+      LoadRequest request,
+      Function<ShardMap, LoadInput> inputFactory,
+      LongConsumer progressListener) {
+    // A restore may have changed the shard count since the map was cached.
+    ShardMap shardMap = calls.scheduler().await(controller.readShardMap());
+    LoadInput input = inputFactory.apply(shardMap);
 
     Optional<TableDescriptor> found = admin.findTable(request.table());
     long tableId =
@@ -128,7 +136,8 @@ public final class BulkLoader {
         if (repeated.isPresent()) {
           return repeated.get();
         }
-        if (!stager.uploadRows(createPlan(request, layout, found.get(), history, lease).build())) {
+        if (!stager.uploadRows(
+            createPlan(shardMap, request, layout, found.get(), history, lease).build())) {
           lease.discardRows();
         }
       }
@@ -140,7 +149,7 @@ public final class BulkLoader {
         TableDescriptor table = operation.getTable();
         // The lock keeps the history as it is until the commit.
         LoadHistory history = readHistory(table, request);
-        LoadPlan.Builder plan = createPlan(request, layout, table, history, lease);
+        LoadPlan.Builder plan = createPlan(shardMap, request, layout, table, history, lease);
         plan.getIdBuilder()
             .setOperationId(operation.getOperationId())
             .setLoadToken(operation.getLoadToken());
@@ -229,14 +238,23 @@ public final class BulkLoader {
   }
 
   private LoadPlan.Builder createPlan(
+      ShardMap shardMap,
       LoadRequest request,
       InputLayout layout,
       TableDescriptor table,
       LoadHistory history,
       UploadLease lease) {
+    int shardCount = shardMap.getShardCount(table);
+    if (shardCount != shardMap.getShardCount()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "a restore changed the shard count from %d to %d during the load; repeat it"
+              .formatted(shardMap.getShardCount(), shardCount));
+    }
     LoadPlan.Builder plan =
         new LoadPlanner(request)
             .createPlan(Schemas.fromTable(table), layout)
+            .setShardCount(shardCount)
             .setMaxBadRowCount(maxRejectCount);
     if (table.getVersion() > 0
         && !history.getAllowsNearDuplicates()

@@ -39,7 +39,7 @@ public final class TableClient {
   /** Returns a handle of {@code table} without contacting the cluster. */
   public Table openTable(TableDescriptor table) {
     Schema schema = Schemas.fromTable(table);
-    var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount());
+    var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount(table));
     return new Table(
         new TableContext(
             this,

@@ -21,12 +21,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Restores the selected tables of one backup. Each is a RESTORE operation, and one command lets all
  * of them commit once all are staged. Every step is idempotent, so a new leader repeats them.
  */
 final class BackupRestorer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestorer.class);
+
   private final JobRun run;
   private final BackupContext context;
   private final BackupLocation location;
@@ -49,9 +53,13 @@ final class BackupRestorer {
             earlierStatus.hasSummary()
                 ? earlierStatus.getSummary().getId()
                 : options.getBackupId());
+    int originalShardCount = getShardCount();
     try {
       stageTables(selectTables(repository.readManifest(id)));
     } catch (FdRepairException failure) {
+      if (getShardCount() != originalShardCount) {
+        revertShardCount(originalShardCount);
+      }
       throw new FdRepairException(
           failure.getCode(), "cannot restore backup " + id + ": " + failure.getMessage(), failure);
     }
@@ -66,13 +74,6 @@ final class BackupRestorer {
             .map(table -> controllerFiles.objects().readBackup(table.getControllerObject()))
             .toList();
     checkReferences(summary, records);
-    int shardCount = context.controller().getShardMap().getShardCount();
-    if (shardCount != summary.getShardCount()) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION,
-          "it has %1$d shards, but the cluster has %2$d; restore it into a new cluster whose cluster.properties has shard_count=%1$d before the first start"
-              .formatted(summary.getShardCount(), shardCount));
-    }
     run.executeCommand(
         BackupCommand.newBuilder()
             .setSelectBackup(
@@ -80,6 +81,7 @@ final class BackupRestorer {
                     .setSummary(summary)
                     .setCatalogPosition(manifest.getCatalogPosition())),
         List.of());
+    adoptShardCount(summary.getShardCount());
     context.clock().observeTime(manifest.getLogicalTime());
     for (int index = 0; index < records.size(); index++) {
       String name = summary.getTables(index).getName();
@@ -98,6 +100,39 @@ final class BackupRestorer {
               .toList());
     }
     run.executeCommand(BackupCommand.newBuilder().setRequestCommit(true), List.of());
+  }
+
+  private int getShardCount() {
+    return context.controller().getShardMap().getShardCount();
+  }
+
+  /** A resumed job repeats the change, because some nodes may not have stored it. */
+  private void adoptShardCount(int shardCount) {
+    Catalog catalog = context.controller().getLocalCatalog();
+    if (shardCount != getShardCount() && !catalog.listTables().isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "it has %d shards, but the cluster has %d and other tables; restore it into a cluster without tables"
+              .formatted(shardCount, getShardCount()));
+    }
+    boolean mayHaveChanged =
+        run.getJob().getStatus().hasSummary()
+            && catalog.state().getShardMap().getShardCount() == shardCount
+            && catalog.state().getTablesCount() == 0;
+    if (shardCount != getShardCount() || mayHaveChanged) {
+      run.setPhase("changing the shard count to " + shardCount);
+      context.shardCountChanger().changeShardCount(shardCount, run.getCancellation());
+    }
+  }
+
+  private void revertShardCount(int shardCount) {
+    try {
+      run.executeCommand(
+          BackupCommand.newBuilder().setAbortTables("the restore failed"), List.of());
+      context.shardCountChanger().changeShardCount(shardCount, run.getCancellation());
+    } catch (FdRepairException failure) {
+      LOGGER.warn("The shard count stays {}: {}", getShardCount(), failure.getMessage());
+    }
   }
 
   /** Returns {@code manifest} with only the selected tables, under their new names. */

@@ -62,6 +62,7 @@ public final class BackupTransitions {
       case BEGIN_RESTORE -> beginRestore(catalog, command.getBeginRestore());
       case REQUEST_COMMIT ->
           updateState(catalog, next -> next.getRunningJobBuilder().setCommitRequested(true));
+      case ABORT_TABLES -> abortRestores(catalog, command.getAbortTables());
       case FINISH_JOB -> finishJob(catalog, command.getFinishJob());
       case ACTION_NOT_SET -> throw new IllegalStateException("the backup command has no action");
     };
@@ -142,6 +143,7 @@ public final class BackupTransitions {
     table
         .getTableBuilder()
         .setTableId(((randomBits & Integer.MAX_VALUE) << Integer.SIZE) ^ position)
+        .setShardCount(catalog.state().getShardMap().getShardCount())
         .clearVersion();
     return OperationTransitions.openOperation(
         catalog,
@@ -168,10 +170,6 @@ public final class BackupTransitions {
 
   private static Catalog finishJob(Catalog catalog, BackupJobStatus result) {
     BackupJob job = catalog.state().getBackup().getRunningJob();
-    if (job.getCommitRequested() && !result.getErrorCode().isEmpty()) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION, "the restore is committing, and cannot be aborted");
-    }
     String message = Abbreviations.abbreviateText(result.getErrorMessage(), MAX_ERROR_LENGTH);
     BackupJob.Builder finished = job.toBuilder();
     finished
@@ -181,7 +179,7 @@ public final class BackupTransitions {
         .setErrorMessage(message)
         .setSeconds(Math.max(0, catalog.state().getTimeMillis() - job.getStartTimeMillis()) / 1e3);
     return updateState(
-        abortRestores(catalog, message),
+        result.getErrorCode().isEmpty() ? catalog : abortRestores(catalog, message),
         next -> {
           next.clearRunningJob().setFinishedPosition(catalog.state().getPosition());
           if (!job.getScheduled()) {
@@ -200,6 +198,10 @@ public final class BackupTransitions {
   }
 
   private static Catalog abortRestores(Catalog catalog, String reason) {
+    if (catalog.state().getBackup().getRunningJob().getCommitRequested()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION, "the restore is committing, and cannot be aborted");
+    }
     Catalog aborted = catalog;
     for (OperationRecord operation : catalog.listOpenOperations()) {
       if (operation.getKind() == OperationKind.RESTORE) {

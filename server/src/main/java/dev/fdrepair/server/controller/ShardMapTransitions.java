@@ -10,6 +10,7 @@ import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.NewGroups;
 import dev.fdrepair.server.controller.proto.NodeStart;
 import dev.fdrepair.server.controller.proto.NodesChange;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
@@ -30,6 +31,8 @@ public final class ShardMapTransitions {
         switch (command.getActionCase()) {
           case SET_PLACEMENT -> setPlacement(current, command.getSetPlacement());
           case SET_ADDRESS -> setAddress(current, command.getSetAddress());
+          case ADD_GROUPS -> addGroups(current, command.getAddGroups());
+          case SET_SHARD_COUNT -> setShardCount(catalog, command.getSetShardCount());
           case RECORD_START -> recordStart(current, command.getRecordStart());
           case CHANGE_NODES -> changeNodes(current, command.getChangeNodes());
           case ACTION_NOT_SET -> current;
@@ -106,6 +109,36 @@ public final class ShardMapTransitions {
     Stream.concat(stored.stream(), replacements.stream())
         .forEach(value -> valuesByKey.put(keyFunction.apply(value), value));
     return valuesByKey.values();
+  }
+
+  private static ShardMapChanges addGroups(ShardMapChanges changes, NewGroups addition) {
+    int lastGroup =
+        changes.getAddedGroupsList().stream().mapToInt(GroupTarget::getGroup).max().orElse(-1);
+    return changes.toBuilder()
+        .addAllAddedGroups(
+            addition.getGroupsList().stream()
+                .filter(group -> group.getGroup() > lastGroup)
+                .toList())
+        .build();
+  }
+
+  /** An open operation, such as a drop, must first reach all of the present shards. */
+  private static ShardMapChanges setShardCount(Catalog catalog, int shardCount) {
+    ShardMapChanges changes = catalog.state().getShardMap();
+    if (shardCount == changes.getShardCount()) {
+      return changes;
+    }
+    if (catalog.state().getTablesCount() > 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION, "the shard count cannot change while a table exists");
+    }
+    if (!catalog.listOpenOperations().isEmpty()) {
+      throw new FdRepairException(ErrorCode.TABLE_LOCKED, "an operation is still open");
+    }
+    return changes.toBuilder()
+        .setShardCount(shardCount)
+        .setMaxShardCount(Math.max(shardCount, changes.getMaxShardCount()))
+        .build();
   }
 
   /** A delayed command of an earlier start does not lower the number. */

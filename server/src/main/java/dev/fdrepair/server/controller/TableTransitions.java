@@ -234,6 +234,7 @@ final class TableTransitions {
         TableDescriptor.newBuilder()
             .setTableId(highBits ^ catalog.state().getPosition())
             .setName(name)
+            .setShardCount(catalog.state().getShardMap().getShardCount())
             .setSchema(
                 validateSchema(schema).toBuilder().setRowHashSeed(Hashes.mixBits(requestId)));
     TableRecord.Builder table = TableRecord.newBuilder().setTable(descriptor);

@@ -46,6 +46,8 @@ final class ShardAssignment {
       }
     }
     Map<Integer, Integer> leaders = findLeaders(nodes);
+    // The groups from shardCount on have no tables.
+    leaders.keySet().removeIf(group -> group >= shardCount);
     leaders.forEach(
         (shard, leader) -> shardsByNode.computeIfAbsent(leader, _ -> new ArrayList<>()).add(shard));
     for (int shard = 0; shard < shardCount; shard++) {

@@ -108,7 +108,7 @@ final class LoadAttempt {
         new PartSender(
             context.calls(),
             request.getPlan(),
-            context.getShardCount(),
+            request.getPlan().getShardCount(),
             request.getNodeByShardMap());
     return new RunningPart(
         sender,

@@ -31,10 +31,6 @@ record LoadContext(
     return calls.scheduler();
   }
 
-  int getShardCount() {
-    return controller.getShardMap().getShardCount();
-  }
-
   /** Opens {@code part} with the provider that it names. It may access the disk. */
   static RowSource openSource(SourcePart part) {
     for (RowSourceProvider provider : ServiceLoader.load(RowSourceProvider.class)) {

@@ -77,7 +77,7 @@ final class ShardRowSink implements RowSink {
     this.writer = writer;
     this.memory = memory;
     this.isCancelled = isCancelled;
-    partitioner = new RowPartitioner(plan, context.getShardCount());
+    partitioner = new RowPartitioner(plan, plan.getShardCount());
     maxRowBytes =
         Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
   }

@@ -37,7 +37,7 @@ import java.util.function.Consumer;
 public final class MembershipService {
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(10);
-  private static final Method<ShardMapChanges, Empty> SAVE_SHARD_MAP =
+  static final Method<ShardMapChanges, Empty> SAVE_SHARD_MAP =
       Method.of("membership.saveShardMap", Role.NODE, ShardMapChanges.parser(), Empty.parser());
 
   private final Transport transport;
@@ -49,6 +49,7 @@ public final class MembershipService {
   private final ShardMapFile shardMapFile;
   private final ShardMapWriter writer;
   private final StartRecorder startRecorder;
+  private final ShardCountChanger shardCountChanger;
   private final int localNodeId;
 
   public MembershipService(
@@ -65,6 +66,8 @@ public final class MembershipService {
     this.shardMapFile = view.getFile();
     this.localNodeId = view.getLocalNode();
     this.writer = new ShardMapWriter(controller, environment.random());
+    this.shardCountChanger =
+        new ShardCountChanger(environment.scheduler(), transport, raft, controller, writer);
     this.startRecorder =
         new StartRecorder(
             environment.scheduler(), controllerClient, raft, view, shardMapFile, localNodeId);
@@ -120,6 +123,10 @@ public final class MembershipService {
                 .readCatalog()
                 .thenCompose(_ -> confirmStatus(request.getNodeId()))
                 .thenApply(this::getRebuildProgress));
+  }
+
+  public ShardCountChanger getShardCountChanger() {
+    return shardCountChanger;
   }
 
   /** Must be called after the Raft groups are registered. */

@@ -124,6 +124,11 @@ public final class ShardMapView implements MembershipView {
   }
 
   @Override
+  public boolean isNewGroup(GroupId group) {
+    return controller.getShardMap().isNewGroup(group.value());
+  }
+
+  @Override
   public int getLocalStartNumber() {
     return Math.max(startNumber, getRecordedStartNumber(localNode));
   }

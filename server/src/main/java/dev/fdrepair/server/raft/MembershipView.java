@@ -33,6 +33,11 @@ public interface MembershipView {
     return 0;
   }
 
+  /** Whether {@code group} has never held data, so that its replicas cannot have lost any. */
+  default boolean isNewGroup(GroupId group) {
+    return false;
+  }
+
   /** Returns the start number that a local replica stores once it has caught up. */
   default int getLocalStartNumber() {
     return 0;

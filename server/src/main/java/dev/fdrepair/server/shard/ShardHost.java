@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /**
  * A node's shard replicas and the services on them. The Raft service opens and closes replicas as
@@ -52,6 +53,7 @@ public final class ShardHost {
   private final DecisionRelay decisions;
   private final long rowHashSecret;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
+  private int registeredGroupCount;
 
   public ShardHost(
       Environment environment,
@@ -68,13 +70,25 @@ public final class ShardHost {
     this.decisions = new DecisionRelay(environment.scheduler(), transport, controller, nodeId);
   }
 
-  /** Declares all shards of the cluster to {@code raft}, which opens this node's replicas. */
-  public void registerShards(RaftService raft, ShardMap shardMap) {
-    for (int shard = 0; shard < shardMap.getShardCount(); shard++) {
-      raft.register(GroupId.ofShard(shard), shardMap.getInitialReplicas(shard), this::openReplica);
-    }
-
+  /**
+   * Declares all groups to {@code raft}, which opens this node's replicas, and later each new
+   * group.
+   */
+  public void registerShards(RaftService raft) {
+    Executor executor = environment.scheduler().createSerialExecutor("register-shards");
+    controller.setNewGroupListener(() -> executor.execute(() -> registerNewGroups(raft)));
+    registerNewGroups(raft);
     scheduleUnmapping();
+  }
+
+  private synchronized void registerNewGroups(RaftService raft) {
+    ShardMap shardMap = controller.getShardMap();
+    for (; registeredGroupCount < shardMap.getGroupCount(); registeredGroupCount++) {
+      raft.register(
+          GroupId.ofShard(registeredGroupCount),
+          shardMap.getInitialReplicas(registeredGroupCount),
+          this::openReplica);
+    }
   }
 
   /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
@@ -102,6 +116,7 @@ public final class ShardHost {
     return replicasByShard.entrySet().stream()
         .filter(entry -> entry.getValue().getGroup().getStatus().state() == ReplicaState.ACTIVE)
         .map(Map.Entry::getKey)
+        .filter(shard -> shard < controller.getShardMap().getShardCount())
         .sorted()
         .toList();
   }

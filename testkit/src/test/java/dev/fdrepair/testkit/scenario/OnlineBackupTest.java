@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.backup.BackupClient;
@@ -26,6 +28,7 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.backup.BackupRepository;
 import dev.fdrepair.server.backup.proto.BackupManifest;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
@@ -61,7 +64,7 @@ class OnlineBackupTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {3})
+  @ValueSource(ints = {3, 9})
   void restoredTableContinuesLikeTheOriginal(int nodeCount) {
     List<Object> expectedResults;
     try (var original = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
@@ -277,12 +280,83 @@ class OnlineBackupTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void clusterWithoutTablesTakesTheShardCountOfTheBackup(int nodeCount) {
+    Map<String, String> expectedRows;
+    try (var original = new ClusterFixture(1, 3)) {
+      original.loadDirtyTable(20);
+      expectedRows = readRows(original, ClusterFixture.TABLE);
+      createBackup(original);
+    }
+
+    try (var copy = new ClusterFixture(2, nodeCount)) {
+      FdRepairClient outdatedClient = copy.cluster.connectClient(copy.cluster.startClientProcess());
+      restoreBackup(copy, LATEST);
+      assertThat(readRows(copy, ClusterFixture.TABLE)).isEqualTo(expectedRows);
+      assertThat(copy.admin.getClusterStatus().getShardCount()).isEqualTo(6);
+      Table table = outdatedClient.openTable(ClusterFixture.TABLE);
+      assertThat(expectedRows.keySet()).allMatch(id -> table.get(Key.of(id)).isPresent());
+
+      IntStream.range(0, nodeCount).forEach(node -> copy.cluster.getProcess(node).losePower());
+      IntStream.range(0, nodeCount).forEach(copy.cluster::startNode);
+      copy.cluster.awaitReady();
+      copy.loadDirtyTable(30);
+      assertThat(
+              copy.passes
+                  .repairTable(ClusterFixture.TABLE, PassOptions.getDefaultInstance())
+                  .getStatistics()
+                  .getRewrites())
+          .isEqualTo(30);
+      assertThat(copy.countViolations()).isZero();
+      assertThat(readRows(copy, ClusterFixture.TABLE)).hasSize(150);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, membership.saveShardMap",
+    "5, membership.saveShardMap",
+    "2, backup.transferShard"
+  })
+  void changeOfTheShardCountSurvivesARestartOfTheControllerLeader(
+      int nodeCount, String faultMethod) {
+    Map<String, String> expectedRows;
+    try (var original = new ClusterFixture(1, 4)) {
+      original.loadDirtyTable(20);
+      expectedRows = readRows(original, TABLE);
+      createBackup(original);
+    }
+
+    try (var copy = new ClusterFixture(2, nodeCount)) {
+      int leader = copy.cluster.getStatus().getControllerLeader();
+      var hasRestarted = new AtomicBoolean();
+      copy.runOnNextRequest(
+          faultMethod,
+          () -> {
+            copy.cluster.getProcess(leader).losePower();
+            copy.cluster.startNode(leader);
+            hasRestarted.set(true);
+          });
+
+      restoreBackup(copy, LATEST);
+
+      assertThat(hasRestarted).isTrue();
+      copy.cluster.awaitReady();
+      assertThat(readRows(copy, TABLE)).isEqualTo(expectedRows);
+    }
+  }
+
   @Test
-  void backupWithAnotherShardCountIsRefused() {
+  void clusterWithATableKeepsItsShardCount() {
     var _ = backUpTwoTables();
 
     try (var fixture = new ClusterFixture(2, 1)) {
-      assertRefused(fixture, "shard_count=6");
+      fixture.admin.createTable("existing", Schema.of(List.of("id"), List.of("id"), List.of()));
+
+      assertThatThrownBy(() -> restoreBackup(fixture, LATEST))
+          .hasMessageContaining("it has 6 shards, but the cluster has 2 and other tables");
+      assertThat(fixture.admin.getClusterStatus().getShardCount()).isEqualTo(2);
     }
   }
 
@@ -415,7 +489,8 @@ class OnlineBackupTest {
               pass.getNumber(),
               pass.getStatistics().getIncremental(),
               pass.getStatistics().getCellsSkipped()));
-      results.add(ImmutableList.copyOf(table.getRewriteLog().readPass(pass.getNumber())));
+      // The order of a shard's log lines depends on when it last compacted.
+      results.add(ImmutableMultiset.copyOf(table.getRewriteLog().readPass(pass.getNumber())));
       results.add(readRows(fixture, TABLE));
     }
     return results;

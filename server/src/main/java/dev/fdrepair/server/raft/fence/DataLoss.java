@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft.fence;
 
+import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.group.Peers;
 import dev.fdrepair.server.raft.proto.Member;
@@ -15,7 +16,8 @@ import java.util.Map;
  *
  * @param reportsByNode a live view, which includes the local replica's report
  */
-record DataLoss(MembershipView membership, Peers peers, Map<Integer, Report> reportsByNode) {
+record DataLoss(
+    GroupId group, MembershipView membership, Peers peers, Map<Integer, Report> reportsByNode) {
   /** Returns the highest number that the local shard map or a reporter has for {@code node}. */
   int getRecordedStartNumber(int node) {
     return reportsByNode.values().stream()
@@ -25,7 +27,9 @@ record DataLoss(MembershipView membership, Peers peers, Map<Integer, Report> rep
 
   boolean hasLostData(int node) {
     Report report = reportsByNode.get(node);
-    return report != null && report.getStartNumber() < getRecordedStartNumber(node);
+    return report != null
+        && !membership.isNewGroup(group)
+        && report.getStartNumber() < getRecordedStartNumber(node);
   }
 
   /**

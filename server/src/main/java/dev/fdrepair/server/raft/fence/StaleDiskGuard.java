@@ -67,7 +67,7 @@ public final class StaleDiskGuard {
     this.context = context;
     this.peers = peers;
     this.owner = owner;
-    this.dataLoss = new DataLoss(context.membership(), peers, reportsByNode);
+    this.dataLoss = new DataLoss(context.group(), context.membership(), peers, reportsByNode);
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
     this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
