@@ -7,10 +7,8 @@ A tester who wrote none of the fixes tried other inputs of the same kinds at `3d
 |---|---|---|
 | `literal_quotes_padded_fields.sh` | 2 of 300 rows load, with exit code 0. The enclosed rows have a space after a delimiter, which counts as punctuation, and the opening row has none | Refuses |
 | `copy_literal_quotes_and_renamed_header.sh` | `COPY` merges rows between literal quotes, and a header with other names swaps stored cells. PostgreSQL parses both alike | |
-| `localized_month_keys_duplicate.sh` | `Okt 25` beside `2025-10` duplicates the table | Refuses |
 | `prefer_latest_markers_and_lossy_copies.sh` | Under `prefer latest`, `########`, `#NV` or `Not Specified` overwrites three streets, and `2130` three `02130` | |
 | `wrong_charset_and_text_majority.sh` | Two `Z¸rich` replace the original | |
-| `new_keys_refused.sh` | Four feeds of really new keys are refused as near duplicates | Loads |
 | `multiline_cells_refused.sh` | Some multi-line addresses and notes are refused without `--quote` | Loads |
 
 A history check at the same commit found no lost write in about 35,000 writes with 34 faults. Its model lacks tombstones and the rules of `reject`, so it

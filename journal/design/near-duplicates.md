@@ -31,11 +31,17 @@ duplicates. A match starts a full scan, so a refusal never depends on the order 
 - Dropping the date reader altogether would have duplicated `(policy, valid_from, premium)` tables, whose feed changes the only other cell.
 - A share alone refused a feed of the lines `7.8`, `7.9`, `7.10`. A writer that pads fractions pads all, which settles it.
 - The first reader ignored zone offsets, and missed `09:00+00` beside `14:00+05`.
+- A unique cell under a key of another format was taken for a near duplicate. A tester found four ordinary feeds that this refused: a second
+  source's ids for the same customers, a line number, a monthly snapshot (`1/2/2026`, `2/1/2026`), and a time with a fraction. Now the key must
+  add no number, most unique columns must agree, and three different key values must be rewritten, because one date is one observation.
+- Month names of other languages were left to the unique cells, but `(id, month)` tables have none. Any word now stands for any month, if the
+  other cell is a date in digits. An integer does not count as one there: `EU-1001` to `EU-9999` would all match ids from `100101` on.
+  The general rule "equal other key cells, and a new format" was rejected, because it refuses `1a` after `1`, and `v1.1` after `v1`.
 
 ## Changed expectations
 
 The key `7.10` alone beside `7.1` is now refused, as is `008` in a table with `7`, `007` and `8`; `alter --near-duplicates allow` is the remedy.
-Month names in other languages, and weekdays, are found only through a unique cell. `7.10` beside `7.2` in one feed is accepted.
+A month name beside that of another language is found only through a unique cell. `7.10` beside `7.2` in one feed is accepted.
 
 ## Open
 

@@ -41,7 +41,7 @@ final class NearDuplicateCheck {
   /** Distinct keys fold alike by chance, as 7.1 and 7.10 do, but not in this share of the rows. */
   private static final double MIN_REFUSED_SHARE = 0.2;
 
-  /** Fewer equal cells, or fewer rows of one of several files, can be a coincidence. */
+  /** Fewer rewritten key values, or fewer rows of one of several files, can be a coincidence. */
   private static final int MIN_EVIDENCE_COUNT = 3;
 
   /**
@@ -83,7 +83,7 @@ final class NearDuplicateCheck {
       return List.of();
     }
     List<Match> matches = findMatches(request.clearMaxStride());
-    List<Match> nearDuplicates = selectNearDuplicates(matches);
+    List<Match> nearDuplicates = selectNearDuplicates(matches, request.getColumnsCount());
     if (nearDuplicates.isEmpty()) {
       return List.of();
     }
@@ -152,8 +152,8 @@ final class NearDuplicateCheck {
   /**
    * Returns the matches that show a near duplicate: those of padding first, then in input order.
    */
-  private List<Match> selectNearDuplicates(List<Match> matches) {
-    List<Match> selected = new ArrayList<>();
+  private List<Match> selectNearDuplicates(List<Match> matches, int comparedColumnCount) {
+    List<Match> cellMatches = new ArrayList<>();
     Table<Integer, Integer, Match> cellMatchesByColumnAndSample = TreeBasedTable.create();
     for (Match match : matches) {
       if (match.hasColumn()) {
@@ -169,10 +169,18 @@ final class NearDuplicateCheck {
       List<Match> unique =
           column.values().stream().filter(match -> match.getStoredRowCount() == 1).toList();
       if (unique.size() >= MIN_UNIQUE_SHARE * column.size()) {
-        unique.stream().filter(match -> match.getStoredKeyCount() > 0).forEach(selected::add);
+        unique.stream().filter(match -> match.getStoredKeyCount() > 0).forEach(cellMatches::add);
       }
     }
-    if (selected.size() < MIN_EVIDENCE_COUNT) {
+    // One equal column among different ones is a coincidence, such as a line number.
+    List<Match> selected = new ArrayList<>();
+    Multimaps.index(cellMatches, match -> List.of(match.getSample(), match.getStoredKeyList()))
+        .asMap()
+        .values()
+        .stream()
+        .filter(rowMatches -> 2 * rowMatches.size() > comparedColumnCount)
+        .forEach(selected::addAll);
+    if (selected.stream().map(this::listChangedKeyCells).distinct().count() < MIN_EVIDENCE_COUNT) {
       selected.clear();
     }
     matches.stream().filter(match -> !match.hasColumn()).forEach(selected::add);
@@ -181,6 +189,14 @@ final class NearDuplicateCheck {
             .thenComparingLong(match -> getRow(match).getSourceTag())
             .thenComparing(Match::hasColumn));
     return selected;
+  }
+
+  private List<String> listChangedKeyCells(Match match) {
+    List<String> key = getRow(match).getKeyList();
+    return IntStream.range(0, key.size())
+        .filter(index -> !key.get(index).equals(match.getStoredKey(index)))
+        .mapToObj(key::get)
+        .toList();
   }
 
   private static boolean isFrequent(Collection<Match> matches, int sampledRowCount) {

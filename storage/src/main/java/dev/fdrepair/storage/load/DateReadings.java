@@ -37,6 +37,11 @@ final class DateReadings {
       Pattern.compile("(.*:[\\d.]+) ?([+-]\\d\\d(:?\\d\\d)?)");
   private static final Pattern TOKEN = Pattern.compile("\\d+|\\p{L}+");
 
+  /** A single Latin letter is no word, because it marks another period: 2025-Q4, 2025-W10. */
+  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{M}]{2,}|[\\p{L}&&[^a-z]]");
+
+  private static final int MAX_WORD_COUNT = 5;
+
   private DateReadings() {}
 
   /**
@@ -60,6 +65,48 @@ final class DateReadings {
     } catch (DateTimeException _) {
       return Set.of();
     }
+  }
+
+  /**
+   * Returns the forms that a date in digits shares with the same date in any language. A word of
+   * {@code text} is either the name of an unknown month, or ignored, as a weekday is.
+   */
+  static Set<String> readDatesInWords(String text) {
+    List<Integer> wordStarts =
+        findWords(text).limit(MAX_WORD_COUNT + 1).map(MatchResult::start).toList();
+    Set<String> forms = new HashSet<>();
+    if (wordStarts.size() <= MAX_WORD_COUNT) {
+      for (int monthStart : wordStarts) {
+        readDates(replaceWords(text, monthStart)).forEach(date -> forms.add(removeMonth(date)));
+      }
+      String digits = replaceWords(text, -1);
+      if (TOKEN.matcher(digits).results().count() > 1) {
+        forms.addAll(readDates(digits));
+      }
+    }
+    return forms;
+  }
+
+  static boolean hasWords(String text) {
+    return findWords(text).findAny().isPresent();
+  }
+
+  /** Takes a result of {@link #readDates}. */
+  static String removeMonth(String date) {
+    return date.substring(0, "yyyy-".length()) + date.substring("yyyy-mm".length());
+  }
+
+  private static Stream<MatchResult> findWords(String text) {
+    return WORD.matcher(text).results().filter(word -> !IGNORED_WORDS.contains(word.group()));
+  }
+
+  /** Replaces the word at {@code monthStart} with a month of 31 days, and removes the others. */
+  private static String replaceWords(String text, int monthStart) {
+    return WORD.matcher(text)
+        .replaceAll(word ->
+            IGNORED_WORDS.contains(word.group())
+                ? word.group()
+                : word.start() == monthStart ? " jan " : " ");
   }
 
   private static Set<LocalDateTime> readLocalTimes(List<String> tokens) {

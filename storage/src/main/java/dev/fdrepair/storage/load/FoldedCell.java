@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multisets;
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -31,7 +33,6 @@ final class FoldedCell {
           "[+-]?(\\d{1,40}|\\d{1,3}(,\\d{3}){1,12})(\\.\\d{0,40}(e[+-]?\\d{1,3})?|e[+-]\\d{1,3})?");
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
-  private static final CharMatcher ALPHANUMERIC = CharMatcher.inRange('a', 'z').or(DIGIT);
   private static final CharMatcher ZERO = CharMatcher.is('0');
 
   /** A spreadsheet replaces the further digits of a number with zeros. */
@@ -46,6 +47,10 @@ final class FoldedCell {
   private final @Nullable BigDecimal number;
   private final Set<String> dates;
   private final Set<String> forms;
+  private final boolean hasWords;
+
+  /** The forms in which a date in digits and one with words of an unknown language are equal. */
+  private final Set<String> translatedDates = new HashSet<>();
 
   FoldedCell(String original) {
     this.original = original;
@@ -64,6 +69,13 @@ final class FoldedCell {
     } else {
       forms.add(ZERO.trimLeadingFrom(String.join("", tokens)));
       forms.add(String.join(" ", trimmedTokens));
+    }
+    hasWords = DateReadings.hasWords(text);
+    if (hasWords && dates.isEmpty()) {
+      translatedDates.addAll(DateReadings.readDatesInWords(text));
+    } else if (!hasWords && (number == null || text.contains("."))) {
+      translatedDates.addAll(dates);
+      dates.forEach(date -> translatedDates.add(DateReadings.removeMonth(date)));
     }
   }
 
@@ -100,9 +112,13 @@ final class FoldedCell {
     return hashSignificantCharacters(bytes, 0, bytes.length);
   }
 
-  /** Returns the texts of which two cells share one if they are equal without rounding. */
+  /** Returns the texts of which two cells share one if they can be equal without rounding. */
   Set<String> getForms() {
-    return forms;
+    return Sets.union(forms, translatedDates);
+  }
+
+  boolean canBeDateInWords() {
+    return hasWords && !translatedDates.isEmpty();
   }
 
   /** Returns the form of this number after {@code rounding}. */
@@ -159,7 +175,9 @@ final class FoldedCell {
           || findRounding().flatMap(stored::findRoundedForm).filter(forms::contains).isPresent();
     }
     if (!removeDigits().equals(stored.removeDigits())) {
-      return !Collections.disjoint(forms, stored.forms);
+      return !Collections.disjoint(forms, stored.forms)
+          || (hasWords != stored.hasWords
+              && !Collections.disjoint(translatedDates, stored.translatedDates));
     }
     // In one format, other digits are another value, as 1-23 is beside 12-3, and 1/2/26 beside
     // 2/1/26.
@@ -175,24 +193,19 @@ final class FoldedCell {
   }
 
   /**
-   * Whether this cell can be {@code stored} in a notation that folding does not know. Two numbers,
-   * dates or identifiers of one format cannot, unless they have the same groups of digits.
+   * Whether this cell can be {@code stored} in a notation that folding does not know. A notation
+   * adds no number, and within one format only the fields of a date can change their order.
    */
   boolean canBeOtherNotation(FoldedCell stored) {
-    if (digitGroups.isEmpty() || stored.digitGroups.isEmpty()) {
+    if (digitGroups.isEmpty()
+        || !Multisets.containsOccurrences(
+            ImmutableMultiset.copyOf(stored.digitGroups), ImmutableMultiset.copyOf(digitGroups))) {
       return false;
     }
-    boolean hasSameFormat =
-        removeDigits().equals(stored.removeDigits())
-            || ALPHANUMERIC
-                .replaceFrom(text, 'a')
-                .equals(ALPHANUMERIC.replaceFrom(stored.text, 'a'));
-    boolean isOtherMonth =
+    boolean canBeOtherMonth =
         canBeDate() && stored.canBeDate() && digitGroups.equals(stored.digitGroups);
-    return !hasSameFormat
-        || (!isOtherMonth
-            && ImmutableMultiset.copyOf(digitGroups)
-                .equals(ImmutableMultiset.copyOf(stored.digitGroups)));
+    return !Collections.disjoint(dates, stored.dates)
+        || !(canBeOtherMonth || removeDigits().equals(stored.removeDigits()));
   }
 
   private String removeDigits() {

@@ -30,6 +30,7 @@ final class SampledKeyColumn {
   private final Set<MathContext> roundings = new HashSet<>();
   private final boolean hasDate;
   private final boolean hasTextDate;
+  private final boolean hasDateInWords;
   private final boolean hasFixedFractionLength;
 
   SampledKeyColumn(List<String> texts) {
@@ -47,6 +48,7 @@ final class SampledKeyColumn {
         cells.stream().mapToInt(FoldedCell::getFractionLength).distinct().count() == 1;
     hasDate = cells.stream().anyMatch(FoldedCell::canBeDate);
     hasTextDate = cells.stream().anyMatch(cell -> cell.canBeDate() && !cell.isNumber());
+    hasDateInWords = cells.stream().anyMatch(FoldedCell::canBeDateInWords);
   }
 
   private static byte @Nullable [] findCounterPrefix(List<String> texts) {
@@ -74,7 +76,7 @@ final class SampledKeyColumn {
       return true;
     }
     for (int index = offset + prefix.length; index < offset + length; index++) {
-      if (bytes[index] < '0' || bytes[index] > '9') {
+      if (!isDigit(bytes[index])) {
         return true;
       }
     }
@@ -100,11 +102,15 @@ final class SampledKeyColumn {
       if (bytes[index] < 0) {
         return true;
       }
-      isInteger &= bytes[index] >= '0' && bytes[index] <= '9';
+      isInteger &= isDigit(bytes[index]);
     }
     return !roundings.isEmpty()
-        || (isInteger ? hasTextDate : hasDate)
+        || (isInteger ? hasTextDate : hasDate || (hasDateInWords && isDigit(bytes[offset])))
         || characterHashes.contains(FoldedCell.hashSignificantCharacters(bytes, offset, length));
+  }
+
+  private static boolean isDigit(byte character) {
+    return character >= '0' && character <= '9';
   }
 
   /** Returns a superset of the samples whose cell {@link FoldedCell#canEqual} {@code stored}. */

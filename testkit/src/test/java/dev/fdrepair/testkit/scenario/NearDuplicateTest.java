@@ -78,6 +78,13 @@ class NearDuplicateTest {
             "31/01/2026>01/31/2026",
             "2026-01>Jan-26",
             "2026-01>202601",
+            "2025-10>Okt 25",
+            "Okt 25>2025-10",
+            "10.2025>окт. 2025",
+            "2025-10>2025年10月",
+            "2026-01-31>31 janv. 2026",
+            "2026-01-31>sábado, 31 de enero de 2026",
+            "2026-01-31 14:30>Sat Jan 31 2026 2:30 PM",
             "2026-01>1/1/2026",
             "2026-01-31 14:30:00>1/31/2026 2:30 PM",
             "2026-01-01 08:30:00>2026-01-01T08:30:00Z",
@@ -114,6 +121,12 @@ class NearDuplicateTest {
             "11/13/01>13/11/01",
             "1/2/2026>1/2/1926",
             "Jan-26>Feb-26",
+            "Sep 25>Okt 25",
+            "Okt 25>Dez 25",
+            "2024-10>Okt 25",
+            "2025-10>2025-11",
+            "2025-04>2025-Q4",
+            "202510>EU-2025",
             "46053>20260131",
             "12e4>120000",
             "PRO-12>DES-12",
@@ -129,12 +142,7 @@ class NearDuplicateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "%d/03/26, 26/03/%d",
-    "SEP-%d, SET-%d",
-    "2026-01-%d, 2026-0%d",
-    "2026-01-%d, %d janv. 2026"
-  })
+  @CsvSource({"%d/03/26, 26/03/%d", "SEP-%d, SET-%d", "2026-01-%d, 2026-0%d", "%d, POL-%d"})
   void refusesAnUnknownNotationOfRowsWithTheSameUniqueCell(String storedFormat, String feedFormat) {
     LoadRequest request = createTable(createRows(13, 20, storedFormat, "note %d"));
 
@@ -150,6 +158,36 @@ class NearDuplicateTest {
 
     assertThat(loadRows(request, createRows(10, 90, feedFormat, "customer %d")).notices())
         .isEmpty();
+  }
+
+  /** The formats take the row's number, and that number plus 5,000. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id,email      | 1 | CRM-%1$d,u%1$d@x.com           | WEB-%2$d,u%1$d@x.com
+          id,line,email | 1 | A%1$05d,%1$d,u%1$d@x.com       | EU-%2$05d,%1$d,v%1$d@y.com
+          id,line,email | 1 | A%1$05d,%1$d,u%1$d@x.com       | EU-%1$05d,%1$d,v%1$d@y.com
+          id,distance   | 1 | %1$d-%2$d,%1$d km              | %2$d-%1$d,%1$d km
+          id,day,email  | 2 | %1$d,1/2/2026,u%1$d@x.com      | %1$d,2/1/2026,u%1$d@x.com
+          id,t,serial   | 2 | %1$d,2026-01-01T10:00:00,S%1$d | %1$d,2026-01-01T11:00:00.250,S%1$d
+          """)
+  void acceptsOrdinaryFeedsOfNewKeys(
+      String header, int keyColumnCount, String storedFormat, String feedFormat) {
+    loadFormattedRows(header, keyColumnCount, storedFormat);
+
+    loadFormattedRows(header, keyColumnCount, feedFormat);
+
+    assertThat(countRows(TABLE)).isEqualTo(600);
+  }
+
+  @Test
+  void refusesALocalizedMonthInACompositeKey() {
+    loadFormattedRows("id,month,v", 2, "%d,2025-10,1");
+
+    assertThatThrownBy(() -> loadFormattedRows("id,month,v", 2, "%d,Okt 25,1"))
+        .hasMessageContainingAll("'1,2025-10'", "'1,Okt 25'", "300 of 300");
   }
 
   @Test
@@ -245,6 +283,17 @@ class NearDuplicateTest {
     return IntStream.range(first, end)
         .mapToObj(number -> List.of(keyFormat.formatted(number), noteFormat.formatted(number)))
         .toList();
+  }
+
+  private void loadFormattedRows(String header, int keyColumnCount, String rowFormat) {
+    Splitter splitter = Splitter.on(',');
+    List<String> columns = splitter.splitToList(header);
+    List<List<String>> rows =
+        IntStream.rangeClosed(1, 300)
+            .mapToObj(number -> splitter.splitToList(rowFormat.formatted(number, number + 5000)))
+            .toList();
+    var request = LoadRequest.of(TABLE, columns.subList(0, keyColumnCount), List.of());
+    fixture.client.getLoader().loadRows(request, new ListRowSource(columns, rows), _ -> {});
   }
 
   private LoadRequest createTable(List<List<String>> rows) {
