@@ -200,6 +200,12 @@ class InputFilesTest {
         "name,note\n\"Deluxe,\nMonitor 27\",\n",
         "name, id\n\"Deluxe, 1\nMonitor 27\", 2\n",
         "id,name,price\n1,\"Deluxe,  5\n2,Monitor 27\", 12\n",
+        "id,qty,text\n1,1000,\"Deluxe\n2,   2,Monitor 27\"\n",
+        "id,text\n1,\"Deluxe\n2, Monitor 27\"\n",
+        "sku,text\nA,\"Deluxe\nB, Monitor 27\"\nC, Chair\n",
+        "id,name,note\n1,\"Deluxe,\n2,Monitor 27\",x\n",
+        "id,name\n1,\"a\nBob,b\"\n2,\"c, d\"\nAl,e\n",
+        "address\n\"12 Main St\nSpringfield\"\n",
         "a,b,c,d,e\nAl,\"b,c,d,e\nBo,b,c,d,e\nCy,b\",c,d,e\n"
       })
   void literalQuotesAroundRowsNeedTheQuoteOption(String text) throws IOException {
@@ -218,6 +224,21 @@ class InputFilesTest {
     for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
       assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), options)))
           .hasMessageContainingAll("items.csv:2:", "--quote none");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%d,%4d,", "A%d, %d,", "A%d, %d, "})
+  void literalQuotesAroundManyPaddedRowsNeedTheQuoteOption(String rowFormat) throws IOException {
+    var text = new StringBuilder("id,qty,text\n0,1,\"a, b\"\n1,1000,\"Deluxe\n");
+    for (int id = 2; id < 300; id++) {
+      text.append(rowFormat.formatted(id, id)).append(id < 299 ? "Chair\n" : "Monitor 27\"\n");
+    }
+    Path file = writeFile("items.csv", text.toString());
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), options)))
+          .hasMessageContainingAll("items.csv:3:", "--quote none");
     }
   }
 
@@ -315,11 +336,14 @@ class InputFilesTest {
         "id,address\n1,\"Flat 2,\nMill Lane,\nLeeds,\nWest Yorkshire,\nLS1 4AB\"\n",
         "id,name,address\n1,Al,\"12 Main St\nSpringfield, IL, 62701\"\n",
         "id,address\n1,\"12 Main St\nSpringfield,\u00A0IL\"\n",
+        "id,name,address\n2,\"Lee, Bob\",x\n1,Ann,\"12 Main St\nSpringfield,IL,62701\"\n",
+        "id,note\n2,\"a, b\"\n1,\"Called back\nPaid $1,200\nOwes $3,400\"\n",
         "id;note\n1;\"Called\nPaid; thanks\"\n"
       })
   void readsAMultilineCsvCellWhoseLinesAreCompleteRows(String text) throws IOException {
     Path file = writeFile("items.csv", text);
-    String expectedCell = text.substring(text.indexOf('"') + 1, text.lastIndexOf('"'));
+    int end = text.lastIndexOf('"');
+    String expectedCell = text.substring(text.lastIndexOf('"', end - 1) + 1, end);
 
     for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
       assertThat(readRows(new InputFiles(List.of(file), options)).getLast()).contains(expectedCell);

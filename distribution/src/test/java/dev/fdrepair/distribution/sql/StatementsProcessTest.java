@@ -222,6 +222,8 @@ class StatementsProcessTest {
           true  | (id, a, b) | HEADER MATCH | ID, A ,b
           true  | (id, a, b) | HEADER       | Number,Town,Region
           true  | (id, a, b) | HEADER       | id,a,b;id,a,b
+          true  | ''         | HEADER       | Number,a,b
+          false | ''         | HEADER       | id,Region,Town
           false | (id, a, b) | HEADER MATCH | id,a,Region
           false | (id, a, b) | HEADER MATCH | id,a
           false | ''         | HEADER       | id,b,a
@@ -232,6 +234,7 @@ class StatementsProcessTest {
           """)
   void copyRefusesAHeaderThatNamesOtherColumns(
       boolean isAccepted, String columns, String option, String headers) throws Exception {
+    sql.execute("INSERT INTO cells VALUES ('stored', 'a', 'b') ON CONFLICT DO NOTHING");
     sql.execute("DELETE FROM cells WHERE id = 'header'");
     String copy = "COPY cells " + columns + " FROM STDIN (FORMAT csv, " + option + ")";
     String data = headers.replace(';', '\n') + "\nheader,Boston,MA\n";
@@ -244,6 +247,38 @@ class StatementsProcessTest {
 
     assertThat(sql.selectRows("SELECT a, b FROM cells WHERE id IN ('header', 'id')"))
         .isEqualTo(isAccepted ? List.of("Boston,MA") : List.of());
+  }
+
+  @Test
+  void copyIntoAnEmptyTableAssignsOtherLabelsByPosition() throws Exception {
+    sql.execute("CREATE TABLE labels (id text PRIMARY KEY, a text, b text)");
+
+    sql.copyIn("COPY labels FROM STDIN CSV HEADER", "Number,Town,Region\n1,Boston,MA\n");
+
+    assertThat(sql.selectRows("SELECT * FROM labels")).containsExactly("1,Boston,MA");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"q1,\"Al,Lee\nq2,X,Y\nq3,Z 27\",Fox\n", "q1,24\",Lee\nq2,X,Y\nq3,27\",Fox\n"})
+  void copyOfRowsBetweenLiteralQuotesNeedsTheOptionQuote(String data) throws Exception {
+    String copy = "COPY cells FROM STDIN CSV ";
+
+    assertThatThrownBy(() -> sql.copyIn(copy, "q0,a,b\n" + data))
+        .hasMessageContainingAll("COPY line 2:", "QUOTE E'\\b'", "QUOTE '\"'");
+    assertThat(sql.selectRows("SELECT * FROM cells WHERE id = 'q0'")).isEmpty();
+    assertThat(sql.copyIn(copy + "QUOTE '\"' ESCAPE '\"'", data)).isOne();
+    assertThat(sql.copyIn(copy + "HEADER", "\"id\",a,b\n" + data)).isOne();
+    assertThat(sql.copyIn(copy + "QUOTE E'\\b'", data)).isEqualTo(3);
+    assertThat(sql.selectRows("SELECT b FROM cells WHERE id = 'q1'")).containsExactly("Lee");
+  }
+
+  @Test
+  void copyReadsAnAddressWhoseLinesHaveTheFieldCountOfARow() throws Exception {
+    String data = "address,\"12 Main St\nSpringfield, IL\"\n";
+
+    assertThat(sql.copyIn("COPY cells (id, a) FROM STDIN CSV", data)).isOne();
+    assertThat(sql.copyOut("COPY (SELECT id, a FROM cells WHERE id = 'address') TO STDOUT CSV QUOTE '~'"))
+        .isEqualTo(data.replace('"', '~'));
   }
 
   @Test

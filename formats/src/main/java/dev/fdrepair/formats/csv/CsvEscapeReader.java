@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import java.io.IOException;
 import java.io.Reader;
 import org.jspecify.annotations.Nullable;
@@ -157,15 +158,15 @@ final class CsvEscapeReader extends Reader {
     if (followsEscape || character != dialect.escape()) {
       previousCharacter = character;
     }
-    UnquotedLines lines = findings.getCurrentRecord();
+    LiteralQuoteDetector detector = findings.getDetector();
     if (followsEscape && dialect.isSpecial(character)) {
-      lines.addLiteral();
+      detector.addLiteral();
     } else if (state == State.QUOTED || !(isLineBreak || character == dialect.delimiter())) {
-      lines.addCharacter(character);
+      detector.addCharacter(character);
     } else if (isLineBreak) {
       startRecord();
     } else {
-      lines.startField();
+      detector.startField();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.BadRowListener;
@@ -81,6 +82,9 @@ public final class CsvFile implements TableFile {
   @Override
   public void readSplit(int split, RowSink sink, BadRowListener badRows) {
     CsvRange range = splitter.findRange(split);
+    var quoteDetector = new LiteralQuoteDetector(format.dialect().delimiter(),
+        Range.closed(firstFieldIndex + columnNames.size(), header.fields().size()),
+        header.line() - range.precedingLineCount());
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
@@ -88,9 +92,7 @@ public final class CsvFile implements TableFile {
             format.dialect(),
             new HeaderFields(header.isInFile() ? header.fields() : List.of()),
             range.precedingLineCount(),
-            new UnquotedLines(
-                format.dialect(),
-                Range.closed(firstFieldIndex + columnNames.size(), header.fields().size())));
+            quoteDetector);
     try (handler) {
       input.parseRecords(
           range,
@@ -99,7 +101,6 @@ public final class CsvFile implements TableFile {
           handler,
           handler.getEscapedLines(),
           _ -> {
-            checkQuotes(handler);
             if (handler.getLine() > header.line() && !handler.isBlank() && !skipHeader(handler)) {
               emitRow(handler, sink, badRows);
             }
@@ -112,6 +113,7 @@ public final class CsvFile implements TableFile {
           input.describeLine(handler.getLine()),
           "malformed quotes: " + cause + QUOTE_HINT + ESCAPE_HINT);
     }
+    quoteDetector.findAmbiguousLine().ifPresent(line -> checkQuotingIsDeclared(range.precedingLineCount() + line));
   }
 
   @Override
@@ -156,12 +158,11 @@ public final class CsvFile implements TableFile {
             input.describeLine(line) + ": skipped this and any later repetition of the header");
   }
 
-  private void checkQuotes(CsvRowHandler row) {
-    if (row.consumeAmbiguity()
-        && !header.hasQuotingMark()
+  private void checkQuotingIsDeclared(long ambiguousLine) {
+    if (!header.hasQuotingMark()
         && !input.options().hasOption(CsvOptions.QUOTE)) {
       throw FileErrors.createError(
-          input.describeLine(row.getLine()),
+          input.describeLine(ambiguousLine),
           "a quoted field spans several lines that are also complete rows"
               + QUOTE_HINT
               + ", and otherwise --quote '\"'");
@@ -205,7 +206,7 @@ public final class CsvFile implements TableFile {
     } else if (row.hasExtraValue()) {
       cause = "a value follows the last named column, \"" + columnNames.getLast() + "\"";
     } else {
-      row.buildRecord().emitRow(sink, row.getLine());
+      row.getRow().emitRow(sink, row.getLine());
       return;
     }
     badRows.addBadRow(row.getLine(), cause + header.getLayoutHint(), row.copyCells());

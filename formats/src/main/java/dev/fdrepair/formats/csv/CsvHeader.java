@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -204,26 +205,11 @@ record CsvHeader(
             line,
             fields,
             headerIndex > 0,
-            hasQuotingMark(
-                input.options().createDialect(delimiter), header.getFields(), quotedIndexes),
+            LiteralQuoteDetector.hasQuotingMark(header.getFields(),
+                input.options().createDialect(delimiter).findPlainNames(header.getFields()), quotedIndexes),
             quotedIndexes.size(),
             notices,
             rows));
-  }
-
-  /**
-   * The mark is a pair of quotes around the first name that is valid without them, or around a
-   * padded one. Quotes around all names are no mark, because they say nothing about the rows.
-   */
-  private static boolean hasQuotingMark(
-      CsvDialect dialect, List<String> names, Set<Integer> quotedIndexes) {
-    List<Integer> plainIndexes = dialect.findPlainNames(names);
-    if (quotedIndexes.containsAll(plainIndexes)) {
-      return plainIndexes.size() <= 1;
-    }
-    return plainIndexes.stream()
-        .filter(quotedIndexes::contains)
-        .anyMatch(index -> index.equals(plainIndexes.getFirst()) || isPadded(names.get(index)));
   }
 
   static boolean isPadded(String name) {

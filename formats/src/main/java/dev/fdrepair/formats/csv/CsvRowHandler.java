@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -30,7 +31,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final boolean isNullQuoted;
   private final long precedingLineCount;
   private final RowBuilder row;
-  private final @Nullable UnquotedLines unquotedLines;
+  private final @Nullable LiteralQuoteDetector quoteDetector;
   private final @Nullable EscapedLines escapedLines;
   private final HeaderFields header;
   private final List<Value> extraCells = new ArrayList<>();
@@ -46,13 +47,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       CsvDialect dialect,
       HeaderFields header,
       long precedingLineCount,
-      UnquotedLines unquotedLines) {
+      LiteralQuoteDetector quoteDetector) {
     this.firstFieldIndex = firstFieldIndex;
     this.nullValue =
         dialect.getNullText().replace(dialect.escape(), dialect.bareEscape()).toCharArray();
     this.isNullQuoted = dialect.isNullQuoted();
-    this.unquotedLines = dialect.hasEscape() ? null : unquotedLines;
-    this.escapedLines = dialect.hasEscape() ? new EscapedLines(unquotedLines) : null;
+    this.quoteDetector = dialect.hasEscape() ? null : quoteDetector;
+    this.escapedLines = dialect.hasEscape() ? new EscapedLines(quoteDetector) : null;
     this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
     this.header = header;
@@ -80,6 +81,10 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return isBlank;
   }
 
+  RowBuilder getRow() {
+    return row;
+  }
+
   HeaderFields.Match getHeaderMatch() {
     return header.getMatch();
   }
@@ -100,18 +105,8 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
     return cells;
   }
 
-  /** Returns whether the record's quotes could be literal. Call it once for each record. */
-  boolean consumeAmbiguity() {
-    return escapedLines != null
-        ? escapedLines.removeAmbiguity(getStartingLineNumber())
-        : requireNonNull(unquotedLines).finishRecord();
-  }
-
   @Override
   protected void handleBegin(long startingLineNumber) {
-    if (unquotedLines != null) {
-      unquotedLines.clear();
-    }
     row.clear();
     extraCells.clear();
     rowLength = 0;
@@ -123,8 +118,8 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
 
   @Override
   protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
-    if (unquotedLines != null) {
-      unquotedLines.addField(buffer, offset, length, isQuoted);
+    if (quoteDetector != null) {
+      quoteDetector.addField(buffer, offset, length, isQuoted);
     }
     rowLength += length;
     if (rowLength > MAX_ORDINARY_ROW_LENGTH && !hasLargeRowPermit) {
@@ -159,6 +154,9 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
 
   @Override
   protected RowBuilder buildRecord() {
+    if (quoteDetector != null) {
+      quoteDetector.endRecord(getStartingLineNumber());
+    }
     return row;
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Range;
 import dev.fdrepair.core.FdRepairException;
@@ -90,16 +91,17 @@ final class CsvRowWriter implements RowWriter {
         || (line.indexOf("\n") == line.length() - 1 && line.indexOf("\r") < 0)) {
       return false;
     }
-    var lines = new UnquotedLines(dialect, Range.singleton(columnNames.size()));
+    var detector = new LiteralQuoteDetector(dialect.delimiter(), Range.singleton(columnNames.size()), 0);
     int offset = 0;
     for (int endOffset : fieldEndOffsets) {
-      lines.startField();
+      detector.startField();
       for (int index = offset; index < endOffset; index++) {
-        lines.addCharacter(line.charAt(index));
+        detector.addCharacter(line.charAt(index));
       }
       offset = endOffset + 1;
     }
-    return lines.finishRecord();
+    detector.endRecord(1);
+    return detector.hasCandidate();
   }
 
   private boolean equalsHeader(List<@Nullable Value> cells) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
@@ -7,39 +8,38 @@ import java.util.Set;
 
 /**
  * What the translated text of {@link CsvEscapeReader} cannot show about its lines. The translation
- * is ahead of the parser, so each finding waits here under the parser's line number.
+ * is ahead of the parser, so each added line waits here under the parser's line number.
  */
 final class EscapedLines {
-  private final UnquotedLines currentRecord;
-  private final Set<Long> ambiguousLines = new HashSet<>();
+  private final LiteralQuoteDetector detector;
   private final Queue<Long> addedLines = new ArrayDeque<>();
   private long addedLineCount;
 
-  EscapedLines(UnquotedLines currentRecord) {
-    this.currentRecord = currentRecord;
+  /** The lines that the translation has added before the current record, and in it. */
+  private long earlierAddedLineCount;
+
+  private long recordAddedLineCount;
+
+  EscapedLines(LiteralQuoteDetector detector) {
+    this.detector = detector;
   }
 
-  /** Returns the counter of the record that is being translated. */
-  UnquotedLines getCurrentRecord() {
-    return currentRecord;
+  LiteralQuoteDetector getDetector() {
+    return detector;
   }
 
+  /** Ends the record that starts on the parser's line {@code firstLine}, and starts the next. */
   void endRecord(long firstLine) {
-    if (currentRecord.finishRecord()) {
-      ambiguousLines.add(firstLine);
-    }
-    currentRecord.clear();
-    currentRecord.startField();
-  }
-
-  /** Returns whether the record at {@code firstLine} is ambiguous. */
-  boolean removeAmbiguity(long firstLine) {
-    return ambiguousLines.remove(firstLine);
+    detector.endRecord(firstLine - earlierAddedLineCount);
+    detector.startField();
+    earlierAddedLineCount += recordAddedLineCount;
+    recordAddedLineCount = 0;
   }
 
   /** Notes that the translation has added {@code line} by putting a quote between CR and LF. */
   void recordAddedLine(long line) {
     addedLines.add(line);
+    recordAddedLineCount++;
   }
 
   /** {@code parsedLine} must not decrease between calls. */

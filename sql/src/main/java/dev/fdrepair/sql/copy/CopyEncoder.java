@@ -22,7 +22,7 @@ public final class CopyEncoder {
   public CopyEncoder(CopyFormat format) {
     this.format = format;
     this.nullBytes = format.nullText().getBytes(UTF_8);
-    String specialCharacters = format.isCsv() ? "\"\r\n" : "\\" + TextDecoding.CONTROL_CHARACTERS;
+    String specialCharacters = format.isCsv() ? format.getQuote() + "\r\n" : "\\" + TextDecoding.CONTROL_CHARACTERS;
     (specialCharacters + format.delimiter())
         .chars()
         .forEach(character -> isSpecial[character] = true);
@@ -53,15 +53,16 @@ public final class CopyEncoder {
     return !format.isCsv() || !(Arrays.equals(cell, nullBytes) || Arrays.equals(cell, END_MARKER));
   }
 
-  private static void writeQuoted(byte[] cell, ByteBuf output) {
-    output.writeByte('"');
+  private void writeQuoted(byte[] cell, ByteBuf output) {
+    char quote = format.getQuote();
+    output.writeByte(quote);
     for (byte value : cell) {
-      if (value == '"') {
-        output.writeByte('"');
+      if (value == quote) {
+        output.writeByte(quote);
       }
       output.writeByte(value);
     }
-    output.writeByte('"');
+    output.writeByte(quote);
   }
 
   private void writeEscaped(byte[] cell, ByteBuf output) {

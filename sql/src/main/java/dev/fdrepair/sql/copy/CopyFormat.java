@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.copy;
 
+import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -12,14 +13,19 @@ import java.util.regex.Pattern;
  * The options of a COPY.
  *
  * @param nullText the unquoted, unescaped field that stands for NULL
+ * @param statedQuote the option QUOTE, which also declares that no such character is literal
  */
-public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header header) {
+public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header header, Optional<Character> statedQuote) {
   /** The values of the option HEADER. */
   public enum Header {
     ABSENT,
     PRESENT,
     /** Every field must be the name of its column. */
     MATCH
+  }
+
+  char getQuote() {
+    return statedQuote.orElse('"');
   }
 
   public boolean hasHeader() {
@@ -32,7 +38,7 @@ public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header 
   private static final Pattern DELIMITER =
       Pattern.compile("[\\p{ASCII}&&[^\\p{Alnum}\r\n\\\\.\"]]");
   private static final List<String> OPTION_NAMES =
-      List.of("format", "delimiter", "null", "header", "encoding");
+      List.of("format", "delimiter", "null", "header", "encoding", "quote", "escape");
 
   /** Validates {@code options}, whose keys are in lower case. */
   public static CopyFormat fromOptions(Map<String, String> options) {
@@ -61,7 +67,23 @@ public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header 
           nullText);
     }
     return new CopyFormat(
-        isCsv, delimiter.charAt(0), nullText, parseHeader(options.getOrDefault("header", "false")));
+        isCsv, delimiter.charAt(0), nullText, parseHeader(options.getOrDefault("header", "false")),
+        parseQuote(options, isCsv, delimiter + nullText));
+  }
+
+  private static Optional<Character> parseQuote(Map<String, String> options, boolean isCsv, String reservedCharacters) {
+    if (!options.containsKey("quote") && !options.containsKey("escape")) {
+      return Optional.empty();
+    }
+    String quote = options.getOrDefault("quote", "\"");
+    if (!isCsv || !options.getOrDefault("escape", quote).equals(quote)) {
+      throw SqlException.ofUnsupported("COPY with QUOTE outside the format csv, or with an ESCAPE other than QUOTE");
+    }
+    if (!quote.matches("[\\p{ASCII}&&[^\r\n]]") || reservedCharacters.contains(quote)) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE,
+          "expected a QUOTE of one ASCII character that is neither in DELIMITER nor in NULL, but got '%s'", quote);
+    }
+    return Optional.of(quote.charAt(0));
   }
 
   private static Header parseHeader(String value) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.copy;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the header lines of a COPY FROM. PostgreSQL ignores a plain header, but its COPY replaces
- * no row, whereas fields in another order would overwrite stored cells here. Immutable.
+ * no row, whereas fields in another order would overwrite stored cells here.
  */
-final class CopyHeader {
+public final class CopyHeader {
   /** Letter case, spaces, punctuation and a byte order mark do not distinguish names. */
   private static final CharMatcher NAME_CHARACTERS =
       CharMatcher.forPredicate(Character::isLetterOrDigit);
@@ -26,7 +27,11 @@ final class CopyHeader {
   private final Set<String> foldedTableNames;
   private final Set<Value> targetNameCells;
 
-  CopyHeader(List<String> tableNames, List<String> targetNames) {
+  private final BooleanSupplier isOrderTrusted;
+
+  /** {@code isOrderTrusted} tells whether fields with other labels may be copied by position. */
+  public CopyHeader(List<String> tableNames, List<String> targetNames, BooleanSupplier isOrderTrusted) {
+    this.isOrderTrusted = isOrderTrusted;
     this.tableNames = tableNames;
     this.targetNames = targetNames;
     this.foldedTableNames = Set.copyOf(Lists.transform(tableNames, CopyHeader::foldName));
@@ -41,11 +46,13 @@ final class CopyHeader {
   }
 
   /**
-   * Throws if a field names a column into which it would not be copied.
+   * Throws if a field names a column into which it would not be copied, or if two fields could be
+   * swapped because neither has its column's name.
    *
    * @param requiresNames whether a label that is no column's name is refused too
    */
   void checkFields(List<@Nullable Value> cells, boolean requiresNames) {
+    int mismatchCount = 0;
     for (int index = 0; index < Math.min(cells.size(), targetNames.size()); index++) {
       String label = Objects.toString(cells.get(index), "");
       String target = targetNames.get(index);
@@ -53,7 +60,11 @@ final class CopyHeader {
           tableNames.contains(label)
               ? label.equals(target)
               : foldName(label).equals(foldName(target));
-      if (!isMatch && (requiresNames || foldedTableNames.contains(foldName(label)))) {
+      if (isMatch) {
+        continue;
+      }
+      mismatchCount++;
+      if (requiresNames || foldedTableNames.contains(foldName(label)) || (mismatchCount == 2 && !isOrderTrusted.getAsBoolean())) {
         throw new SqlException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "field %d of the header is \"%s\", but would be copied into the column \"%s\"; list the columns in the order of the file, as in COPY table (a, b) FROM STDIN",

@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.copy;
 
+import java.util.OptionalLong;
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
@@ -32,6 +33,11 @@ abstract sealed class CopyRecords extends AbstractIterator<List<@Nullable Value>
   abstract void readEscapedText(Reader reader, StringBuilder line) throws IOException;
 
   abstract List<@Nullable Value> splitLine(String line, CopyFormat format);
+
+  /** Returns the first record that could be several rows. Call it after the last record. */
+  OptionalLong findAmbiguousRecord() {
+    return OptionalLong.empty();
+  }
 
   static void appendCharacter(StringBuilder line, int character) {
     if (character == 0) {

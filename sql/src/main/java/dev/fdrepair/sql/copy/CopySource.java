@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.copy;
 
+import java.util.OptionalLong;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.load.RowBuilder;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetColumns the table's column for each field of a record
  */
 public record CopySource(
-    Spool spool, CopyFormat format, Columns columns, List<Integer> targetColumns)
+    Spool spool, CopyFormat format, Columns columns, List<Integer> targetColumns, CopyHeader header)
     implements RowSource {
   /** Returns the number of rows, or throws SqlException for the first malformed one. */
   public long validateRows() {
@@ -61,10 +62,10 @@ public record CopySource(
   private long readRows(ObjLongConsumer<List<@Nullable Value>> consumer) {
     long line = 1;
     long rowCount = 0;
-    var header = new CopyHeader(columns.getSchema().columnNames(), getColumnNames());
     List<@Nullable Value> firstHeader = null;
     try {
-      for (Iterator<List<@Nullable Value>> records = parseRecords(); records.hasNext(); line++) {
+      CopyRecords records = parseRecords();
+      for (; records.hasNext(); line++) {
         List<@Nullable Value> cells = records.next();
         boolean isFinalEndMarker = cells.isEmpty() && !records.hasNext();
         if (isFinalEndMarker) {
@@ -72,16 +73,20 @@ public record CopySource(
         }
         if (line == 1 && format.hasHeader()) {
           firstHeader = cells;
-          checkHeader(header, cells);
+          checkHeader(cells);
         } else if ((cells.size() > 1 && cells.equals(firstHeader)) || header.isHeader(cells)) {
           // Concatenated files repeat their headers.
-          checkHeader(header, cells);
+          checkHeader(cells);
         } else {
           checkFieldCount(cells.size());
           consumer.accept(cells, line);
           rowCount++;
         }
       }
+      OptionalLong ambiguousLine = records.findAmbiguousRecord();
+      line = ambiguousLine.orElse(line);
+      CopyRecords.checkFormat(ambiguousLine.isEmpty(),
+          "a quoted field spans several lines that are also complete rows; if quotes are ordinary characters in this data, add the option QUOTE E'\\b', and otherwise QUOTE '\"'");
       return rowCount;
     } catch (IOException | UncheckedIOException | SqlException failure) {
       SqlException cause = translateFailure(Throwables.getRootCause(failure));
@@ -90,13 +95,13 @@ public record CopySource(
     }
   }
 
-  private Iterator<List<@Nullable Value>> parseRecords() throws IOException {
+  private CopyRecords parseRecords() throws IOException {
     return format.isCsv()
-        ? new CsvRecords(spool.openReader(), format)
+        ? new CsvRecords(spool.openReader(), format, targetColumns.size())
         : new TextRecords(spool.openReader(), format);
   }
 
-  private void checkHeader(CopyHeader header, List<@Nullable Value> cells) {
+  private void checkHeader(List<@Nullable Value> cells) {
     if (!format.hasHeader()) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT, "the fields are column names; add the option HEADER");

@@ -1,5 +1,13 @@
 package dev.fdrepair.sql.copy;
 
+import dev.fdrepair.client.load.LiteralQuoteDetector;
+import com.google.common.collect.Range;
+import com.google.common.base.CharMatcher;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.io.Reader;
@@ -12,10 +20,21 @@ import org.jspecify.annotations.Nullable;
  * position of a field opens or closes a quoted section.
  */
 final class CsvRecords extends CopyRecords {
-  private static final char QUOTE = '"';
+  private final char quote;
+  private final LiteralQuoteDetector detector;
+  private boolean isQuotingDeclared;
+  private long recordCount;
 
-  CsvRecords(Reader reader, CopyFormat format) {
-    super(reader, format, QUOTE);
+  CsvRecords(Reader reader, CopyFormat format, int fieldCount) {
+    super(reader, format, format.getQuote());
+    quote = format.getQuote();
+    detector = new LiteralQuoteDetector(format.delimiter(), Range.singleton(fieldCount), format.hasHeader() ? 1 : 0);
+    isQuotingDeclared = format.statedQuote().isPresent();
+  }
+
+  @Override
+  OptionalLong findAmbiguousRecord() {
+    return isQuotingDeclared ? OptionalLong.empty() : detector.findAmbiguousLine();
   }
 
   @Override
@@ -25,7 +44,7 @@ final class CsvRecords extends CopyRecords {
       character = reader.read();
       checkFormat(character >= 0, "unterminated CSV quoted field");
       appendCharacter(line, character);
-    } while (character != QUOTE);
+    } while (character != quote);
   }
 
   @Override
@@ -34,22 +53,45 @@ final class CsvRecords extends CopyRecords {
     var field = new StringBuilder();
     boolean isInQuotes = false;
     boolean hasQuotes = false;
+    boolean isHeader = ++recordCount == 1 && format.hasHeader();
+    Set<Integer> quotedIndexes = isHeader ? new HashSet<>() : Set.of();
+    detector.startField();
     for (int index = 0; index <= line.length(); index++) {
       if (index == line.length() || (!isInQuotes && line.charAt(index) == format.delimiter())) {
         String text = field.toString();
+        if (isHeader && hasQuotes) {
+          quotedIndexes.add(cells.size());
+        }
+        if (index < line.length()) {
+          detector.startField();
+        }
         cells.add(!hasQuotes && text.equals(format.nullText()) ? null : Value.of(text));
         field.setLength(0);
         hasQuotes = false;
-      } else if (line.charAt(index) != QUOTE) {
+      } else if (line.charAt(index) != quote) {
+        detector.addCharacter(line.charAt(index));
         field.append(line.charAt(index));
       } else {
-        if (!isInQuotes && hasQuotes && line.charAt(index - 1) == QUOTE) {
-          field.append(QUOTE);
+        detector.addLiteral();
+        if (!isInQuotes && hasQuotes && line.charAt(index - 1) == quote) {
+          field.append(quote);
         }
         isInQuotes = !isInQuotes;
         hasQuotes = true;
       }
     }
+    detector.endRecord(recordCount);
+    isQuotingDeclared |= isHeader && hasQuotingMark(cells, quotedIndexes, format);
     return cells;
+  }
+
+  /** Whether the header is that of an export which declares its quoting. */
+  private static boolean hasQuotingMark(List<@Nullable Value> header, Set<Integer> quotedIndexes, CopyFormat format) {
+    List<String> names = header.stream().map(cell -> Objects.toString(cell, "")).toList();
+    CharMatcher specialCharacters = CharMatcher.anyOf("\r\n\"" + format.delimiter());
+    List<Integer> plainIndexes = IntStream.range(0, names.size())
+        .filter(index -> !names.get(index).isEmpty() && specialCharacters.matchesNoneOf(names.get(index)))
+        .boxed().toList();
+    return LiteralQuoteDetector.hasQuotingMark(names, plainIndexes, quotedIndexes);
   }
 }

@@ -43,7 +43,7 @@ final class CopyOptionsParser {
     switch (name) {
       case "csv", "binary" -> addOption("format", name);
       case "header" -> addOption(name, "true");
-      case "delimiter", "null", "encoding" -> {
+      case "delimiter", "null", "encoding", "quote", "escape" -> {
         reader.skip("as");
         addOption(name, reader.readValue());
       }

@@ -1,5 +1,11 @@
 package dev.fdrepair.sql.statement;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import dev.fdrepair.sql.copy.CopyHeader;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.RowCursor;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.copy.CopyFormat;
@@ -24,11 +30,13 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
     session.clearTableCache();
     OpenTable table = session.openTable(target);
     List<Integer> targetColumns = table.columns().resolveDistinctColumns(columnNames);
+    Supplier<Boolean> isOrderTrusted = Suppliers.memoize(() -> !columnNames.isEmpty() || isEmpty(table));
+    var header = new CopyHeader(table.columns().getSchema().columnNames(), table.columns().getNames(targetColumns), isOrderTrusted::get);
     return new Result.CopyIn(
         targetColumns.size(),
         chunks -> {
           var source =
-              new CopySource(session.createSpool(), format, table.columns(), targetColumns);
+              new CopySource(session.createSpool(), format, table.columns(), targetColumns, header);
           chunks.forEachRemaining(source.spool()::appendChunk);
           long loadBytes = Math.min(MAX_LOAD_BYTES, (1 << 20) + 3 * source.spool().getSize());
           session.getMemory().getMessageAccount().resizeTo(loadBytes);
@@ -50,5 +58,12 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
                   });
           return rowCount;
         });
+  }
+
+  private static boolean isEmpty(OpenTable table) {
+    var scan = new Scan(table.columns().getSchema().getKeyNames(), Filter.ALL, 1);
+    try (RowCursor rows = table.table().scan(scan)) {
+      return !rows.iterator().hasNext();
+    }
   }
 }

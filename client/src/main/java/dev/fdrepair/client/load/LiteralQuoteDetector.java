@@ -1,0 +1,230 @@
+package dev.fdrepair.client.load;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Range;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * Finds CSV records that could be several rows between two literal quotes. Not thread-safe.
+ *
+ * <p>A record is a candidate if two or more of its lines, and the majority, have the field count of
+ * a row. It is ambiguous unless those lines differ from all records of the input, in the type of
+ * their first field or in the character after each delimiter. See {@code
+ * journal/design/ambiguous-csv.md}.
+ */
+public final class LiteralQuoteDetector {
+  /** A candidate must differ in one more respect per this many rows, which an error would drop. */
+  private static final int ROWS_PER_DIFFERENCE = 8;
+
+  // The type of a first field is a combination of these bits. A set of types has the bit 1 << type.
+  private static final int HAS_DIGIT = 1;
+  private static final int HAS_LETTER = 2;
+  private static final int ALL_TYPES = 0b1111;
+
+  // What follows a delimiter.
+  private static final int BEFORE_TEXT = 1;
+  private static final int BEFORE_SPACE = 2;
+  private static final int BEFORE_LINE_END = 4;
+
+  /**
+   * Describes the lines of a record that have the field count of a row.
+   *
+   * @param firstFieldTypes those of the lines that start between quotes
+   * @param delimiterStyles those of the delimiters between quotes
+   */
+  private record Candidate(int firstFieldTypes, int delimiterStyles, int rowCount) {}
+
+  private enum Delimiter {
+    NONE,
+    QUOTED,
+    UNQUOTED
+  }
+
+  private final char delimiter;
+  private final Range<Integer> validFieldCounts;
+  private final long lastHeaderLine;
+
+  private final Map<Candidate, Long> firstLineByCandidate = new HashMap<>();
+  private int inputFirstFieldTypes;
+  private int inputDelimiterStyles = BEFORE_TEXT;
+  private long quotedRecordCount;
+
+  private int lineCount;
+  private int rowCount;
+  private int recordFirstFieldType;
+  private int quotedFirstFieldTypes;
+  private int quotedDelimiterStyles;
+  private int unquotedDelimiterStyles;
+  private boolean hasQuotedSeparator;
+
+  /** The kind of the previous character, if it is a delimiter. */
+  private Delimiter previousDelimiter = Delimiter.NONE;
+
+  private int lineFieldCount;
+  private int lineFirstFieldType;
+  private int lineDelimiterStyles;
+  private boolean isLineBlank;
+
+  /** A record that starts on or before {@code lastHeaderLine} is checked, but is no row. */
+  public LiteralQuoteDetector(
+      char delimiter, Range<Integer> validFieldCounts, long lastHeaderLine) {
+    this.delimiter = delimiter;
+    this.validFieldCounts = validFieldCounts;
+    this.lastHeaderLine = lastHeaderLine;
+  }
+
+  /**
+   * Returns whether a header declares that the quotes of its file are not literal, as fdrepair's
+   * CSV writer does. The mark is a pair of quotes around the first name that is valid without them,
+   * or around a padded one. Quotes around all names are no mark: they say nothing about the rows.
+   *
+   * @param plainIndexes the ascending indexes of the {@code names} that are valid without quotes
+   */
+  public static boolean hasQuotingMark(
+      List<String> names, List<Integer> plainIndexes, Set<Integer> quotedIndexes) {
+    if (quotedIndexes.containsAll(plainIndexes)) {
+      return plainIndexes.size() <= 1;
+    }
+    return plainIndexes.stream()
+        .filter(quotedIndexes::contains)
+        .anyMatch(
+            index ->
+                index.equals(plainIndexes.getFirst())
+                    || !names.get(index).equals(names.get(index).strip()));
+  }
+
+  /** Adds a field from which the parser has removed the quoting. */
+  public void addField(char[] buffer, int offset, int length, boolean isQuoted) {
+    startField();
+    if (isQuoted) {
+      addLiteral();
+    }
+    int relevantLength = isQuoted || lineFieldCount == 1 ? length : Math.min(length, 1);
+    for (int index = offset; index < offset + relevantLength; index++) {
+      addCharacter(buffer[index]);
+    }
+    if (isQuoted) {
+      addLiteral();
+    }
+  }
+
+  /** Starts the first field of a record, or one after a delimiter that is not between quotes. */
+  public void startField() {
+    addDelimiterStyle(BEFORE_TEXT);
+    previousDelimiter = lineFieldCount == 0 ? Delimiter.NONE : Delimiter.UNQUOTED;
+    lineFieldCount++;
+  }
+
+  /** Adds a character that is not escaped. A delimiter or line break is between quotes. */
+  public void addCharacter(char character) {
+    if (character == '\n' || character == '\r') {
+      hasQuotedSeparator = true;
+      endLine();
+      return;
+    }
+    addDelimiterStyle(Character.isSpaceChar(character) ? BEFORE_SPACE : BEFORE_TEXT);
+    if (character == delimiter) {
+      hasQuotedSeparator = true;
+      previousDelimiter = Delimiter.QUOTED;
+      lineFieldCount++;
+      return;
+    }
+    isLineBlank = isLineBlank && CharMatcher.whitespace().matches(character);
+    if (lineFieldCount == 1) {
+      lineFirstFieldType |=
+          Character.isDigit(character) ? HAS_DIGIT : Character.isLetter(character) ? HAS_LETTER : 0;
+    }
+  }
+
+  /** Adds a quote or an escaped character. */
+  public void addLiteral() {
+    addCharacter('"');
+  }
+
+  /** Ends the record that starts on {@code line}. */
+  public void endRecord(long line) {
+    boolean hasFields = lineFieldCount > 0;
+    endLine();
+    if (hasFields && line > lastHeaderLine) {
+      inputFirstFieldTypes |= 1 << recordFirstFieldType;
+      inputDelimiterStyles |= unquotedDelimiterStyles;
+    }
+    quotedRecordCount += hasQuotedSeparator ? 1 : 0;
+    if (rowCount >= 2 && 2 * rowCount > lineCount) {
+      firstLineByCandidate.putIfAbsent(
+          new Candidate(
+              quotedFirstFieldTypes, quotedDelimiterStyles, rowCount),
+          line);
+    }
+    lineCount = 0;
+    rowCount = 0;
+    quotedFirstFieldTypes = 0;
+    quotedDelimiterStyles = 0;
+    unquotedDelimiterStyles = 0;
+    hasQuotedSeparator = false;
+    lineFieldCount = 0;
+    isLineBlank = false;
+  }
+
+  /** Whether some record would be ambiguous among suitable other records. */
+  public boolean hasCandidate() {
+    return !firstLineByCandidate.isEmpty();
+  }
+
+  /** Returns the line of the first ambiguous record. Call it after the input's last record. */
+  public OptionalLong findAmbiguousLine() {
+    return firstLineByCandidate.entrySet().stream()
+        .filter(entry -> isAmbiguous(entry.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .min();
+  }
+
+  private boolean isAmbiguous(Candidate candidate) {
+    // An input without a second quoted record could come from a writer that never quotes.
+    boolean hasOtherFirstFields =
+        quotedRecordCount > 1 && (candidate.firstFieldTypes() & inputFirstFieldTypes) == 0;
+    boolean startsWithNumbers =
+        candidate.firstFieldTypes() == 1 << HAS_DIGIT
+            && (inputFirstFieldTypes & 1 << HAS_DIGIT) != 0;
+    boolean hasOtherDelimiters =
+        candidate.delimiterStyles() != 0
+            && (candidate.delimiterStyles() & inputDelimiterStyles) == 0
+            && !startsWithNumbers;
+    int differenceCount = (hasOtherFirstFields ? 1 : 0) + (hasOtherDelimiters ? 1 : 0);
+    return differenceCount <= candidate.rowCount() / ROWS_PER_DIFFERENCE;
+  }
+
+  private void addDelimiterStyle(int style) {
+    switch (previousDelimiter) {
+      case QUOTED -> lineDelimiterStyles |= style;
+      case UNQUOTED -> unquotedDelimiterStyles |= style;
+      case NONE -> {}
+    }
+    previousDelimiter = Delimiter.NONE;
+  }
+
+  private void endLine() {
+    addDelimiterStyle(BEFORE_LINE_END);
+    boolean isRow = !isLineBlank && validFieldCounts.contains(lineFieldCount);
+    if (lineCount == 0) {
+      recordFirstFieldType = lineFirstFieldType;
+      // A first field of several lines is free text, whose type proves nothing.
+      quotedFirstFieldTypes = unquotedDelimiterStyles != 0 ? 0 : ALL_TYPES;
+    } else if (isRow) {
+      quotedFirstFieldTypes |= 1 << lineFirstFieldType;
+    }
+    lineCount += isLineBlank ? 0 : 1;
+    if (isRow) {
+      rowCount++;
+      quotedDelimiterStyles |= lineDelimiterStyles;
+    }
+    lineFieldCount = 1;
+    lineFirstFieldType = 0;
+    lineDelimiterStyles = 0;
+    isLineBlank = true;
+  }
+}
