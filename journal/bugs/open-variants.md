@@ -5,11 +5,8 @@ A tester who wrote none of the fixes tried other inputs of the same kinds at `3d
 
 | Script | Result | `703d3f02` |
 |---|---|---|
-| `literal_quotes_padded_fields.sh` | 2 of 300 rows load, with exit code 0. The enclosed rows have a space after a delimiter, which counts as punctuation, and the opening row has none | Refuses |
-| `copy_literal_quotes_and_renamed_header.sh` | `COPY` merges rows between literal quotes, and a header with other names swaps stored cells. PostgreSQL parses both alike | |
 | `prefer_latest_markers_and_lossy_copies.sh` | Under `prefer latest`, `########`, `#NV` or `Not Specified` overwrites three streets, and `2130` three `02130` | |
 | `wrong_charset_and_text_majority.sh` | Two `Z¸rich` replace the original | |
-| `multiline_cells_refused.sh` | Some multi-line addresses and notes are refused without `--quote` | Loads |
 
 A history check at the same commit found no lost write in about 35,000 writes with 34 faults. Its model lacks tombstones and the rules of `reject`, so it
 verified neither. Two anomalies of one fault-free run were not isolated: violations after a `reject`, and a count of 142 instead of 143 directly after

@@ -14,21 +14,38 @@ as a row.
 | Accept the record if the file shows quoting elsewhere | The bug. Writers that quote only cells with a delimiter exist, and so do files edited by hand |
 | Accept it if any column name is quoted | The same bug under a header such as `"id","name"` |
 | Require all lines to be rows | One malformed line among thousands hides the merge |
-| **Require most lines to be rows, and take a delimiter before a space or line break as punctuation** | Chosen |
+| Require most lines to be rows, and take a delimiter before a space or line break as punctuation | Read only one record. Dropped 298 of 300 rows that were padded with spaces while the first was not, and refused `"Called⏎Paid $1,200"` beside numeric ids |
+| Refuse if the whole file is valid without quoting | Exact for writers that never quote, but refuses every file of ids and two-line addresses, and misses the original bug |
+| Compare the lines with the first line's character classes | One row is too small a sample: `1000` and `   2` differ |
+| **Require most lines to be rows, unless they differ from all records of the file** | Chosen |
 
-Prose has a space after a comma, and CSV has none. A file that does pad its delimiters shows that in the same record, outside the quotes, and
-then gets no exemption. The rule reads only one record, so it needs no second pass over the file, and it is the same for every dialect. `LineKeys`, its
-five thresholds and the notice are gone.
+The wrong guess was that one record suffices. Rows between literal quotes come from the same source as the file's other rows, so the file shows whether a space
+after a delimiter, or a word in the first field, is unusual. The reader keeps those two bit sets and the distinct candidates, and decides at the end of a split,
+without a second pass. The more fields a candidate has, the less likely an accident and the greater the loss, so 16 fields need both differences and 32 are always refused.
+A first version without that bound passed 297 rows that differed in both respects. `COPY` uses the same class. The writer marks its header for any candidate, so an
+export loads however it is split.
 
-**Newly refused,** each with a message that names `--quote`: a multi-line cell in a file of one column; in files of two or three columns, a cell
-such as `"Paid⏎1,200 USD"` or `"12 Main St⏎Springfield,IL"`; and text that is indented with tabs in a TSV file of two columns. The same bytes are valid
-rows with literal quotes.
+Differential fuzzing, on a seed that was not used for tuning: 4,000 files of each kind, with 2 to 300 rows, 2 to 8 columns, seven kinds of key and three delimiters.
+Four in seven files have two or three columns, and 40% two or three rows.
 
-That includes the [numbered list](../bugs/tsv-list-cell-refused.md) of nine lines `1.<TAB>step` in a TSV file of two columns, which an earlier fix
+| Files | `703d3f02` | One record | Chosen |
+|---|---|---|---|
+| Python's writer with addresses, notes or wrapped prose: refused | 2 | 98 | 65 |
+| Two literal quotes, often padded fields: files with dropped rows (rows) | 1,023 (1,132) | 363 (609) | 31 (40) |
+| The same with correctly quoted cells elsewhere | 2,525 (60,937) | 361 (741) | 35 (40) |
+
+All newly refused files have two or three columns. They have notes such as `Owes $3,400` or addresses such as `Springfield,IL,62701`, and either text keys or no second
+quoted cell. A multi-line cell in a file of one column is always refused: `"12 Main St⏎Springfield"` has the same form as two rows.
+
+So is the [numbered list](../bugs/tsv-list-cell-refused.md) of nine lines `1.<TAB>step` in a TSV file of two columns, which an earlier fix
 accepted. Ten of its eleven lines are rows. Only the look of the keys tells it from literal quotes around one malformed line, and that guess is what lost
 rows. Its test now expects the refusal, and a complete load with `--quote`.
 
-**Limit.** Two adjacent rows still merge if a cell between the quotes starts with a space while none outside them does, or if one of the two is malformed.
+**Limit.** All files that still lose rows have two or three rows, so that one or two records are the whole sample. `A,"Deluxe⏎B, Monitor 27"` has the form of
+`Al,"12 Main St⏎Springfield, IL"`, and no rule separates them. Two adjacent rows also merge if one is malformed.
+
+`COPY` assigns fields by position. Two labels that are no column's name could be swapped, so a table with rows then needs a column list. An empty table has no cell to
+overwrite, and its first `COPY` behaves as in PostgreSQL. `COPY TO` streams, so it cannot mark its header.
 
 ## Headers
 

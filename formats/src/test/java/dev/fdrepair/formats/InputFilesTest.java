@@ -202,6 +202,7 @@ class InputFilesTest {
         "id,name,price\n1,\"Deluxe,  5\n2,Monitor 27\", 12\n",
         "id,qty,text\n1,1000,\"Deluxe\n2,   2,Monitor 27\"\n",
         "id,text\n1,\"Deluxe\n2, Monitor 27\"\n",
+        "id,qty\n\"1, 553\n2\",1246\n",
         "sku,text\nA,\"Deluxe\nB, Monitor 27\"\nC, Chair\n",
         "id,name,note\n1,\"Deluxe,\n2,Monitor 27\",x\n",
         "id,name\n1,\"a\nBob,b\"\n2,\"c, d\"\nAl,e\n",

@@ -17,13 +17,12 @@ import java.util.Set;
  * journal/design/ambiguous-csv.md}.
  */
 public final class LiteralQuoteDetector {
-  /** A candidate must differ in one more respect per this many rows, which an error would drop. */
-  private static final int ROWS_PER_DIFFERENCE = 8;
+  /** A candidate must differ in one more respect per this many fields in its rows. */
+  private static final int FIELDS_PER_DIFFERENCE = 16;
 
   // The type of a first field is a combination of these bits. A set of types has the bit 1 << type.
   private static final int HAS_DIGIT = 1;
   private static final int HAS_LETTER = 2;
-  private static final int ALL_TYPES = 0b1111;
 
   // What follows a delimiter.
   private static final int BEFORE_TEXT = 1;
@@ -36,7 +35,8 @@ public final class LiteralQuoteDetector {
    * @param firstFieldTypes those of the lines that start between quotes
    * @param delimiterStyles those of the delimiters between quotes
    */
-  private record Candidate(int firstFieldTypes, int delimiterStyles, int rowCount) {}
+  private record Candidate(
+      int firstFieldTypes, int delimiterStyles, int rowCount, boolean isFirstFieldMultiline) {}
 
   private enum Delimiter {
     NONE,
@@ -60,6 +60,7 @@ public final class LiteralQuoteDetector {
   private int quotedDelimiterStyles;
   private int unquotedDelimiterStyles;
   private boolean hasQuotedSeparator;
+  private boolean isFirstFieldMultiline;
 
   /** The kind of the previous character, if it is a delimiter. */
   private Delimiter previousDelimiter = Delimiter.NONE;
@@ -91,10 +92,9 @@ public final class LiteralQuoteDetector {
     }
     return plainIndexes.stream()
         .filter(quotedIndexes::contains)
-        .anyMatch(
-            index ->
-                index.equals(plainIndexes.getFirst())
-                    || !names.get(index).equals(names.get(index).strip()));
+        .anyMatch(index ->
+            index.equals(plainIndexes.getFirst())
+                || !names.get(index).equals(names.get(index).strip()));
   }
 
   /** Adds a field from which the parser has removed the quoting. */
@@ -157,7 +157,7 @@ public final class LiteralQuoteDetector {
     if (rowCount >= 2 && 2 * rowCount > lineCount) {
       firstLineByCandidate.putIfAbsent(
           new Candidate(
-              quotedFirstFieldTypes, quotedDelimiterStyles, rowCount),
+              quotedFirstFieldTypes, quotedDelimiterStyles, rowCount, isFirstFieldMultiline),
           line);
     }
     lineCount = 0;
@@ -184,9 +184,12 @@ public final class LiteralQuoteDetector {
   }
 
   private boolean isAmbiguous(Candidate candidate) {
-    // An input without a second quoted record could come from a writer that never quotes.
+    // An input without a second quoted record could come from a writer that never quotes. A
+    // first field of several lines is free text, whose type proves nothing.
     boolean hasOtherFirstFields =
-        quotedRecordCount > 1 && (candidate.firstFieldTypes() & inputFirstFieldTypes) == 0;
+        quotedRecordCount > 1
+            && !candidate.isFirstFieldMultiline()
+            && (candidate.firstFieldTypes() & inputFirstFieldTypes) == 0;
     boolean startsWithNumbers =
         candidate.firstFieldTypes() == 1 << HAS_DIGIT
             && (inputFirstFieldTypes & 1 << HAS_DIGIT) != 0;
@@ -195,7 +198,8 @@ public final class LiteralQuoteDetector {
             && (candidate.delimiterStyles() & inputDelimiterStyles) == 0
             && !startsWithNumbers;
     int differenceCount = (hasOtherFirstFields ? 1 : 0) + (hasOtherDelimiters ? 1 : 0);
-    return differenceCount <= candidate.rowCount() / ROWS_PER_DIFFERENCE;
+    return differenceCount
+        <= candidate.rowCount() * validFieldCounts.lowerEndpoint() / FIELDS_PER_DIFFERENCE;
   }
 
   private void addDelimiterStyle(int style) {
@@ -212,8 +216,7 @@ public final class LiteralQuoteDetector {
     boolean isRow = !isLineBlank && validFieldCounts.contains(lineFieldCount);
     if (lineCount == 0) {
       recordFirstFieldType = lineFirstFieldType;
-      // A first field of several lines is free text, whose type proves nothing.
-      quotedFirstFieldTypes = unquotedDelimiterStyles != 0 ? 0 : ALL_TYPES;
+      isFirstFieldMultiline = unquotedDelimiterStyles == 0;
     } else if (isRow) {
       quotedFirstFieldTypes |= 1 << lineFirstFieldType;
     }

@@ -259,7 +259,8 @@ class StatementsProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"q1,\"Al,Lee\nq2,X,Y\nq3,Z 27\",Fox\n", "q1,24\",Lee\nq2,X,Y\nq3,27\",Fox\n"})
+  @ValueSource(
+      strings = {"q1,\"Al,Lee\nq2,X,Y\nq3,Z 27\",Fox\n", "q1,24\",Lee\nq2,X,Y\nq3,27\",Fox\n"})
   void copyOfRowsBetweenLiteralQuotesNeedsTheOptionQuote(String data) throws Exception {
     String copy = "COPY cells FROM STDIN CSV ";
 
@@ -277,7 +278,9 @@ class StatementsProcessTest {
     String data = "address,\"12 Main St\nSpringfield, IL\"\n";
 
     assertThat(sql.copyIn("COPY cells (id, a) FROM STDIN CSV", data)).isOne();
-    assertThat(sql.copyOut("COPY (SELECT id, a FROM cells WHERE id = 'address') TO STDOUT CSV QUOTE '~'"))
+    assertThat(
+            sql.copyOut(
+                "COPY (SELECT id, a FROM cells WHERE id = 'address') TO STDOUT CSV QUOTE '~'"))
         .isEqualTo(data.replace('"', '~'));
   }
 

@@ -1,9 +1,9 @@
 package dev.fdrepair.formats.csv;
 
-import dev.fdrepair.client.load.LiteralQuoteDetector;
 import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.BadRowListener;
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
@@ -82,9 +82,11 @@ public final class CsvFile implements TableFile {
   @Override
   public void readSplit(int split, RowSink sink, BadRowListener badRows) {
     CsvRange range = splitter.findRange(split);
-    var quoteDetector = new LiteralQuoteDetector(format.dialect().delimiter(),
-        Range.closed(firstFieldIndex + columnNames.size(), header.fields().size()),
-        header.line() - range.precedingLineCount());
+    var quoteDetector =
+        new LiteralQuoteDetector(
+            format.dialect().delimiter(),
+            Range.closed(firstFieldIndex + columnNames.size(), header.fields().size()),
+            header.line() - range.precedingLineCount());
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
@@ -113,7 +115,9 @@ public final class CsvFile implements TableFile {
           input.describeLine(handler.getLine()),
           "malformed quotes: " + cause + QUOTE_HINT + ESCAPE_HINT);
     }
-    quoteDetector.findAmbiguousLine().ifPresent(line -> checkQuotingIsDeclared(range.precedingLineCount() + line));
+    quoteDetector
+        .findAmbiguousLine()
+        .ifPresent(line -> checkQuotingIsDeclared(range.precedingLineCount() + line));
   }
 
   @Override
@@ -159,8 +163,7 @@ public final class CsvFile implements TableFile {
   }
 
   private void checkQuotingIsDeclared(long ambiguousLine) {
-    if (!header.hasQuotingMark()
-        && !input.options().hasOption(CsvOptions.QUOTE)) {
+    if (!header.hasQuotingMark() && !input.options().hasOption(CsvOptions.QUOTE)) {
       throw FileErrors.createError(
           input.describeLine(ambiguousLine),
           "a quoted field spans several lines that are also complete rows"

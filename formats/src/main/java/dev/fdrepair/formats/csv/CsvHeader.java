@@ -1,12 +1,12 @@
 package dev.fdrepair.formats.csv;
 
-import dev.fdrepair.client.load.LiteralQuoteDetector;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.formats.io.FileErrors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -205,8 +205,10 @@ record CsvHeader(
             line,
             fields,
             headerIndex > 0,
-            LiteralQuoteDetector.hasQuotingMark(header.getFields(),
-                input.options().createDialect(delimiter).findPlainNames(header.getFields()), quotedIndexes),
+            LiteralQuoteDetector.hasQuotingMark(
+                header.getFields(),
+                input.options().createDialect(delimiter).findPlainNames(header.getFields()),
+                quotedIndexes),
             quotedIndexes.size(),
             notices,
             rows));

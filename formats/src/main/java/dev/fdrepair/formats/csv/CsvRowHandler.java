@@ -1,10 +1,8 @@
 package dev.fdrepair.formats.csv;
 
-import dev.fdrepair.client.load.LiteralQuoteDetector;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.core.Value;
 import java.nio.CharBuffer;

@@ -1,8 +1,8 @@
 package dev.fdrepair.formats.csv;
 
-import dev.fdrepair.client.load.LiteralQuoteDetector;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Range;
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
@@ -91,7 +91,8 @@ final class CsvRowWriter implements RowWriter {
         || (line.indexOf("\n") == line.length() - 1 && line.indexOf("\r") < 0)) {
       return false;
     }
-    var detector = new LiteralQuoteDetector(dialect.delimiter(), Range.singleton(columnNames.size()), 0);
+    var detector =
+        new LiteralQuoteDetector(dialect.delimiter(), Range.singleton(columnNames.size()), 0);
     int offset = 0;
     for (int endOffset : fieldEndOffsets) {
       detector.startField();

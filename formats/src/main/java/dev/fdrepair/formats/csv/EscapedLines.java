@@ -2,9 +2,7 @@ package dev.fdrepair.formats.csv;
 
 import dev.fdrepair.client.load.LiteralQuoteDetector;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Queue;
-import java.util.Set;
 
 /**
  * What the translated text of {@link CsvEscapeReader} cannot show about its lines. The translation

@@ -22,7 +22,8 @@ public final class CopyEncoder {
   public CopyEncoder(CopyFormat format) {
     this.format = format;
     this.nullBytes = format.nullText().getBytes(UTF_8);
-    String specialCharacters = format.isCsv() ? format.getQuote() + "\r\n" : "\\" + TextDecoding.CONTROL_CHARACTERS;
+    String specialCharacters =
+        format.isCsv() ? format.getQuote() + "\r\n" : "\\" + TextDecoding.CONTROL_CHARACTERS;
     (specialCharacters + format.delimiter())
         .chars()
         .forEach(character -> isSpecial[character] = true);

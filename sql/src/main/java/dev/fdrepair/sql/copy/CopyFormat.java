@@ -1,12 +1,12 @@
 package dev.fdrepair.sql.copy;
 
-import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
@@ -15,7 +15,12 @@ import java.util.regex.Pattern;
  * @param nullText the unquoted, unescaped field that stands for NULL
  * @param statedQuote the option QUOTE, which also declares that no such character is literal
  */
-public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header header, Optional<Character> statedQuote) {
+public record CopyFormat(
+    boolean isCsv,
+    char delimiter,
+    String nullText,
+    Header header,
+    Optional<Character> statedQuote) {
   /** The values of the option HEADER. */
   public enum Header {
     ABSENT,
@@ -67,21 +72,28 @@ public record CopyFormat(boolean isCsv, char delimiter, String nullText, Header 
           nullText);
     }
     return new CopyFormat(
-        isCsv, delimiter.charAt(0), nullText, parseHeader(options.getOrDefault("header", "false")),
+        isCsv,
+        delimiter.charAt(0),
+        nullText,
+        parseHeader(options.getOrDefault("header", "false")),
         parseQuote(options, isCsv, delimiter + nullText));
   }
 
-  private static Optional<Character> parseQuote(Map<String, String> options, boolean isCsv, String reservedCharacters) {
+  private static Optional<Character> parseQuote(
+      Map<String, String> options, boolean isCsv, String reservedCharacters) {
     if (!options.containsKey("quote") && !options.containsKey("escape")) {
       return Optional.empty();
     }
     String quote = options.getOrDefault("quote", "\"");
     if (!isCsv || !options.getOrDefault("escape", quote).equals(quote)) {
-      throw SqlException.ofUnsupported("COPY with QUOTE outside the format csv, or with an ESCAPE other than QUOTE");
+      throw SqlException.ofUnsupported(
+          "COPY with QUOTE outside the format csv, or with an ESCAPE other than QUOTE");
     }
     if (!quote.matches("[\\p{ASCII}&&[^\r\n]]") || reservedCharacters.contains(quote)) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE,
-          "expected a QUOTE of one ASCII character that is neither in DELIMITER nor in NULL, but got '%s'", quote);
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "expected a QUOTE of one ASCII character that is neither in DELIMITER nor in NULL, but got '%s'",
+          quote);
     }
     return Optional.of(quote.charAt(0));
   }

@@ -1,6 +1,5 @@
 package dev.fdrepair.sql.copy;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ public final class CopyHeader {
   private final BooleanSupplier isOrderTrusted;
 
   /** {@code isOrderTrusted} tells whether fields with other labels may be copied by position. */
-  public CopyHeader(List<String> tableNames, List<String> targetNames, BooleanSupplier isOrderTrusted) {
+  public CopyHeader(
+      List<String> tableNames, List<String> targetNames, BooleanSupplier isOrderTrusted) {
     this.isOrderTrusted = isOrderTrusted;
     this.tableNames = tableNames;
     this.targetNames = targetNames;
@@ -64,7 +65,9 @@ public final class CopyHeader {
         continue;
       }
       mismatchCount++;
-      if (requiresNames || foldedTableNames.contains(foldName(label)) || (mismatchCount == 2 && !isOrderTrusted.getAsBoolean())) {
+      if (requiresNames
+          || foldedTableNames.contains(foldName(label))
+          || (mismatchCount == 2 && !isOrderTrusted.getAsBoolean())) {
         throw new SqlException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "field %d of the header is \"%s\", but would be copied into the column \"%s\"; list the columns in the order of the file, as in COPY table (a, b) FROM STDIN",

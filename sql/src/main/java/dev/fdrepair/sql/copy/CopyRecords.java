@@ -1,6 +1,5 @@
 package dev.fdrepair.sql.copy;
 
-import java.util.OptionalLong;
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The records of a COPY FROM in either format. The end marker is a record without cells. */

@@ -1,6 +1,5 @@
 package dev.fdrepair.sql.copy;
 
-import java.util.OptionalLong;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.load.RowBuilder;
@@ -14,8 +13,8 @@ import dev.fdrepair.sql.type.TextDecoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +84,8 @@ public record CopySource(
       }
       OptionalLong ambiguousLine = records.findAmbiguousRecord();
       line = ambiguousLine.orElse(line);
-      CopyRecords.checkFormat(ambiguousLine.isEmpty(),
+      CopyRecords.checkFormat(
+          ambiguousLine.isEmpty(),
           "a quoted field spans several lines that are also complete rows; if quotes are ordinary characters in this data, add the option QUOTE E'\\b', and otherwise QUOTE '\"'");
       return rowCount;
     } catch (IOException | UncheckedIOException | SqlException failure) {

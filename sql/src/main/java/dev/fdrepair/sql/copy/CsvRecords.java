@@ -1,18 +1,18 @@
 package dev.fdrepair.sql.copy;
 
-import dev.fdrepair.client.load.LiteralQuoteDetector;
-import com.google.common.collect.Range;
 import com.google.common.base.CharMatcher;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import com.google.common.collect.Range;
+import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,9 @@ final class CsvRecords extends CopyRecords {
   CsvRecords(Reader reader, CopyFormat format, int fieldCount) {
     super(reader, format, format.getQuote());
     quote = format.getQuote();
-    detector = new LiteralQuoteDetector(format.delimiter(), Range.singleton(fieldCount), format.hasHeader() ? 1 : 0);
+    detector =
+        new LiteralQuoteDetector(
+            format.delimiter(), Range.singleton(fieldCount), format.hasHeader() ? 1 : 0);
     isQuotingDeclared = format.statedQuote().isPresent();
   }
 
@@ -86,12 +88,16 @@ final class CsvRecords extends CopyRecords {
   }
 
   /** Whether the header is that of an export which declares its quoting. */
-  private static boolean hasQuotingMark(List<@Nullable Value> header, Set<Integer> quotedIndexes, CopyFormat format) {
+  private static boolean hasQuotingMark(
+      List<@Nullable Value> header, Set<Integer> quotedIndexes, CopyFormat format) {
     List<String> names = header.stream().map(cell -> Objects.toString(cell, "")).toList();
     CharMatcher specialCharacters = CharMatcher.anyOf("\r\n\"" + format.delimiter());
-    List<Integer> plainIndexes = IntStream.range(0, names.size())
-        .filter(index -> !names.get(index).isEmpty() && specialCharacters.matchesNoneOf(names.get(index)))
-        .boxed().toList();
+    List<Integer> plainIndexes =
+        IntStream.range(0, names.size())
+            .filter(index ->
+                !names.get(index).isEmpty() && specialCharacters.matchesNoneOf(names.get(index)))
+            .boxed()
+            .toList();
     return LiteralQuoteDetector.hasQuotingMark(names, plainIndexes, quotedIndexes);
   }
 }

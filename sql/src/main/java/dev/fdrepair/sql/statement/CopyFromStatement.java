@@ -1,14 +1,13 @@
 package dev.fdrepair.sql.statement;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
-import dev.fdrepair.sql.copy.CopyHeader;
-import dev.fdrepair.client.table.Scan;
-import dev.fdrepair.client.table.RowCursor;
-import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.RowCursor;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.sql.copy.CopyFormat;
+import dev.fdrepair.sql.copy.CopyHeader;
 import dev.fdrepair.sql.copy.CopySource;
 import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.session.OpenTable;
@@ -17,6 +16,7 @@ import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.type.Datum;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** COPY FROM STDIN: a bulk load, and so an atomic upsert that raises the table's version. */
 public record CopyFromStatement(RelationName target, List<String> columnNames, CopyFormat format)
@@ -30,8 +30,13 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
     session.clearTableCache();
     OpenTable table = session.openTable(target);
     List<Integer> targetColumns = table.columns().resolveDistinctColumns(columnNames);
-    Supplier<Boolean> isOrderTrusted = Suppliers.memoize(() -> !columnNames.isEmpty() || isEmpty(table));
-    var header = new CopyHeader(table.columns().getSchema().columnNames(), table.columns().getNames(targetColumns), isOrderTrusted::get);
+    Supplier<Boolean> isOrderTrusted =
+        Suppliers.memoize(() -> !columnNames.isEmpty() || isEmpty(table));
+    var header =
+        new CopyHeader(
+            table.columns().getSchema().columnNames(),
+            table.columns().getNames(targetColumns),
+            isOrderTrusted::get);
     return new Result.CopyIn(
         targetColumns.size(),
         chunks -> {
