@@ -59,15 +59,14 @@ class PsycopgTest(unittest.TestCase):
         with self.connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
             self.assertEqual(sorted(copy.rows()), rows)
 
-    def test_batch_across_partitions_needs_atomic_batches_off(self) -> None:
+    def test_batch_across_partitions_is_atomic_by_default(self) -> None:
         self.connection.autocommit = True
         cursor = self.connection.cursor()
-        rows = [("batch-1", "a"), ("batch-2", "b")]
-        with self.assertRaises(errors.FeatureNotSupported):
+        rows = [("batch-1", "a"), ("batch-2", "b"), ("batch-1", "c")]
+        with self.assertRaises(errors.UniqueViolation):
             cursor.executemany("INSERT INTO notes VALUES (%s, %s)", rows)
         self.assertEqual(self.select_notes("batch-1", "batch-2"), [])
-        cursor.execute("SET fdrepair.atomic_batches = off")
-        cursor.executemany("INSERT INTO notes VALUES (%s, %s)", rows)
+        cursor.executemany("INSERT INTO notes VALUES (%s, %s)", rows[:2])
         self.assertEqual(self.select_notes("batch-1", "batch-2"), ["a", "b"])
 
     def test_results_of_every_size_arrive_over_tls(self) -> None:

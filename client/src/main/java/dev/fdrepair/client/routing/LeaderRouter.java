@@ -42,7 +42,7 @@ public final class LeaderRouter {
   private final Supplier<CompletableFuture<?>> replicaRefresher;
   private final Map<Integer, LeaderHint> hints = new ConcurrentHashMap<>();
   private final AtomicLong nextRefreshNanos;
-  private final Set<RoutedCall<?, ?>> waitingCalls = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> waitingCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
   /**
@@ -86,6 +86,14 @@ public final class LeaderRouter {
         .start();
   }
 
+  /** Returns a future that completes after {@code duration}, or when the client closes. */
+  public CompletableFuture<?> delay(Duration duration) {
+    var elapsed = new CompletableFuture<Boolean>();
+    addWaitingCall(() -> elapsed.complete(true), elapsed);
+    scheduler.schedule(duration, () -> elapsed.complete(true));
+    return elapsed;
+  }
+
   /** Limits a caller's {@code timeout}, so that nanosecond arithmetic stays in range. */
   public static Duration clampTimeout(Duration timeout) {
     return Comparators.max(Duration.ZERO, Comparators.min(timeout, MAX_TIMEOUT));
@@ -99,7 +107,7 @@ public final class LeaderRouter {
   /** Fails every call that waits, now or later, for a leader or a retry. */
   public void close() {
     isClosed = true;
-    waitingCalls.forEach(RoutedCall::abortCall);
+    waitingCalls.forEach(Runnable::run);
   }
 
   public boolean isClosed() {
@@ -107,12 +115,12 @@ public final class LeaderRouter {
   }
 
   /** Registers a call that needs a timer, because the timers of a closed client never run. */
-  void addWaitingCall(RoutedCall<?, ?> call, CompletableFuture<?> result) {
-    if (waitingCalls.add(call)) {
-      Futures.onCompletion(result, (_, _) -> waitingCalls.remove(call));
+  void addWaitingCall(Runnable abort, CompletableFuture<?> result) {
+    if (waitingCalls.add(abort)) {
+      Futures.onCompletion(result, (_, _) -> waitingCalls.remove(abort));
     }
     if (isClosed) {
-      call.abortCall();
+      abort.run();
     }
   }
 

@@ -38,6 +38,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private final RoutedRequest<Q, R> request;
   private final long deadlineNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final Runnable abort = this::abortCall;
   private volatile Scheduler.Timer deadlineTimer = () -> {};
   private @Nullable FdRepairException lastFailure;
 
@@ -60,7 +61,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     if (router.isClosed()) {
       failAsClosed(ErrorCode.ABORTED);
     } else if (hint.isLeaderless()) {
-      router.addWaitingCall(this, result);
+      router.addWaitingCall(abort, result);
       waitForLeader();
     } else {
       startAttempt(hint.getPresumedLeader());
@@ -69,7 +70,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   }
 
   /** Fails the call because its client is closed. Thread-safe. */
-  void abortCall() {
+  private void abortCall() {
     failAsClosed(request.isWrite() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.ABORTED);
   }
 
@@ -115,7 +116,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     } else if (backoff.toNanos() >= getRemainingNanos()) {
       failAtDeadline();
     } else {
-      router.addWaitingCall(this, result);
+      router.addWaitingCall(abort, result);
       scheduler.schedule(backoff, this::waitForLeader);
     }
   }

@@ -123,8 +123,8 @@ public final class Table {
   }
 
   /**
-   * Applies {@code mutations} atomically. Each condition sees the earlier mutations. Throws
-   * UNSUPPORTED unless all rows are in one shard, as rows with the same partition key are.
+   * Applies {@code mutations} atomically. Each condition sees the earlier mutations. Rows in one
+   * shard, as those with the same partition key are, take one round trip, and others take three.
    */
   @CanIgnoreReturnValue
   public WriteResult writeAll(List<Mutation> mutations) {
@@ -132,7 +132,7 @@ public final class Table {
   }
 
   public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
-    return RowWriter.writeRows(table, mutations, ViewSelector.getDefaultInstance());
+    return new WriteBatch().addAll(this, mutations).commitAsync();
   }
 
   /**
@@ -242,6 +242,10 @@ public final class Table {
   /** Returns the reader of decisions and exceptions. */
   public ReviewReader getReviewReader() {
     return new ReviewReader(table);
+  }
+
+  TableContext getContext() {
+    return table;
   }
 
   private TableView openPinnedView(TableDescriptor pinned) {

@@ -14,6 +14,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 
 /** What all table handles of one client share. Thread-safe. */
 public final class TableClient {
@@ -53,6 +54,10 @@ public final class TableClient {
 
   Disk getDisk() {
     return environment.disk();
+  }
+
+  RandomGenerator getRandom() {
+    return environment.random();
   }
 
   Scheduler getScheduler() {

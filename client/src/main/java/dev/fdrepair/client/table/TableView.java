@@ -146,8 +146,7 @@ public final class TableView implements AutoCloseable {
   }
 
   public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
-    checkIsPinnedVersion();
-    return RowWriter.writeRows(table, mutations, selector);
+    return new WriteBatch().addAll(this, mutations).commitAsync();
   }
 
   /** Stops renewing the pin. */
@@ -198,7 +197,11 @@ public final class TableView implements AutoCloseable {
     return shards.stream().map(shard -> request.setShard(shard).build()).toList();
   }
 
-  private void checkIsPinnedVersion() {
+  TableContext getContext() {
+    return table;
+  }
+
+  void checkIsPinnedVersion() {
     checkState(selector.hasVersion(), "the view is not a pinned version");
   }
 }

@@ -105,7 +105,7 @@ class StatementsProcessTest {
           42P10 | INSERT INTO cells VALUES (1) ON CONFLICT (a) DO NOTHING
           2201W | SELECT a FROM cells LIMIT -1
           0A000 | UPDATE cells SET id = 2 WHERE id = 1
-          0A000 | INSERT INTO cells VALUES (1), (2)
+          23505 | INSERT INTO cells VALUES (71), (72), (73), (71)
           0A000 | SET DateStyle = German
           """)
   void reportsSqlState(String expectedState, String statement) {

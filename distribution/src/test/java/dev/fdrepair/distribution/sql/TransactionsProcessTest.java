@@ -140,12 +140,33 @@ class TransactionsProcessTest {
   }
 
   @Test
-  void writeToASecondPartitionFailsTheWholeTransaction() throws SQLException {
-    sql.execute("INSERT INTO items VALUES ('c', 1)");
-    sql.assertFailure("0A000", "INSERT INTO items VALUES ('d', 1)");
-    sql.assertFailure("25P02", "SELECT 1");
-    sql.execute("COMMIT");
+  void transactionWritesSeveralPartitionsAndTables() throws Exception {
+    CLUSTER.createDirtyTable("second");
+    sql.execute("INSERT INTO items VALUES ('c', 1), ('d', 1)");
+    sql.execute("UPDATE second SET city = 'Salem' WHERE city LIKE 'Bos%'");
+    sql.execute("SAVEPOINT complete");
+    sql.execute("DELETE FROM second");
+    sql.execute("ROLLBACK TO complete");
     assertThat(other.selectRows("SELECT * FROM items WHERE owner IN ('c', 'd')")).isEmpty();
+
+    sql.execute("COMMIT");
+
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner IN ('c', 'd')")).hasSize(2);
+    assertThat(other.selectRows("SELECT city FROM second"))
+        .containsExactly("Salem", "Salem", "Salem");
+  }
+
+  @Test
+  void conflictInOneTableDiscardsTheWritesToAnother() throws Exception {
+    CLUSTER.createDirtyTable("conflicting");
+    sql.execute("INSERT INTO items VALUES ('x', 1), ('y', 1), ('z', 1)");
+    sql.execute("UPDATE conflicting SET city = city || '!'");
+    other.execute("UPDATE conflicting SET city = 'Salem' WHERE id = 2");
+
+    sql.assertFailure("40001", "COMMIT");
+
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner IN ('x', 'y', 'z')")).isEmpty();
+    assertThat(other.selectRows("SELECT * FROM conflicting WHERE city LIKE '%!'")).isEmpty();
   }
 
   @Test

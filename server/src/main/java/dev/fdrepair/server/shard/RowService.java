@@ -2,6 +2,7 @@ package dev.fdrepair.server.shard;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.fdrepair.client.filter.ColumnIndexes;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
@@ -21,6 +22,7 @@ import dev.fdrepair.server.shard.scan.LookupService;
 import dev.fdrepair.server.shard.state.RequestMemory;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
+import dev.fdrepair.server.shard.state.TransactionFinisher;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.row.RowCells;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
@@ -54,6 +56,21 @@ final class RowService {
     dispatcher.register(RowMethods.GET_ROWS, memory.wrapHandler(this::getRows));
     dispatcher.register(
         RowMethods.WRITE_ROWS, memory.wrapHandler((request, _) -> writeRows(request)));
+    dispatcher.register(
+        RowMethods.ABORT_TRANSACTION,
+        request ->
+            replicas
+                .apply(request.getShard())
+                .getTransactionFinisher()
+                .abortParts(request.getCommitId())
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    dispatcher.register(
+        TransactionFinisher.APPEND_STEP,
+        request ->
+            replicas
+                .apply(request.getShard())
+                .getTransactionFinisher()
+                .appendStep(request.getCommand()));
   }
 
   private CompletableFuture<GetResponse> getRows(GetRequest request, MemoryAccount memory) {
@@ -70,10 +87,7 @@ final class RowService {
         };
     return prefetcher
         .prefetchRows(replica, request)
-        .thenCompose(_ ->
-            request.getKeysCount() == 1
-                ? replica.readTableConcurrently(request.getView(), reader)
-                : replica.readTable(request.getView(), reader));
+        .thenCompose(_ -> replica.readRows(request.getView(), request.getKeysList(), reader));
   }
 
   private CompletableFuture<WriteResponse> writeRows(WriteRequest request) {

@@ -202,7 +202,12 @@ public final class ShardHost {
     replicasByShard.put(
         shard,
         new ShardReplica(
-            environment.scheduler(), mappings, group, stateMachine, decisions.getFetcher()));
+            environment.scheduler(),
+            mappings,
+            group,
+            stateMachine,
+            decisions.getFetcher(),
+            controller));
     return stateMachine;
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.sql.session;
 
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.sql.type.SqlException;
@@ -7,15 +9,9 @@ import dev.fdrepair.sql.type.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Row changes that fit in one atomic write. It refuses different partition keys even if they hash
- * to one shard, so that the number of shards does not decide whether a statement is accepted.
- */
+/** Row changes of one table that fit in one atomic write. */
 public final class ChangeSet {
   public static final int MAX_CHANGE_COUNT = RowLimits.MAX_MUTATIONS_PER_WRITE;
-
-  static final String AUTOCOMMIT_ADVICE =
-      "commit each write by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off";
 
   private static final long CHANGE_OVERHEAD_BYTES = 500;
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
@@ -43,18 +39,15 @@ public final class ChangeSet {
     }
   }
 
+  static void checkByteCount(long byteCount) {
+    RowLimits.checkLimit(
+        "the size of the transaction in bytes", byteCount, RowLimits.MAX_WRITE_BYTES);
+  }
+
   public void addChange(RowChange change) {
-    if (!changes.isEmpty()
-        && !change.getPartitionKey(schema).equals(changes.getFirst().getPartitionKey(schema))) {
-      throw SqlException.ofUnsupported(
-          "an atomic write of rows that differ in the partition key "
-              + table.columns().getNames(schema.partitionColumns()),
-          "use COPY, or " + AUTOCOMMIT_ADVICE);
-    }
     long newByteCount = byteCount + change.getByteCount(schema);
     checkChangeCount(changes.size() + 1L);
-    RowLimits.checkLimit(
-        "the size of the transaction in bytes", newByteCount, RowLimits.MAX_WRITE_BYTES);
+    checkByteCount(newByteCount);
     changes.add(change);
     byteCount = newByteCount;
     cellCount += change.cells().columns().length();
@@ -64,6 +57,15 @@ public final class ChangeSet {
     return HEAP_BYTES_PER_ENCODED_BYTE * byteCount
         + CHANGE_OVERHEAD_BYTES * changes.size()
         + CELL_OVERHEAD_BYTES * cellCount;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns a view, so that only one mutation at a time has an object per cell. */
+  List<Mutation> toMutations() {
+    return Lists.transform(changes, change -> change.toMutation(schema));
   }
 
   OpenTable getTable() {

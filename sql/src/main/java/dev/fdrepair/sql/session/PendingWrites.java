@@ -2,17 +2,18 @@ package dev.fdrepair.sql.session;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import dev.fdrepair.client.table.Key;
-import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.WriteResult;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.SqlException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,30 +21,41 @@ import org.jspecify.annotations.Nullable;
  * CREATE TABLE or DROP TABLE).
  */
 final class PendingWrites {
-  private final ListMultimap<Key, RowChange> changesByKey =
-      MultimapBuilder.linkedHashKeys().arrayListValues().build();
-  private @Nullable ChangeSet changes;
+  private final Map<Long, TableChanges> changesByTableId = new LinkedHashMap<>();
+
+  /** The table of each change, in order. */
+  private final List<TableChanges> changedTables = new ArrayList<>();
+
   private @Nullable Runnable operation;
+
+  private record TableChanges(ChangeSet inOrder, ListMultimap<Key, RowChange> byKey) {}
 
   /** Returns the position to which {@link #truncate} returns. */
   int size() {
-    return operation == null ? changesByKey.size() : 1;
+    return operation == null ? changedTables.size() : 1;
   }
 
   long estimateHeapBytes() {
-    return changes == null ? 0 : changes.estimateHeapBytes();
+    return changesByTableId.isEmpty()
+        ? 0
+        : streamChangeSets().mapToLong(ChangeSet::estimateHeapBytes).sum();
   }
 
   void addChange(OpenTable table, RowChange change) {
-    if (changes == null) {
-      changes = new ChangeSet(table);
-    } else if (!writesTo(table)) {
-
-      throw SqlException.ofUnsupported(
-          "a transaction that writes to several tables", ChangeSet.AUTOCOMMIT_ADVICE);
-    }
-    changes.addChange(change);
-    changesByKey.put(change.key(), change);
+    ChangeSet.checkChangeCount(size() + 1L);
+    ChangeSet.checkByteCount(
+        streamChangeSets().mapToLong(ChangeSet::getByteCount).sum()
+            + change.getByteCount(table.columns().getSchema()));
+    TableChanges changes =
+        changesByTableId.computeIfAbsent(
+            table.getId(),
+            _ ->
+                new TableChanges(
+                    new ChangeSet(table),
+                    MultimapBuilder.linkedHashKeys().arrayListValues().build()));
+    changes.inOrder().addChange(change);
+    changes.byKey().put(change.key(), change);
+    changedTables.add(changes);
   }
 
   void setOperation(Runnable newOperation) {
@@ -62,52 +74,51 @@ final class PendingWrites {
 
   /** Returns a view that later changes may alter. */
   ListMultimap<Key, RowChange> getChangesByKey(OpenTable table) {
-    return writesTo(table) ? changesByKey : ImmutableListMultimap.of();
+    TableChanges changes = changesByTableId.get(table.getId());
+    return changes == null ? ImmutableListMultimap.of() : changes.byKey();
   }
 
   /** Returns {@code storedRow} after the pending changes, or null if it then does not exist. */
   @Nullable List<@Nullable Value> applyChanges(OpenTable table, Key key, @Nullable Row storedRow) {
-    List<@Nullable Value> row = storedRow == null ? null : storedRow.values();
-    return writesTo(table)
-        ? RowChange.applyAll(changesByKey.get(key), table.columns().getSchema(), row)
-        : row;
+    return RowChange.applyAll(
+        getChangesByKey(table).get(key),
+        table.columns().getSchema(),
+        storedRow == null ? null : storedRow.values());
   }
 
   /**
    * Runs the operation, or passes the changes to {@code writer}. Every condition must still hold.
    */
-  void commit(BiFunction<OpenTable, List<Mutation>, WriteResult> writer) {
+  void commit(Function<List<ChangeSet>, WriteResult> writer) {
     if (operation != null) {
       operation.run();
-    } else if (changes != null) {
-      Schema schema = changes.getTable().columns().getSchema();
-      // A view, so that only one mutation at a time has an object per cell.
-      List<Mutation> mutations =
-          Lists.transform(changes.getChanges(), change -> change.toMutation(schema));
-      if (!writer.apply(changes.getTable(), mutations).isApplied()) {
-        throw new WriteConflictException();
-      }
+    } else if (!writer.apply(streamChangeSets().toList()).isApplied()) {
+      throw new WriteConflictException();
     }
   }
 
   void truncate(int newSize) {
     if (newSize == 0) {
-      changesByKey.clear();
-      changes = null;
+      changesByTableId.clear();
+      changedTables.clear();
       operation = null;
     }
-    while (changes != null && size() > newSize) {
-      changesByKey.get(changes.removeLastChange().key()).removeLast();
+    while (changedTables.size() > newSize) {
+      TableChanges changes = changedTables.removeLast();
+      changes.byKey().get(changes.inOrder().removeLastChange().key()).removeLast();
+      if (changes.byKey().isEmpty()) {
+        changesByTableId.remove(changes.inOrder().getTable().getId());
+      }
     }
   }
 
-  private boolean writesTo(OpenTable table) {
-    return changes != null && changes.getTable().getId() == table.getId();
+  private Stream<ChangeSet> streamChangeSets() {
+    return changesByTableId.values().stream().map(TableChanges::inOrder);
   }
 
   private static SqlException createOperationError() {
     return SqlException.ofUnsupported(
         "a transaction that combines COPY FROM, CREATE TABLE or DROP TABLE with another write or a later read",
-        ChangeSet.AUTOCOMMIT_ADVICE);
+        "commit each by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off");
   }
 }

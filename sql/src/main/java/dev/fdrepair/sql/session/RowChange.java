@@ -1,6 +1,5 @@
 package dev.fdrepair.sql.session;
 
-import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -85,11 +84,6 @@ public record RowChange(Kind kind, Key key, EncodedCells cells, @Nullable Filter
     }
     cells.forEachCell(newRow::set);
     return newRow;
-  }
-
-  List<Value> getPartitionKey(Schema schema) {
-    return Lists.transform(
-        schema.partitionColumns(), column -> key.values().get(schema.keyColumns().indexOf(column)));
   }
 
   long getByteCount(Schema schema) {

@@ -6,8 +6,8 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
-import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.WriteBatch;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.FdRepairException;
@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -299,17 +300,27 @@ public final class Transaction {
   }
 
   /** Writes that may depend on the rows of a version require that it is still current. */
-  private WriteResult writeMutations(OpenTable table, List<Mutation> mutations) {
+  private WriteResult writeMutations(List<ChangeSet> changeSets) {
+    var batch = new WriteBatch();
+    for (ChangeSet changes : changeSets) {
+      OpenTable table = changes.getTable();
+      versions
+          .findFirstView(table)
+          .ifPresentOrElse(
+              view -> batch.addAll(view, changes.toMutations()),
+              () -> batch.addAll(table.table(), changes.toMutations()));
+    }
     usedTablesByName.values().stream()
-        .filter(other -> other.getId() != table.getId())
+        .filter(table -> writes.getChangesByKey(table).isEmpty())
         .forEach(this::checkCurrent);
     try {
-      return versions
-          .findFirstView(table)
-          .map(view -> view.writeAll(mutations))
-          .orElseGet(() -> table.table().writeAll(mutations));
+      return batch.commit();
     } catch (FdRepairException failure) {
-      throw SqlException.translateMissingTable(failure, table.getName());
+      throw SqlException.translateMissingTable(
+          failure,
+          changeSets.stream()
+              .map(changes -> changes.getTable().getName())
+              .collect(Collectors.joining("\" or \"")));
     }
   }
 

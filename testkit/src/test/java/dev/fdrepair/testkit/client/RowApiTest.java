@@ -218,11 +218,13 @@ class RowApiTest {
   @Test
   void refusesInvalidWritesAndChangesNothing() {
     assertFails(
-        ErrorCode.UNSUPPORTED,
+        ErrorCode.INVALID_INPUT,
         () ->
             table.writeAll(
                 IntStream.range(0, 20)
-                    .mapToObj(index -> Mutation.put(Key.of("P" + index, "1")))
+                    .mapToObj(index ->
+                        Mutation.put(Key.of("P" + index, "1"))
+                            .set(index == 19 ? "claim" : "city", "2"))
                     .toList()));
     assertFails(ErrorCode.INVALID_INPUT, () -> table.put(Key.of("P1"), Map.of()));
     assertFails(ErrorCode.INVALID_INPUT, () -> table.put(FIRST, Map.of("claim", "2")));

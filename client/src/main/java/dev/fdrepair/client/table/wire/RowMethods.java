@@ -2,6 +2,7 @@ package dev.fdrepair.client.table.wire;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
+import dev.fdrepair.client.table.proto.AbortRequest;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
 import dev.fdrepair.client.table.proto.LookupRequest;
@@ -25,6 +26,9 @@ public final class RowMethods {
       Method.of("rows.get", Role.READER, GetRequest.parser(), GetResponse.parser());
   public static final Method<WriteRequest, WriteResponse> WRITE_ROWS =
       Method.of("rows.write", Role.WRITER, WriteRequest.parser(), WriteResponse.parser());
+  public static final Method<AbortRequest, Empty> ABORT_TRANSACTION =
+      Method.of("rows.abortTransaction", Role.WRITER, AbortRequest.parser(), Empty.parser());
+
   public static final Method<LookupRequest, LookupResponse> LOOK_UP_ROWS =
       Method.of("rows.lookUp", Role.READER, LookupRequest.parser(), LookupResponse.parser());
 

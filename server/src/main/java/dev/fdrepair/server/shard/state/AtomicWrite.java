@@ -8,10 +8,13 @@ import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.shard.proto.StoredTransactions.PreparedPart;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.storage.TableStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Executes the mutations of one write. It evaluates all conditions before it changes the store, so
@@ -26,6 +29,9 @@ final class AtomicWrite {
     this.pendingRows = new PendingRows(store, schema, mutations);
   }
 
+  /**
+   * Applies the write if its conditions hold. Of a transaction's prepare step it applies nothing.
+   */
   static WriteResponse executeWrite(
       ShardTable table, WriteCommand command, long position, ClusterVersion commandVersion) {
     Schema schema = table.getSchema();
@@ -38,6 +44,42 @@ final class AtomicWrite {
         && RowSizeLimit.isExceeded(table, mutations, command.getMaxRowBytes())) {
       return response.setStatus(WriteResponse.Status.ROW_TOO_LARGE).build();
     }
+    if (!command.getRequest().hasPrepare()) {
+      applyMutations(table, mutations, command, position, commandVersion);
+    }
+    return response.build();
+  }
+
+  /** Applies the mutations whose conditions held when {@code part} was prepared. */
+  static void applyPreparedPart(
+      ShardTable table,
+      PreparedPart part,
+      long commitTime,
+      long position,
+      ClusterVersion commandVersion) {
+    WriteCommand command = part.getCommand();
+    List<DecodedMutation> mutations =
+        DecodedMutation.decodeCommitted(command.getRequest(), table.getSchema());
+    Set<Integer> skippedIndexes = Set.copyOf(part.getResponse().getUnmatchedMutationsList());
+    List<Integer> acceptedIndexes =
+        IntStream.range(0, mutations.size())
+            .boxed()
+            .filter(index -> !skippedIndexes.contains(index))
+            .toList();
+    applyMutations(
+        table,
+        Lists.transform(acceptedIndexes, mutations::get),
+        command.toBuilder().setTimeMillis(Math.max(commitTime, command.getTimeMillis())).build(),
+        position,
+        commandVersion);
+  }
+
+  private static void applyMutations(
+      ShardTable table,
+      List<DecodedMutation> mutations,
+      WriteCommand command,
+      long position,
+      ClusterVersion commandVersion) {
     int storageVersion = FormatVersion.STORAGE_FILE.getNumber(commandVersion);
     for (DecodedMutation mutation : mutations) {
       if (mutation.kind() == Kind.DELETE) {
@@ -62,7 +104,6 @@ final class AtomicWrite {
     if (command.getMaxRowBytes() == 0) {
       table.store().requestCompaction();
     }
-    return response.build();
   }
 
   /** Returns the mutations to apply, and records the failed conditions in {@code response}. */

@@ -4,6 +4,8 @@ import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.TransactionOutcome;
+import java.util.concurrent.CompletableFuture;
 
 /** What applying a command tells its proposer. */
 public sealed interface CommandResult {
@@ -17,6 +19,15 @@ public sealed interface CommandResult {
 
   /** The write was not executed, because the controller may have decided {@code operation}. */
   record DecisionRequired(OperationAttempt operation) implements CommandResult {}
+
+  /**
+   * The command was not executed, because of prepared transactions. It can be repeated after {@code
+   * release}.
+   */
+  record Blocked(CompletableFuture<?> release) implements CommandResult {}
+
+  /** The primary shard's final decision on a transaction. */
+  record Decided(TransactionOutcome outcome) implements CommandResult {}
 
   /** The command has changed nothing. */
   record Rejected(ErrorCode code, String message) implements CommandResult {

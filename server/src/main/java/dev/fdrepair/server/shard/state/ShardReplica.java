@@ -1,6 +1,9 @@
 package dev.fdrepair.server.shard.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -38,29 +41,48 @@ import org.jspecify.annotations.Nullable;
  * decision first, and proceeds at the old version if there is none. A write learns that the shard
  * is prepared when it is applied, so a new leader cannot miss a prepare command.
  *
+ * <p>A transaction's prepared part may likewise have committed elsewhere. A request for its rows
+ * waits until this shard has finished it.
+ *
  * <p>Methods are thread-safe and do not block.
  */
 public final class ShardReplica {
   private static final long NO_OPERATION = 0;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
+  /** After this wait for a transaction, a request is refused, and its sender repeats it. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final WriteResponse HELD =
+      WriteResponse.newBuilder().setStatus(WriteResponse.Status.CONFLICT).build();
+
   private final Scheduler scheduler;
   private final MappingReclaimer mappings;
   private final RaftGroup<CommandResult> group;
   private final ShardStateMachine stateMachine;
   private final DecisionFetcher decisions;
+  private final TransactionHolds holds;
+  private final TransactionFinisher finisher;
+
+  /** {@code keys} are those whose locks the read waits for, or null for all of the table. */
+  private record Read<T>(
+      ViewSelector view, @Nullable List<ByteString> keys, Function<ShardTable, T> reader) {}
 
   public ShardReplica(
       Scheduler scheduler,
       MappingReclaimer mappings,
       RaftGroup<CommandResult> group,
       ShardStateMachine stateMachine,
-      DecisionFetcher decisions) {
+      DecisionFetcher decisions,
+      ControllerClient controller) {
     this.scheduler = scheduler;
     this.mappings = mappings;
     this.group = group;
     this.stateMachine = stateMachine;
     this.decisions = decisions;
+    this.holds = new TransactionHolds(scheduler);
+    this.finisher = new TransactionFinisher(scheduler, controller, this);
+    stateMachine.setTransactionListener(finisher::scheduleCheck);
   }
 
   public static ViewSelector selectLiveTable(long tableId) {
@@ -79,6 +101,18 @@ public final class ShardReplica {
     return group;
   }
 
+  public TransactionFinisher getTransactionFinisher() {
+    return finisher;
+  }
+
+  ShardTransactions getTransactions() {
+    return stateMachine.getState().getTransactions();
+  }
+
+  boolean isClosed() {
+    return stateMachine.isClosed();
+  }
+
   /** Returns the table if this replica acts as the leader. It may be outdated. */
   public Optional<ShardTable> findLeaderTable(long tableId) {
     return stateMachine.getState().findTable(tableId).filter(_ -> group.getStatus().isLeader());
@@ -86,27 +120,18 @@ public final class ShardReplica {
 
   /** Calls {@code reader} on the Raft executor, at a time when {@code view} is up to date. */
   public <T> CompletableFuture<T> readTable(ViewSelector view, Function<ShardTable, T> reader) {
-    return runRead(() ->
-        resolveKnownOperation(view)
-            .thenCompose(operationId -> readAfterBarrier(view, reader, operationId)));
+    return startRead(new Read<>(view, null, reader));
   }
 
   /**
-   * Like {@link #readTable}, for a short {@code reader} that uses only the thread-safe parts of the
-   * table. It may be called on any thread, and more than once.
+   * Like {@link #readTable}, for a {@code reader} of only the rows with the encoded {@code keys}.
+   * That of one row uses only the thread-safe parts of the table. It may be called on any thread,
+   * and more than once.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public // The nested future is unwrapped.
-  <T> CompletableFuture<T> readTableConcurrently(
-      ViewSelector view, Function<ShardTable, T> reader) {
-    return runRead(() ->
-        resolveKnownOperation(view)
-            .thenCompose(operationId ->
-                group
-                    .readLinearizably(
-                        () -> tryRead(view, reader, operationId),
-                        () -> readOrResolve(view, reader, operationId))
-                    .thenCompose(Function.identity())));
+  public <T> CompletableFuture<T> readRows(
+      ViewSelector view, List<ByteString> keys, Function<ShardTable, T> reader) {
+    var read = new Read<>(view, keys, reader);
+    return keys.size() == 1 ? startConcurrentRead(read) : startRead(read);
   }
 
   /** Like {@link #readTable}, for the live table. */
@@ -152,12 +177,12 @@ public final class ShardReplica {
 
   /**
    * Like {@link #readInTask}, for a short task that must not wait for a pass's threads. {@code
-   * taskFactory} is a reader of {@link #readTableConcurrently}.
+   * taskFactory} uses only the thread-safe parts of the table, and may be called more than once.
    */
   public <T> CompletableFuture<T> readInForegroundTask(
       ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
     return withLease(() ->
-        readTableConcurrently(view, taskFactory)
+        startConcurrentRead(new Read<>(view, null, taskFactory))
             .thenCompose(task ->
                 runRead(() ->
                     scheduler.startTask("shard-lookup", () -> ReadScope.readVerified(task)))));
@@ -182,6 +207,17 @@ public final class ShardReplica {
 
   /** Validates, replicates and executes a write. */
   public CompletableFuture<WriteResponse> writeRows(WriteRequest request, long timeMillis) {
+    if (holds.isHeld(request)) {
+      return CompletableFuture.completedFuture(HELD);
+    }
+    CompletableFuture<WriteResponse> response = executeWrite(request, timeMillis);
+    return request.hasCommit()
+        ? response.thenCompose(
+            result -> finisher.publishCommit(request.getId()).thenApply(_ -> result))
+        : response;
+  }
+
+  private CompletableFuture<WriteResponse> executeWrite(WriteRequest request, long timeMillis) {
     long tableId = request.getTableId();
     return stateMachine
         .getState()
@@ -205,11 +241,41 @@ public final class ShardReplica {
     ByteString entry = command.setFormatVersion(ShardState.FORMAT_VERSION).build().toByteString();
     return group
         .propose(entry, files)
+        .thenCompose(result ->
+            switch (result) {
+              case CommandResult.Rejected rejected -> throw rejected.toException();
+              case CommandResult.Blocked blocked -> repeatCommand(command, files, blocked);
+              default -> CompletableFuture.completedFuture(result);
+            });
+  }
+
+  private CompletableFuture<CommandResult> repeatCommand(
+      ShardCommand.Builder command, List<String> files, CommandResult.Blocked blocked) {
+    Supplier<CompletableFuture<CommandResult>> repetition =
+        () -> awaitRelease(blocked.release()).thenCompose(_ -> proposeCommand(command, files));
+    if (!command.hasOperation()) {
+      return repetition.get();
+    }
+    OperationAttempt operation = command.getOperation().getOperation();
+    var hold = new TransactionHolds.Hold(operation.getTableId(), operation.getOperationId(), false);
+    holds.addHold(hold);
+    return repetition
+        .get()
         .thenApply(result -> {
-          if (result instanceof CommandResult.Rejected rejected) {
-            throw rejected.toException();
-          }
+          holds.removeHold(hold);
           return result;
+        });
+  }
+
+  /** Fails with UNAVAILABLE, because the waiting request has not been executed. */
+  private CompletableFuture<?> awaitRelease(CompletableFuture<?> release) {
+    return scheduler
+        .withTimeout(release, LOCK_TIMEOUT, "the wait")
+        .exceptionally(failure -> {
+          throw new FdRepairException(
+              ErrorCode.UNAVAILABLE,
+              group.getId() + " is waiting for the outcome of a transaction",
+              failure);
         });
   }
 
@@ -231,42 +297,84 @@ public final class ShardReplica {
     return read;
   }
 
+  private <T> CompletableFuture<T> startRead(Read<T> read) {
+    return runRead(() ->
+        resolveKnownOperation(read.view())
+            .thenCompose(operationId -> readAfterBarrier(read, operationId)));
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
-  private <T> CompletableFuture<T> readAfterBarrier(
-      ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
+  private <T> CompletableFuture<T> startConcurrentRead(Read<T> read) {
+    return runRead(() ->
+        resolveKnownOperation(read.view())
+            .thenCompose(operationId ->
+                group
+                    .readLinearizably(
+                        () -> tryRead(read, operationId), () -> readOrResolve(read, operationId))
+                    .thenCompose(Function.identity())));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+  private <T> CompletableFuture<T> readAfterBarrier(Read<T> read, long undecidedOperationId) {
     return group
-        .readLinearizably(() -> readOrResolve(view, reader, undecidedOperationId))
+        .readLinearizably(() -> readOrResolve(read, undecidedOperationId))
         .thenCompose(Function.identity());
   }
 
   /** Returns null for everything but a plain success, so that the executor repeats the read. */
-  private <T> @Nullable CompletableFuture<T> tryRead(
-      ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
+  private <T> @Nullable CompletableFuture<T> tryRead(Read<T> read, long undecidedOperationId) {
     CompletableFuture<T> result =
         stateMachine
             .getState()
-            .findTable(view.getTableId())
-            .filter(table -> table.findInDoubtOperation(view, undecidedOperationId).isEmpty())
+            .findTable(read.view().getTableId())
+            .filter(
+                table -> table.findInDoubtOperation(read.view(), undecidedOperationId).isEmpty())
             .map(table ->
                 CompletableFuture.completedFuture(table)
-                    .thenApply(reader.andThen(UnreadablePageException::checkResult)))
+                    .thenApply(_ -> {
+                      checkState(findLockHolders(table, read).isEmpty());
+                      return UnreadablePageException.checkResult(read.reader().apply(table));
+                    }))
             .orElse(null);
     return result == null || result.isCompletedExceptionally() ? null : result;
   }
 
-  private <T> CompletableFuture<T> readOrResolve(
-      ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
-    ShardTable table = stateMachine.getState().getTable(view.getTableId());
-    Optional<OperationAttempt> inDoubt = table.findInDoubtOperation(view, undecidedOperationId);
-    if (inDoubt.isEmpty()) {
-      return CompletableFuture.completedFuture(reader.apply(table));
+  private <T> CompletableFuture<T> readOrResolve(Read<T> read, long undecidedOperationId) {
+    ShardTable table = stateMachine.getState().getTable(read.view().getTableId());
+    Optional<OperationAttempt> inDoubt =
+        table.findInDoubtOperation(read.view(), undecidedOperationId);
+    if (inDoubt.isPresent()) {
+      return resolveOperation(inDoubt.get())
+          .thenCompose(operationId -> readAfterBarrier(read, operationId));
     }
-    return resolveOperation(inDoubt.get())
-        .thenCompose(operationId -> readAfterBarrier(view, reader, operationId));
+    List<ShardTransactions.Part> lockHolders = findLockHolders(table, read);
+    if (lockHolders.isEmpty()) {
+      return CompletableFuture.completedFuture(read.reader().apply(table));
+    }
+    // A part that is prepared later had not committed when the read arrived.
+    return awaitRelease(ShardTransactions.combineReleases(lockHolders))
+        .thenCompose(_ ->
+            readAfterBarrier(
+                new Read<>(read.view(), List.of(), read.reader()), undecidedOperationId));
+  }
+
+  private List<ShardTransactions.Part> findLockHolders(ShardTable table, Read<?> read) {
+    ShardTransactions transactions = getTransactions();
+    long tableId = read.view().getTableId();
+    if (transactions.isEmpty() || !table.isLive(read.view())) {
+      return List.of();
+    }
+    List<ByteString> keys = read.keys();
+    return keys == null
+        ? transactions.listParts(tableId)
+        : transactions.findLockHolders(tableId, table.getSchema(), keys);
   }
 
   private void admitWrite(ShardTable table, WriteRequest request) {
     DecodedMutation.checkMutations(request, table.getSchema());
+    if (request.hasPrepare() || request.hasCommit()) {
+      finisher.checkShards(request);
+    }
     if (stateMachine.isMemoryExhausted() && group.getStatus().isLeader()) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the memory budget for memtables and Raft logs is exhausted");

@@ -5,9 +5,6 @@ import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
-import dev.fdrepair.client.table.proto.ViewSelector;
-import dev.fdrepair.client.table.proto.WriteRequest;
-import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FormatVersion;
@@ -15,14 +12,12 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.handler.OperationHandler;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
-import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
 import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.shard.proto.TableCut;
-import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.server.shard.state.CommandResult.Rejected;
 import dev.fdrepair.storage.TableCheckpoint;
 import dev.fdrepair.storage.TableStore;
@@ -31,17 +26,16 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The replicated state of one shard: a deterministic function of its commands. It knows nothing of
- * Raft. Only {@link #findTable} may be called outside the shard's Raft executor.
+ * Raft. Only {@link #findTable} and {@link #getTransactions} may be called outside the shard's Raft
+ * executor.
  */
 final class ShardState implements AutoCloseable {
   /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
@@ -54,6 +48,8 @@ final class ShardState implements AutoCloseable {
   private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> droppedTableIds;
   private final WriteDeduplicator deduplicator;
+  private final ShardTransactions transactions;
+  private final WriteExecutor writes;
   private final BackupCuts backupCuts = new BackupCuts();
   private long latestTime;
 
@@ -75,6 +71,9 @@ final class ShardState implements AutoCloseable {
     for (StoredTable table : manifest.getTablesList()) {
       tables.put(table.getTableId(), tableOpener.apply(table));
     }
+    this.transactions =
+        new ShardTransactions(manifest.getTransactions(), tableId -> getTable(tableId).getSchema());
+    this.writes = new WriteExecutor(this::findTable, deduplicator, transactions);
     latestTime =
         manifest.hasLatestTime()
             ? manifest.getLatestTime()
@@ -96,13 +95,13 @@ final class ShardState implements AutoCloseable {
         Longs.max(
             latestTime,
             command.getWrite().getTimeMillis(),
+            command.getTransaction().getFinish().getCommitTime(),
             command.getOperation().getFinish().getDecision().getLogicalTime());
+    ClusterVersion version =
+        FormatVersion.SHARD_STATE.findClusterVersion(command.getFormatVersion());
     return switch (command.getCommandCase()) {
-      case WRITE ->
-          applyWrite(
-              position,
-              command.getWrite(),
-              FormatVersion.SHARD_STATE.findClusterVersion(command.getFormatVersion()));
+      case WRITE -> writes.applyWrite(position, command.getWrite(), version);
+      case TRANSACTION -> writes.applyTransactionStep(position, command.getTransaction(), version);
       case OPERATION -> applyOperationStep(position, command.getOperation());
       case COMPACTION -> applyCompaction(position, command.getCompaction());
       case RETAIN -> applyRetention(command.getRetain());
@@ -126,6 +125,10 @@ final class ShardState implements AutoCloseable {
 
   Optional<ShardTable> findTable(long tableId) {
     return Optional.ofNullable(tables.get(tableId));
+  }
+
+  ShardTransactions getTransactions() {
+    return transactions;
   }
 
   BackupCuts getBackupCuts() {
@@ -180,6 +183,7 @@ final class ShardState implements AutoCloseable {
             .addAllDroppedTableIds(droppedTableIds)
             .setLatestTime(latestTime)
             .setPositionOffset(positionOffset)
+            .setTransactions(transactions.toMessage())
             .setSessions(deduplicator.toMessage());
     List<String> files = new ArrayList<>();
     List<CompletableFuture<Void>> flushes = new ArrayList<>();
@@ -197,70 +201,8 @@ final class ShardState implements AutoCloseable {
 
   @Override
   public void close() {
+    transactions.failWaiters();
     tables.values().forEach(table -> table.store().close());
-  }
-
-  private CommandResult applyWrite(
-      long position, WriteCommand command, ClusterVersion commandVersion) {
-    WriteRequest request = command.getRequest();
-    WriteResponse earlierResponse = deduplicator.findResponse(request.getId());
-    if (earlierResponse != null) {
-      return new CommandResult.Written(earlierResponse);
-    }
-    ShardTable table = tables.get(request.getTableId());
-    if (table == null) {
-      return rejectMissingTable(request.getTableId());
-    }
-    Optional<OperationAttempt> inDoubt =
-        table.participant().findInDoubtOperation(command.getUndecidedOperationId());
-    if (inDoubt.isPresent()) {
-      return new CommandResult.DecisionRequired(inDoubt.get());
-    }
-    if (request.hasRequiredVersion()
-        && request.getRequiredVersion() != table.store().getVersion()) {
-      return new Rejected(
-          ErrorCode.VERSION_EXPIRED,
-          "the write requires table version %d, but the current version is %d"
-              .formatted(request.getRequiredVersion(), table.store().getVersion()));
-    }
-    if (request.hasRequiredVersion()
-        && table
-            .participant()
-            .isReplaced(
-                ViewSelector.newBuilder()
-                    .setVersion(request.getRequiredVersion())
-                    .setStartTimeMillis(request.getRequiredStartTimeMillis())
-                    .build())) {
-      return ShardTable.REPLACED_VIEW;
-    }
-    WriteResponse response = AtomicWrite.executeWrite(table, command, position, commandVersion);
-    if (commandVersion.countsChangedRows()
-        ? countChangedRows(request, response) > 1
-        : request.getMutationsCount() > 1) {
-      table.multiRowWriteCount().incrementAndGet();
-    }
-    deduplicator.recordResponse(request.getId(), response);
-    if (commandVersion.limitsWriteResponses()) {
-      deduplicator.limitResponses();
-    }
-    return new CommandResult.Written(response);
-  }
-
-  private static int countChangedRows(WriteRequest request, WriteResponse response) {
-    if (response.getStatus() != WriteResponse.Status.APPLIED) {
-      return 0;
-    }
-    int appliedCount = request.getMutationsCount() - response.getUnmatchedMutationsCount();
-    if (appliedCount <= 1) {
-      return appliedCount;
-    }
-    Set<Integer> skippedIndexes = Set.copyOf(response.getUnmatchedMutationsList());
-    return (int)
-        IntStream.range(0, request.getMutationsCount())
-            .filter(index -> !skippedIndexes.contains(index))
-            .mapToObj(index -> request.getMutations(index).getKey())
-            .distinct()
-            .count();
   }
 
   private CommandResult applyOperationStep(long position, OperationCommand command) {
@@ -283,6 +225,10 @@ final class ShardState implements AutoCloseable {
     ShardTable table = tables.get(tableId);
     if (table == null) {
       return rejectMissingTable(tableId);
+    }
+    List<ShardTransactions.Part> preparedParts = transactions.listParts(tableId);
+    if (!preparedParts.isEmpty() && (command.hasBegin() || command.hasPrepare())) {
+      return new CommandResult.Blocked(ShardTransactions.combineReleases(preparedParts));
     }
     boolean wasOpen = table.participant().isCurrent(command.getOperation());
     CommandResult result = table.participant().applyStep(command, position);
@@ -339,6 +285,7 @@ final class ShardState implements AutoCloseable {
 
   private void dropTable(long tableId) {
     droppedTableIds.add(tableId);
+    transactions.removeTable(tableId);
     backupCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     ShardTable table = tables.remove(tableId);
     if (table != null) {
@@ -369,7 +316,7 @@ final class ShardState implements AutoCloseable {
     return CommandResult.ACCEPTED;
   }
 
-  private static Rejected rejectMissingTable(long tableId) {
+  static Rejected rejectMissingTable(long tableId) {
     return new Rejected(
         ErrorCode.TABLE_NOT_FOUND,
         "the table with id " + tableId + " does not exist; it may have been dropped");

@@ -56,6 +56,8 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
   private volatile ShardState state;
+  private volatile boolean isClosed;
+  private volatile Runnable transactionListener = () -> {};
   private int unmeasuredBytes;
   private Checkpoint durableCheckpoint = Checkpoint.EMPTY;
   private @Nullable StartedCheckpoint startedCheckpoint;
@@ -82,6 +84,15 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   /** Only the shard's Raft executor may call this. */
   long getAppliedPosition() {
     return state.toShardPosition(appliedPosition);
+  }
+
+  /** {@code listener} runs after each command or checkpoint that leaves a transaction open. */
+  void setTransactionListener(Runnable listener) {
+    transactionListener = listener;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   ShardState getState() {
@@ -116,7 +127,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
     try {
       CommandResult result = state.applyCommand(position, command);
-      clock.observeTime(state.getLatestTime());
+      observeState();
       return result;
     } catch (CorruptFileException failure) {
       group.reportCorruptFile(failure.getFileName());
@@ -151,7 +162,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
             : Messages.parseMessage(ShardManifest.parser(), checkpoint.manifest());
     try {
       state = new ShardState(this::openTable, manifest);
-      clock.observeTime(state.getLatestTime());
+      observeState();
     } catch (CorruptFileException failure) {
       group.reportCorruptFile(failure.getFileName());
       throw failure;
@@ -192,6 +203,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public void close() {
+    isClosed = true;
     closeListener.run();
     memtableMemory.close();
     state.close();
@@ -200,6 +212,13 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   /** Whether the node's memtables and Raft logs leave no room for new writes. Thread-safe. */
   boolean isMemoryExhausted() {
     return memtableMemory.getAvailableBytes() == 0;
+  }
+
+  private void observeState() {
+    clock.observeTime(state.getLatestTime());
+    if (!state.getTransactions().isEmpty()) {
+      transactionListener.run();
+    }
   }
 
   /** A follower or a replay cannot refuse an entry, so it waits for its compaction instead. */

@@ -1,0 +1,109 @@
+package dev.fdrepair.client.table;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Mutations of any rows of any tables of one client, which apply atomically and in order:
+ *
+ * <pre>{@code
+ * new WriteBatch().addAll(claims, claimMutations).addAll(policies, policyMutations).commit()
+ * }</pre>
+ *
+ * <p>A batch for one table and shard is a single write. Any other is a {@link TransactionCommit}.
+ * Not thread-safe.
+ */
+public final class WriteBatch {
+  private final List<TableMutations> groups = new ArrayList<>();
+
+  private record TableMutations(
+      TableContext table, ViewSelector requiredView, List<Mutation> mutations) {}
+
+  private record PartKey(long tableId, int shard) {}
+
+  /** The mutations for one table and shard. {@code indexes} has the index of each in the batch. */
+  record Part(TableContext table, WriteRequest.Builder request, List<Integer> indexes) {}
+
+  @CanIgnoreReturnValue
+  public WriteBatch addAll(Table table, List<Mutation> mutations) {
+    return addAll(table.getContext(), ViewSelector.getDefaultInstance(), mutations);
+  }
+
+  /**
+   * The batch then fails with VERSION_EXPIRED unless the pinned version is the table's current one.
+   */
+  @CanIgnoreReturnValue
+  public WriteBatch addAll(TableView view, List<Mutation> mutations) {
+    view.checkIsPinnedVersion();
+    return addAll(view.getContext(), view.getSelector(), mutations);
+  }
+
+  /** The result counts the mutations in the order in which they were added. */
+  @CanIgnoreReturnValue
+  public WriteResult commit() {
+    return groups.isEmpty()
+        ? commitAsync().resultNow()
+        : groups.getFirst().table().awaitWrite(this::commitAsync);
+  }
+
+  /** Has the timeout of the first table. */
+  public CompletableFuture<WriteResult> commitAsync() {
+    if (groups.isEmpty()) {
+      return CompletableFuture.completedFuture(new WriteResult(true, List.of()));
+    }
+    return TableContext.startOperation(() -> {
+      List<Part> parts = createParts();
+      Part first = parts.getFirst();
+      return parts.size() == 1
+          ? RowWriter.sendWrite(first.table(), first.request(), first.table().timeout())
+              .thenApply(RowWriter::decodeResponse)
+          : new TransactionCommit(parts).start();
+    });
+  }
+
+  private WriteBatch addAll(
+      TableContext table, ViewSelector requiredView, List<Mutation> mutations) {
+    if (!mutations.isEmpty()) {
+      groups.add(new TableMutations(table, requiredView, mutations));
+    }
+    return this;
+  }
+
+  private List<Part> createParts() {
+    Map<PartKey, Part> parts = new LinkedHashMap<>();
+    int index = 0;
+    for (TableMutations group : groups) {
+      TableContext table = group.table();
+      for (Mutation mutation : group.mutations()) {
+        Part part =
+            parts.computeIfAbsent(
+                new PartKey(table.getTableId(), table.getShard(mutation.getKey())),
+                key ->
+                    new Part(
+                        table,
+                        WriteRequest.newBuilder().setShard(key.shard()).setTableId(key.tableId()),
+                        new ArrayList<>()));
+        part.request().addMutations(mutation.toMessage(table.schema()));
+        part.indexes().add(index++);
+        requireView(part.request(), group.requiredView());
+      }
+    }
+    return List.copyOf(parts.values());
+  }
+
+  /** Of two different versions, the earlier one is not current. */
+  private static void requireView(WriteRequest.Builder request, ViewSelector view) {
+    if (view.hasVersion()
+        && (!request.hasRequiredVersion() || view.getVersion() < request.getRequiredVersion())) {
+      request
+          .setRequiredVersion(view.getVersion())
+          .setRequiredStartTimeMillis(view.getStartTimeMillis());
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package dev.fdrepair.server.shard.state;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.table.proto.RowMutation;
+import dev.fdrepair.client.table.proto.WriteId;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.client.table.wire.CellReader;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.shard.proto.StoredTransactions;
+import dev.fdrepair.server.shard.proto.StoredTransactions.CommitRecord;
+import dev.fdrepair.server.shard.proto.StoredTransactions.PreparedPart;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
+
+/**
+ * The replicated state of a shard's open transactions: the parts that it has prepared, with their
+ * row locks, and the commits that it has decided as the primary and that other shards have yet to
+ * apply. See journal/design/multi-shard-transactions.md.
+ *
+ * <p>Only the shard's Raft executor changes it. Any thread may read it.
+ */
+final class ShardTransactions {
+  /** Bounds the checkpoint's manifest, which has the prepared parts. */
+  private static final long MAX_PREPARED_BYTES = 2L * RowLimits.MAX_WRITE_BYTES;
+
+  private final ListMultimap<TransactionKey, Part> partsByTransaction =
+      MultimapBuilder.linkedHashKeys().arrayListValues().build();
+  private final Map<LockedRow, Part> partsByRow = new HashMap<>();
+  private final Map<TransactionKey, CommitRecord> commitRecords = new LinkedHashMap<>();
+  private final Map<Long, Long> appliedPositionsByTableId = new ConcurrentSkipListMap<>();
+  private long preparedBytes;
+
+  /** Spares point reads and writes the lock of this object. */
+  private volatile boolean isEmpty = true;
+
+  /** Identifies a transaction by the write that commits it, whether or not that is a retry. */
+  record TransactionKey(long clientId, long sequence) {
+    static TransactionKey of(WriteId commitId) {
+      return new TransactionKey(commitId.getClientId(), commitId.getSequence());
+    }
+  }
+
+  /** {@code release} completes when this replica has applied or discarded the part. */
+  record Part(PreparedPart stored, List<LockedRow> rows, CompletableFuture<Boolean> release) {
+    WriteRequest getRequest() {
+      return stored.getCommand().getRequest();
+    }
+  }
+
+  record LockedRow(long tableId, List<Value> key) {}
+
+  /** {@code schemas} returns the schema of a table id. */
+  ShardTransactions(StoredTransactions stored, LongFunction<Schema> schemas) {
+    for (PreparedPart part : stored.getPreparedPartsList()) {
+      addPart(part, schemas.apply(part.getCommand().getRequest().getTableId()));
+    }
+    stored.getCommitRecordsList().forEach(this::addCommitRecord);
+    appliedPositionsByTableId.putAll(stored.getAppliedPositionsMap());
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  synchronized boolean hasCapacityFor(WriteRequest request) {
+    return preparedBytes + request.getSerializedSize() <= MAX_PREPARED_BYTES;
+  }
+
+  /** Returns the prepared parts of a table. */
+  List<Part> listParts(long tableId) {
+    return isEmpty
+        ? List.of()
+        : listParts().stream().filter(part -> part.getRequest().getTableId() == tableId).toList();
+  }
+
+  synchronized List<Part> listParts() {
+    return List.copyOf(partsByTransaction.values());
+  }
+
+  /** Returns the parts that have locked any of the encoded {@code keys}. */
+  List<Part> findLockHolders(long tableId, Schema schema, List<ByteString> keys) {
+    if (isEmpty) {
+      return List.of();
+    }
+    List<LockedRow> rows = decodeRows(tableId, schema, keys);
+    Set<Part> holders = Sets.newIdentityHashSet();
+    synchronized (this) {
+      return rows.stream()
+          .map(partsByRow::get)
+          .filter(part -> part != null && holders.add(part))
+          .toList();
+    }
+  }
+
+  static List<ByteString> listKeys(WriteRequest request) {
+    return Lists.transform(request.getMutationsList(), RowMutation::getKey);
+  }
+
+  /** Returns a future that completes once this replica has finished all {@code parts}. */
+  static CompletableFuture<?> combineReleases(List<Part> parts) {
+    return Futures.collectResults(Lists.transform(parts, Part::release));
+  }
+
+  /** Locks the rows of {@code stored}, also those of its skipped mutations. */
+  synchronized void addPart(PreparedPart stored, Schema schema) {
+    WriteRequest request = stored.getCommand().getRequest();
+    var part =
+        new Part(
+            stored,
+            decodeRows(request.getTableId(), schema, listKeys(request)),
+            new CompletableFuture<>());
+    partsByTransaction.put(TransactionKey.of(request.getPrepare().getCommitId()), part);
+    part.rows().forEach(row -> partsByRow.put(row, part));
+    preparedBytes += request.getSerializedSize();
+    isEmpty = false;
+  }
+
+  synchronized List<Part> listParts(WriteId commitId) {
+    return List.copyOf(partsByTransaction.get(TransactionKey.of(commitId)));
+  }
+
+  /** Unlocks the rows of {@code parts}, and resumes the requests that wait for them. */
+  void removeParts(List<Part> parts) {
+    synchronized (this) {
+      for (Part part : parts) {
+        partsByTransaction
+            .get(TransactionKey.of(part.getRequest().getPrepare().getCommitId()))
+            .remove(part);
+        part.rows().forEach(partsByRow::remove);
+        preparedBytes -= part.getRequest().getSerializedSize();
+      }
+      isEmpty = partsByTransaction.isEmpty() && commitRecords.isEmpty();
+    }
+    parts.forEach(part -> part.release().complete(true));
+  }
+
+  synchronized void addCommitRecord(CommitRecord record) {
+    commitRecords.put(TransactionKey.of(record.getCommitId()), record);
+    isEmpty = false;
+  }
+
+  synchronized Optional<CommitRecord> findCommitRecord(WriteId commitId) {
+    return Optional.ofNullable(commitRecords.get(TransactionKey.of(commitId)));
+  }
+
+  synchronized List<CommitRecord> listCommitRecords() {
+    return List.copyOf(commitRecords.values());
+  }
+
+  synchronized void removeCommitRecord(WriteId commitId) {
+    commitRecords.remove(TransactionKey.of(commitId));
+    isEmpty = partsByTransaction.isEmpty() && commitRecords.isEmpty();
+  }
+
+  /** Returns the position at which the table's latest part of a transaction was applied, or 0. */
+  long getAppliedPosition(long tableId) {
+    return appliedPositionsByTableId.getOrDefault(tableId, 0L);
+  }
+
+  void recordAppliedPart(long tableId, long position) {
+    appliedPositionsByTableId.put(tableId, position);
+  }
+
+  void removeTable(long tableId) {
+    appliedPositionsByTableId.remove(tableId);
+    removeParts(listParts(tableId));
+  }
+
+  /** Fails the waiting requests, because this state is being replaced. */
+  void failWaiters() {
+    var failure =
+        new FdRepairException(ErrorCode.UNAVAILABLE, "the replica has restarted or moved");
+    listParts().forEach(part -> part.release().completeExceptionally(failure));
+  }
+
+  synchronized StoredTransactions toMessage() {
+    return StoredTransactions.newBuilder()
+        .addAllPreparedParts(Lists.transform(listParts(), Part::stored))
+        .addAllCommitRecords(commitRecords.values())
+        .putAllAppliedPositions(appliedPositionsByTableId)
+        .build();
+  }
+
+  private static List<LockedRow> decodeRows(long tableId, Schema schema, List<ByteString> keys) {
+    return keys.stream()
+        .map(key -> new LockedRow(tableId, CellReader.decodeKey(key, schema.keyColumns().size())))
+        .toList();
+  }
+}
