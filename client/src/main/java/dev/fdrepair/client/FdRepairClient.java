@@ -6,6 +6,7 @@ import dev.fdrepair.client.backup.BackupClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.BulkLoader;
+import dev.fdrepair.client.recovery.RecoveryClient;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableClient;
 import dev.fdrepair.core.env.Environment;
@@ -109,6 +110,11 @@ public final class FdRepairClient implements AutoCloseable {
   /** Returns the client for backups and restores. */
   public BackupClient getBackupClient() {
     return new BackupClient(environment, controller);
+  }
+
+  /** Returns the client for the recovery from a permanent loss of nodes. */
+  public RecoveryClient getRecoveryClient() {
+    return new RecoveryClient(environment.scheduler(), transport, controller);
   }
 
   public ControllerClient getControllerClient() {

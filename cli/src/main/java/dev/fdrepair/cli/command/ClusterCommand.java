@@ -16,6 +16,8 @@ import picocli.CommandLine.Mixin;
       ClusterInitCommand.class,
       AddNodeCommand.class,
       RemoveNodeCommand.class,
+      RecoveryCommand.DeclareLost.class,
+      RecoveryCommand.Recover.class,
       ReplaceNodeCommand.class,
       MaintenanceCommand.class
     })

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.rpc.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,9 +21,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The permanent loss of some of five real nodes. */
+/** Follows the procedures of docs/recovery.md on five real nodes. */
 class RecoveryProcessTest {
   private static final int ROW_COUNT = 200;
+  private static final NodeOptions NODE_OPTIONS = NodeOptions.SHORT_LIVED.withHeapBytes(192L << 20);
 
   @TempDir Path directory;
 
@@ -39,14 +45,43 @@ class RecoveryProcessTest {
   }
 
   @Test
-  void savesTheOtherShardsAfterTheLossOfTwoNodes() {
+  void declaresOneNodeLostAfterAPowerLoss() {
+    try (var cluster = LocalCluster.open(directory.resolve("cluster"))) {
+      IntStream.range(0, 5).forEach(node -> cluster.getNode(node).kill());
+      IntStream.range(1, 5).forEach(node -> cluster.startNode(node, NODE_OPTIONS));
+      try (var client = Clients.connect(new ClusterDirectory(directory.resolve("cluster")))) {
+        while (client.getAdminClient().getClusterStatus().getNodesList().stream()
+            .skip(1)
+            .anyMatch(node -> node.getState() == NodeStatus.State.DOWN)) {
+          client.getEnvironment().scheduler().sleep(Duration.ofMillis(200));
+        }
+      }
+
+      assertThat(runCommand(0, "cluster declare-lost 0").stdout())
+          .contains("controller", "no loss", "all shards have a leader")
+          .doesNotContain("AT RISK");
+
+      assertThat(exportRows("").get("rows").asInt()).isEqualTo(ROW_COUNT);
+    }
+  }
+
+  @Test
+  void savesTheOtherShardsAndThenAcceptsTheLossOfTwoNodes() {
     try (var cluster = LocalCluster.open(directory.resolve("cluster"))) {
       List.of(3, 4).forEach(node -> cluster.getNode(node).kill());
 
+      JsonNode plan = runCommand(2, "cluster recover --json").parseJson();
       JsonNode partialExport = exportRows(" --skip-unavailable");
 
-      assertThat(partialExport.get("skipped_shards")).isNotEmpty();
+      assertThat(plan.get("shards_at_risk"))
+          .isNotEmpty()
+          .isEqualTo(partialExport.get("skipped_shards"));
       assertThat(partialExport.get("rows").asInt()).isBetween(1, ROW_COUNT - 1);
+
+      assertThat(runCommand(0, "cluster recover --accept-data-loss").stdout()).contains("AT RISK");
+
+      assertThat(exportRows("").get("rows").asInt()).isEqualTo(ROW_COUNT);
+      runCommand(0, "load contacts DIR/rows.csv");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -196,6 +197,16 @@ public final class Controller {
               : failure;
         })
         .thenApply(ControllerStateMachine.Result::getCatalogOrThrow);
+  }
+
+  /** Returns the command with which the log of a promoted replica continues. */
+  public ByteString encodePromotionCommand(ShardMapChanges newestMap) {
+    return CatalogCommand.newBuilder()
+        .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
+        .setTimeMillis(scheduler.getCurrentTimeMillis())
+        .setResumeAfterPromotion(newestMap)
+        .build()
+        .toByteString();
   }
 
   /** Like {@link #executeCommand}, but first waits briefly for the lock of {@code table}. */

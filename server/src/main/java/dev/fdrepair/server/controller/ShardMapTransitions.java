@@ -10,6 +10,7 @@ import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.NewGroups;
 import dev.fdrepair.server.controller.proto.NodeStart;
 import dev.fdrepair.server.controller.proto.NodesChange;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 
 /** The commands that change the shard map. */
 public final class ShardMapTransitions {
+  /** Exceeds the number of commands that a promoted replica can have missed. */
+  private static final long POSITION_GAP = 1L << 24;
+
   private ShardMapTransitions() {}
 
   static Catalog applyCommand(Catalog catalog, ShardMapCommand command) {
@@ -30,6 +34,7 @@ public final class ShardMapTransitions {
     ShardMapChanges changed =
         switch (command.getActionCase()) {
           case SET_PLACEMENT -> setPlacement(current, command.getSetPlacement());
+          case RECORD_PROMOTION -> recordPromotion(current, command.getRecordPromotion());
           case SET_ADDRESS -> setAddress(current, command.getSetAddress());
           case ADD_GROUPS -> addGroups(current, command.getAddGroups());
           case SET_SHARD_COUNT -> setShardCount(catalog, command.getSetShardCount());
@@ -43,6 +48,20 @@ public final class ShardMapTransitions {
             .build());
   }
 
+  /**
+   * The shards may know operation ids, and the nodes a map, that only the lost replicas had.
+   * Reusing such an id would apply a decision to the wrong operation, and a node with such a map
+   * would count as abandoned.
+   */
+  static Catalog resumeAfterPromotion(Catalog catalog, ShardMapChanges newestMap) {
+    CatalogState.Builder next = catalog.state().toBuilder();
+    next.setPositionOffset(next.getPositionOffset() + POSITION_GAP);
+    if (!Timelines.includesHistory(next.getShardMap(), newestMap)) {
+      next.setShardMap(newestMap);
+    }
+    return new Catalog(next.build());
+  }
+
   /** Replays a command of a release without timelines. */
   static Catalog applyLegacyCommand(Catalog catalog, CatalogCommand command) {
     ShardMapCommand.Builder converted =
@@ -54,17 +73,37 @@ public final class ShardMapTransitions {
 
   /** Compare-and-set: the placement's generation must be the stored one's plus 1. */
   private static ShardMapChanges setPlacement(ShardMapChanges changes, GroupPlacement placement) {
-    Map<Integer, GroupPlacement> placements = new TreeMap<>();
-    changes.getPlacementsList().forEach(stored -> placements.put(stored.getGroup(), stored));
-    GroupPlacement previous = placements.put(placement.getGroup(), placement);
-    int expectedGeneration = previous == null ? 1 : getGeneration(previous) + 1;
+    int expectedGeneration = getStoredGeneration(changes, placement.getGroup()) + 1;
     if (getGeneration(placement) != expectedGeneration) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
           "expected generation %d for group %d, but got %d"
               .formatted(expectedGeneration, placement.getGroup(), getGeneration(placement)));
     }
-    return changes.toBuilder().clearPlacements().addAllPlacements(placements.values()).build();
+    return putPlacement(changes, placement);
+  }
+
+  private static ShardMapChanges recordPromotion(
+      ShardMapChanges changes, GroupPlacement placement) {
+    return getGeneration(placement) > getStoredGeneration(changes, placement.getGroup())
+        ? putPlacement(changes, placement)
+        : changes;
+  }
+
+  private static ShardMapChanges putPlacement(ShardMapChanges changes, GroupPlacement placement) {
+    return changes.toBuilder()
+        .clearPlacements()
+        .addAllPlacements(
+            mergeByKey(changes.getPlacementsList(), List.of(placement), GroupPlacement::getGroup))
+        .build();
+  }
+
+  private static int getStoredGeneration(ShardMapChanges changes, int group) {
+    return changes.getPlacementsList().stream()
+        .filter(stored -> stored.getGroup() == group)
+        .mapToInt(ShardMapTransitions::getGeneration)
+        .max()
+        .orElse(0);
   }
 
   private static ShardMapChanges setAddress(ShardMapChanges changes, AddressChange address) {

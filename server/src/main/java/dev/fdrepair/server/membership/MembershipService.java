@@ -49,6 +49,7 @@ public final class MembershipService {
   private final ShardMapFile shardMapFile;
   private final ShardMapWriter writer;
   private final StartRecorder startRecorder;
+  private final RecoveryService recovery;
   private final ShardCountChanger shardCountChanger;
   private final int localNodeId;
 
@@ -68,6 +69,7 @@ public final class MembershipService {
     this.writer = new ShardMapWriter(controller, environment.random());
     this.shardCountChanger =
         new ShardCountChanger(environment.scheduler(), transport, raft, controller, writer);
+    this.recovery = new RecoveryService(scheduler, raft, controller, view, writer);
     this.startRecorder =
         new StartRecorder(
             environment.scheduler(), controllerClient, raft, view, shardMapFile, localNodeId);
@@ -98,6 +100,7 @@ public final class MembershipService {
     });
     dispatcher.register(ShardMapView.CONFIRM_SHARD_MAP, _ -> writer.readMapOnOwnTimeline());
     dispatcher.register(StartRecorder.RECORD_START, this::recordStart);
+    recovery.registerHandlers(dispatcher);
 
     dispatcher.register(
         SAVE_SHARD_MAP,
@@ -132,6 +135,7 @@ public final class MembershipService {
   /** Must be called after the Raft groups are registered. */
   public void recordLocalStart() {
     startRecorder.start();
+    recovery.recordPromotions();
   }
 
   /** Returns {@code status}, but not UP unless the controller has recorded this start. */

@@ -42,7 +42,7 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
     if (!hasRunningMajority(group)) {
       return Optional.empty();
     }
-    return planStepToTarget(group).or(() -> planEviction(group));
+    return planStepToTarget(group).or(() -> planGrowth(group)).or(() -> planEviction(group));
   }
 
   boolean isRunning(int node) {
@@ -79,6 +79,21 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
     return nodes.containsAll(target) && !nodes.equals(target)
         ? Optional.of(moveToNodes(group, target))
         : Optional.empty();
+  }
+
+  /** A promoted survivor does not wait for the nodes of its target, which may never return. */
+  private Optional<Placement> planGrowth(int group) {
+    List<Integer> nodes = shardMap.getReplicas(group);
+    List<Integer> target = shardMap.getTarget(group);
+    if (nodes.size() >= target.size()
+        || Placements.getPlacement(shardMap, group).getPromotionCount() == 0) {
+      return Optional.empty();
+    }
+    return target.stream()
+        .filter(node -> !nodes.contains(node))
+        .findFirst()
+        .flatMap(absentNode -> chooseSubstitute(group, absentNode, Set.of()))
+        .map(node -> moveToNodes(group, Stream.concat(nodes.stream(), Stream.of(node)).toList()));
   }
 
   /** A slow node still gives the group a zone, so it stays unless a substitute is as separate. */

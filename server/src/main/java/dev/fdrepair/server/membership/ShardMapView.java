@@ -158,6 +158,14 @@ public final class ShardMapView implements MembershipView {
     return leaderConfirmation;
   }
 
+  /** Stops waiting for the maps of {@code lostNodes}, which have none any more. */
+  void declareLost(Set<Integer> lostNodes) {
+    respondedNodes.addAll(lostNodes);
+    if (isAskingAllNodes.get()) {
+      askAllNodes();
+    }
+  }
+
   private void askLeader() {
     ShardMap cachedMap = controller.getShardMap();
     ShardMapChanges history = file.getSavedChanges();

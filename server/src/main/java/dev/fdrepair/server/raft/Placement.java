@@ -33,6 +33,11 @@ public record Placement(List<ReplicaId> replicas, int generation) {
     return new Placement(nodes.stream().map(node -> new ReplicaId(node, 0)).toList());
   }
 
+  /** See {@link ReplicaId#getPromotionCount}. */
+  public int getPromotionCount() {
+    return generation / ReplicaId.GENERATIONS_PER_PROMOTION;
+  }
+
   public List<Integer> getNodes() {
     return replicas.stream().map(ReplicaId::node).toList();
   }

@@ -1,6 +1,10 @@
 package dev.fdrepair.server.raft;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import dev.fdrepair.client.recovery.proto.Promotion;
+import dev.fdrepair.client.recovery.proto.ReplicaLog;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -24,6 +28,8 @@ import dev.fdrepair.server.raft.proto.Report;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -176,6 +182,30 @@ public final class RaftService {
     return Futures.collectResults(
             hostsByGroup.values().stream().map(GroupHost::storeStartNumber).toList())
         .thenApply(results -> !results.contains(false));
+  }
+
+  /** Yields the local replicas whose logs are intact. */
+  public CompletableFuture<List<ReplicaLog>> describeLogs() {
+    return Futures.collectResults(
+            hostsByGroup.values().stream().map(GroupHost::describeLog).toList())
+        .thenApply(logs -> logs.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** Lets the local replicas that are starting do without the reports of {@code lostNodes}. */
+  public CompletableFuture<?> declareLost(Set<Integer> lostNodes) {
+    return Futures.collectResults(
+        hostsByGroup.values().stream().map(host -> host.declareLost(lostNodes)).toList());
+  }
+
+  /** See {@link GroupHost#promoteReplica}. */
+  public CompletableFuture<Void> promoteReplica(Promotion promotion, ByteString firstCommand) {
+    return getHost(promotion.getGroup()).promoteReplica(promotion, firstCommand);
+  }
+
+  /** Returns, by group, the newest placement that this node has stored. */
+  public Map<Integer, Placement> getPlacements() {
+    return new TreeMap<>(
+        Maps.transformValues(hostsByGroup, host -> host.getPeers().getPlacement()));
   }
 
   /** Closes the replicas. The transport should stay open until the result completes. */

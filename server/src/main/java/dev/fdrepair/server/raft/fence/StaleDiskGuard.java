@@ -101,6 +101,21 @@ public final class StaleDiskGuard {
     nodes.forEach(node -> requestReport(node, listener));
   }
 
+  /** Takes each of {@code lostNodes} that has not reported for a node with an empty disk. */
+  public void assumeEmptyDisks(Set<Integer> lostNodes) {
+    for (int node : getMissingNodes()) {
+      if (lostNodes.contains(node)) {
+        reportsByNode.put(node, Report.getDefaultInstance());
+        requestedReplacementCounts.remove(node);
+      }
+    }
+  }
+
+  /** Returns the greatest log end of any report or fence. */
+  public EntryId getGreatestLogEnd() {
+    return reportsByNode.values().stream().map(Report::getLogEnd).max(EntryIds.ORDER).orElseThrow();
+  }
+
   /** Requests the missing reports one by one, and runs {@code listener} if all arrive. */
   public void collectReports(Runnable listener) {
     getMissingNodes().stream()
@@ -307,7 +322,7 @@ public final class StaleDiskGuard {
         ? Optional.empty()
         : Optional.of(
             ("most replicas have lost data, because the data directories of nodes %s are empty or old copies;"
-                    + " restart those nodes with the directories that they last wrote, or restore the same backup on all nodes")
+                    + " restart those nodes with the directories that they last wrote, restore the same backup on all nodes, or run `cluster recover`")
                 .formatted(lostNodes));
   }
 }

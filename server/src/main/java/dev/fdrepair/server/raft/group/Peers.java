@@ -35,10 +35,15 @@ public final class Peers {
   private final GroupContext context;
   private final Path groupDirectory;
   private final FrameFile placementFile;
+  private final Runnable promotionListener;
   private volatile Placement placement;
   private volatile Report removalReport;
 
-  public Peers(GroupContext context, Path groupDirectory) {
+  /**
+   * {@code promotionListener} runs directly after the adoption of a later promotion's placement.
+   */
+  public Peers(GroupContext context, Path groupDirectory, Runnable promotionListener) {
+    this.promotionListener = promotionListener;
     this.context = context;
     this.groupDirectory = groupDirectory;
     this.placementFile = new FrameFile(context.disk(), groupDirectory.resolve(PLACEMENT_FILE));
@@ -102,8 +107,12 @@ public final class Peers {
   /** Durably replaces the placement if {@code candidate} is newer. */
   public void adoptPlacement(Placement candidate) {
     if (candidate.generation() > placement.generation()) {
-      writeState(candidate, removalReport);
+      boolean isPromoted = candidate.getPromotionCount() > placement.getPromotionCount();
+      writeState(candidate, isPromoted ? Report.getDefaultInstance() : removalReport);
       LOGGER.info("{} is now placed on nodes {}", context.group(), candidate.getNodes());
+      if (isPromoted) {
+        promotionListener.run();
+      }
     }
   }
 

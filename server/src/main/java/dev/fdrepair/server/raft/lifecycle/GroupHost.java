@@ -1,6 +1,11 @@
 package dev.fdrepair.server.raft.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.recovery.proto.Promotion;
+import dev.fdrepair.client.recovery.proto.ReplicaLog;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.FileService;
@@ -22,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -37,6 +43,9 @@ import org.slf4j.LoggerFactory;
  * One group on one node. It creates the local replica when the placement includes this node, and
  * deletes it only after a leader, or a candidate with the most recent log, has shown that it is not
  * a member.
+ *
+ * <p>A replica from before the group's latest promotion is <em>superseded</em>. It stays closed,
+ * and reports an empty log.
  */
 public final class GroupHost<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
@@ -56,9 +65,9 @@ public final class GroupHost<R> {
     this.fileService = fileService;
     this.factory = factory;
     this.directory = context.options().directory().resolve(context.group().toString());
-    this.peers = new Peers(context, directory);
+    this.peers = new Peers(context, directory, this::closeSupersededReplica);
     this.replica =
-        findStoredReplica().or(this::findPlacedReplica).map(this::createReplica).orElse(null);
+        findStoredReplica().or(this::findPlacedReplica).map(this::openStoredReplica).orElse(null);
   }
 
   /** Starts the local replica, if there is one. */
@@ -66,7 +75,12 @@ public final class GroupHost<R> {
     Replica<R> target = replica;
     if (target != null) {
       fileService.addStore(target.getFiles());
-      context.executor().execute(target.getLifecycle()::start);
+      context
+          .executor()
+          .execute(() -> {
+            closeSupersededReplica();
+            target.getLifecycle().start();
+          });
       scheduleMaintenance(target);
     }
   }
@@ -117,7 +131,9 @@ public final class GroupHost<R> {
         && !isClosed
         && (context.isDiskHung().getAsBoolean() || (current != null && current.isStalled()))) {
       Report.Builder report =
-          current == null ? Report.newBuilder() : current.getLifecycle().createBlockedReport();
+          current == null || isSuperseded(current)
+              ? Report.newBuilder()
+              : current.getLifecycle().createBlockedReport();
       return CompletableFuture.completedFuture(completeReport(report, probe));
     }
     return CompletableFuture.supplyAsync(() -> answerProbe(probe), context.executor());
@@ -144,6 +160,43 @@ public final class GroupHost<R> {
             .orElse(CompletableFuture.completedFuture(true));
   }
 
+  /** Yields nothing if this node has no replica with an intact log. */
+  public CompletableFuture<Optional<ReplicaLog>> describeLog() {
+    Replica<R> current = replica;
+    if (current == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return CompletableFuture.supplyAsync(
+        () ->
+            current
+                .getLifecycle()
+                .describeLog()
+                .map(log ->
+                    log.setHasLeader(current.getOperatorStatus().leader().isPresent()).build()),
+        context.executor());
+  }
+
+  /** See {@link ReplicaLifecycle#declareLost}. */
+  public CompletableFuture<Void> declareLost(Set<Integer> lostNodes) {
+    Replica<R> current = replica;
+    return current == null
+        ? CompletableFuture.allOf()
+        : CompletableFuture.runAsync(
+            () -> current.getLifecycle().declareLost(lostNodes), context.executor());
+  }
+
+  /** Makes a local replica the only member. Its log continues with {@code firstCommand}, if any. */
+  public CompletableFuture<Void> promoteReplica(Promotion promotion, ByteString firstCommand) {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (!isClosed
+              && promotion.getPromotionCount() > peers.getPlacement().getPromotionCount()) {
+            replaceBySurvivor(promotion, firstCommand);
+          }
+        },
+        context.executor());
+  }
+
   public CompletableFuture<?> shutDown() {
     isClosed = true;
     Replica<R> target = replica;
@@ -151,6 +204,47 @@ public final class GroupHost<R> {
         ? CompletableFuture.completedFuture(null)
         : CompletableFuture.completedFuture(target.getLifecycle())
             .thenComposeAsync(ReplicaLifecycle::shutDown, context.executor());
+  }
+
+  private void replaceBySurvivor(Promotion promotion, ByteString firstCommand) {
+    var id = ReplicaId.ofSurvivor(context.localNode(), promotion.getPromotionCount());
+    Replica<R> current = replica;
+    if (current == null
+        ? promotion.getKeepsLog()
+        : current.getOperatorStatus().leader().isPresent()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          context.group() + " has changed since the plan was made; repeat the command");
+    }
+    boolean keepsLog = current != null && promotion.getKeepsLog();
+    if (current != null && !keepsLog && !deleteReplica(current, Report.getDefaultInstance())) {
+      throw new FdRepairException(
+          ErrorCode.IO_ERROR, "cannot delete the unreadable replica of " + context.group());
+    }
+    Path replicaDirectory =
+        keepsLog ? requireNonNull(current).getDirectory() : getReplicaDirectory(id);
+    LOGGER.warn("{} continues with this node as its only member", context.group());
+    context.disk().createDirectories(replicaDirectory);
+    new PromotionFile(context.disk(), replicaDirectory)
+        .beginPromotion(id, promotion.getTerm(), firstCommand);
+    if (keepsLog) {
+      requireNonNull(current).getLifecycle().close();
+      fileService.removeStore(current.getFiles());
+    }
+    replica = createReplica(id, replicaDirectory);
+    startReplica();
+    peers.adoptPlacement(new Placement(List.of(id)));
+  }
+
+  private void closeSupersededReplica() {
+    Replica<R> current = replica;
+    if (current != null && isSuperseded(current)) {
+      current.getLifecycle().close();
+    }
+  }
+
+  private boolean isSuperseded(Replica<R> target) {
+    return target.getReplicaId().getPromotionCount() < peers.getPlacement().getPromotionCount();
   }
 
   /** The response leaves as soon as the entries are durable, before earlier ones are applied. */
@@ -167,7 +261,10 @@ public final class GroupHost<R> {
 
   private Optional<RaftInstance<R>> findRecipient(Envelope message) {
     Replica<R> target = replica;
-    return target != null && target.getReplicaId().generation() == message.getTargetGeneration()
+    return target != null
+            && target.getReplicaId().generation() == message.getTargetGeneration()
+            && target.getReplicaId().getPromotionCount()
+                == ReplicaId.fromMessage(message.getSender()).getPromotionCount()
         ? target.getLifecycle().findInstance()
         : Optional.empty();
   }
@@ -235,7 +332,7 @@ public final class GroupHost<R> {
 
   private Report.Builder createLocalReport(int requestingNode) {
     Replica<R> current = replica;
-    return current == null
+    return current == null || isSuperseded(current)
         ? Report.newBuilder()
         : current.getLifecycle().answerProbe(requestingNode);
   }
@@ -258,7 +355,10 @@ public final class GroupHost<R> {
       boolean isCandidateCurrent =
           guard.hasReport(message.getSender().getNode())
               && guard.isCompleteLog(message.getPreVoteRequest());
-      if (isCandidateCurrent && !isClosed && Objects.equals(current, replica)) {
+      if (isCandidateCurrent
+          && id.getPromotionCount() >= peers.getPlacement().getPromotionCount()
+          && !isClosed
+          && Objects.equals(current, replica)) {
         recreateVoter(id);
       }
     });
@@ -303,8 +403,21 @@ public final class GroupHost<R> {
         .findFirst();
   }
 
+  /** A crash can separate a promotion from its placement. */
+  private Replica<R> openStoredReplica(ReplicaId directoryId) {
+    Path replicaDirectory = getReplicaDirectory(directoryId);
+    Optional<ReplicaId> survivor =
+        new PromotionFile(context.disk(), replicaDirectory).findReplicaId(context.localNode());
+    survivor.ifPresent(id -> peers.adoptPlacement(new Placement(List.of(id))));
+    return createReplica(survivor.orElse(directoryId), replicaDirectory);
+  }
+
   private Replica<R> createReplica(ReplicaId id) {
-    var definition = new Replica.Definition<>(id, getReplicaDirectory(id), factory);
+    return createReplica(id, getReplicaDirectory(id));
+  }
+
+  private Replica<R> createReplica(ReplicaId id, Path replicaDirectory) {
+    var definition = new Replica.Definition<>(id, replicaDirectory, factory);
     return new Replica<>(context, peers, fileService, definition);
   }
 
@@ -369,7 +482,7 @@ public final class GroupHost<R> {
     fileService.removeStore(target.getFiles());
     try {
       peers.recordRemoval(leaderReport);
-      context.disk().deleteRecursively(getReplicaDirectory(target.getReplicaId()));
+      context.disk().deleteRecursively(target.getDirectory());
       context.disk().syncDirectory(directory);
       return true;
     } catch (UncheckedIOException failure) {

@@ -36,6 +36,7 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   private final GroupContext context;
   private final ReplicaId id;
+  private final Path directory;
   private final FileStore files;
   private final RequestBatcher<ReadBarrier.Read<?>> reads;
   private final RequestBatcher<Proposal<R>> proposals;
@@ -49,6 +50,7 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
   Replica(GroupContext context, Peers peers, FileService fileService, Definition<R> definition) {
     this.context = context;
     this.id = definition.id();
+    this.directory = definition.directory();
     this.status =
         GroupStatus.ofStopped(ReplicaState.AWAITING_REPORTS, peers.getPlacement(), "starting");
     Scheduler scheduler = context.environment().scheduler();
@@ -74,6 +76,10 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   ReplicaId getReplicaId() {
     return id;
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   public ReplicaLifecycle<R> getLifecycle() {

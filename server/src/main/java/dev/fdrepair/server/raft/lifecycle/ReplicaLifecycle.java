@@ -1,6 +1,8 @@
 package dev.fdrepair.server.raft.lifecycle;
 
 import com.google.common.collect.Comparators;
+import dev.fdrepair.client.recovery.proto.LogEnd;
+import dev.fdrepair.client.recovery.proto.ReplicaLog;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.GroupStatus;
@@ -14,6 +16,8 @@ import dev.fdrepair.server.raft.instance.RaftInstance;
 import dev.fdrepair.server.raft.log.EntryCodec;
 import dev.fdrepair.server.raft.log.EntryIds;
 import dev.fdrepair.server.raft.log.LogStore;
+import dev.fdrepair.server.raft.proto.EntryId;
+import dev.fdrepair.server.raft.proto.Member;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
 import dev.fdrepair.server.raft.proto.Snapshot;
@@ -77,6 +81,12 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
 
   /** The most recently opened log. It is closed while the replica is stopped. */
   private volatile @Nullable LogStore log;
+
+  /** What an operator has declared for the start that is in progress. */
+  private Set<Integer> lostNodes = Set.of();
+
+  /** The guard of the latest start. */
+  private @Nullable StaleDiskGuard lastGuard;
 
   private sealed interface Phase<R> {}
 
@@ -152,6 +162,42 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     Report.Builder report = createLogReport();
     findInstance().ifPresent(instance -> instance.completeReport(report));
     return report;
+  }
+
+  /** Returns nothing unless the log is open and intact. */
+  Optional<ReplicaLog.Builder> describeLog() {
+    if (log == null || isDamaged || phase instanceof Closed) {
+      return Optional.empty();
+    }
+    Report report = log.createReport(parts.id()).build();
+    ReplicaLog.Builder description =
+        ReplicaLog.newBuilder()
+            .setGroup(context.group().value())
+            .setPromotionCount(parts.id().getPromotionCount())
+            .setTerm(report.getTerm())
+            .setStartNumber(report.getStartNumber())
+            .setLogEnd(toLogEnd(report.getLogEnd()));
+    if (lastGuard != null && findInstance().filter(RaftInstance::isCaughtUp).isEmpty()) {
+      description.setRequiredLogEnd(toLogEnd(lastGuard.getGreatestLogEnd()));
+    }
+    for (MemberList list : report.getMemberListsList()) {
+      description
+          .addVoterListsBuilder()
+          .addAllNodeIds(list.getVotersList().stream().map(Member::getNode).toList());
+    }
+    return Optional.of(description);
+  }
+
+  private static LogEnd toLogEnd(EntryId id) {
+    return LogEnd.newBuilder().setTerm(id.getTerm()).setPosition(id.getPosition()).build();
+  }
+
+  /** Lets a starting replica do without the reports of {@code nodes}. */
+  void declareLost(Set<Integer> nodes) {
+    if (!(phase instanceof Running)) {
+      lostNodes = nodes;
+      checkReports();
+    }
   }
 
   /** Returns the report of a replica whose executor is blocked. Thread-safe. */
@@ -404,11 +450,14 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       return;
     }
     canDiscardLog = false;
-    phase =
-        new AwaitingReports<>(
-            openLog,
-            new StaleDiskGuard(
-                context, parts.peers(), parts.id(), openLog.createReport(parts.id()).build()));
+    runOrFail(() -> {
+      new PromotionFile(context.disk(), parts.directory())
+          .completePromotion(openLog, parts.id(), context.membership().getLocalStartNumber());
+      lastGuard =
+          new StaleDiskGuard(
+              context, parts.peers(), parts.id(), openLog.createReport(parts.id()).build());
+      phase = new AwaitingReports<>(openLog, lastGuard);
+    });
     runMaintenance();
   }
 
@@ -416,7 +465,12 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (!(phase instanceof AwaitingReports<R>(var openLog, var guard))) {
       return;
     }
+    guard.assumeEmptyDisks(lostNodes);
     boolean isPlacementConfirmed = guard.confirmPlacement(this::checkReports);
+    if (phase instanceof Closed) {
+      // The confirmed placement has shown a promotion.
+      return;
+    }
     if (context.membership().isHistoryAbandoned()) {
       abandonReplica();
     } else if (!isPlacementConfirmed) {
@@ -429,7 +483,7 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       guard.requestFenceConfirmation(this::checkReports);
       publishWait(
           guard,
-          "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or restart this node with --trust-disk"
+          "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or if their disks are gone, run `cluster declare-lost`"
               .formatted(guard.getMissingNodes()));
     } else if (guard.shouldDiscardLog()) {
       runOrFail(this::discardOldCopy);
@@ -461,6 +515,7 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   }
 
   private void startInstance(LogStore openLog, StaleDiskGuard guard) {
+    lostNodes = Set.of();
     openLog.flush();
     openLog.writeTerm(guard.chooseResumeTerm(parts.id()), null);
     var instance = new RaftInstance<>(parts, openLog, guard, this);

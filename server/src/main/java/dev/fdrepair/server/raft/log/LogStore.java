@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft.log;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
@@ -209,6 +210,29 @@ public final class LogStore implements RaftStore, AutoCloseable {
 
   public void writeStartNumber(int startNumber) {
     writeMetadata(metadata.toBuilder().setStartNumber(startNumber).build());
+  }
+
+  /**
+   * Durably appends an entry of {@code term} that makes {@code survivor} the only member, and then
+   * {@code command} unless it is empty. The whole log commits with the survivor's next election.
+   */
+  public void appendSoleMember(ReplicaId survivor, int term, ByteString command) {
+    long position = getLogEnd().getPosition() + 1;
+    Entry.Builder change = Entry.newBuilder().setPosition(position).setTerm(term);
+    change
+        .getMemberChangeBuilder()
+        .setMember(survivor.toMessage())
+        .getNewListBuilder()
+        .setPosition(position)
+        .addMembers(survivor.toMessage())
+        .addVoters(survivor.toMessage());
+    Entry next =
+        Entry.newBuilder().setPosition(position + 1).setTerm(term).setCommand(command).build();
+    writeTerm(term, null);
+    persistLogEntries(
+        EntryCodec.decodeEntries(
+            command.isEmpty() ? List.of(change.build()) : List.of(change.build(), next)));
+    flush();
   }
 
   /** Durably replaces the stored fences, unless they equal {@code fences}. */

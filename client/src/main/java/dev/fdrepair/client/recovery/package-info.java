@@ -1,0 +1,2 @@
+/** Recovery from the permanent loss of nodes. */
+package dev.fdrepair.client.recovery;

@@ -1,0 +1,119 @@
+package dev.fdrepair.server.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.recovery.RecoveryClient;
+import dev.fdrepair.client.recovery.proto.DeclareLostRequest;
+import dev.fdrepair.client.recovery.proto.NodeLogs;
+import dev.fdrepair.client.recovery.proto.Promotion;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.proto.ShardMapCommand;
+import dev.fdrepair.server.raft.Placement;
+import dev.fdrepair.server.raft.RaftService;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves {@link RecoveryClient} without the controller, and later has that record each promotion.
+ */
+record RecoveryService(
+    Scheduler scheduler,
+    RaftService raft,
+    Controller controller,
+    ShardMapView view,
+    ShardMapWriter writer) {
+  private static final Method<GroupPlacement, ShardMapChanges> RECORD_PROMOTION =
+      Method.of(
+          "recovery.recordPromotion", Role.NODE, GroupPlacement.parser(), ShardMapChanges.parser());
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(RecoveryClient.READ_LOGS, _ -> readLogs());
+    dispatcher.register(RecoveryClient.DECLARE_LOST, this::declareLost);
+    dispatcher.register(RECORD_PROMOTION, this::writePromotion);
+  }
+
+  /**
+   * Completes the promotions that a restart has interrupted. Called after the groups are
+   * registered.
+   */
+  void recordPromotions() {
+    raft.getPlacements().forEach(this::recordPromotion);
+  }
+
+  private CompletableFuture<NodeLogs> readLogs() {
+    return raft.describeLogs()
+        .thenApply(logs -> {
+          ShardMap shardMap = view.getControllerClient().getShardMap();
+          NodeLogs.Builder response =
+              NodeLogs.newBuilder().addAllReplicas(logs).setShardMap(shardMap.getChanges());
+          raft.getPlacements()
+              .forEach((group, placement) -> {
+                int promotionCount =
+                    Math.max(placement.getPromotionCount(), getRecordedPromotionCount(group));
+                if (promotionCount > 0) {
+                  response.putPromotionCounts(group, promotionCount);
+                }
+              });
+          return response.build();
+        });
+  }
+
+  private CompletableFuture<Empty> declareLost(DeclareLostRequest request) {
+    Set<Integer> lostNodes = Set.copyOf(request.getLostNodesList());
+    view.getControllerClient().updateShardMap(request.getShardMap());
+    view.declareLost(lostNodes);
+    return Futures.collectResults(
+            request.getPromotionsList().stream()
+                .map(promotion -> promoteReplica(promotion, request.getShardMap()))
+                .toList())
+        .thenCompose(_ -> raft.declareLost(lostNodes))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<?> promoteReplica(Promotion promotion, ShardMapChanges newestMap) {
+    int group = promotion.getGroup();
+    return raft.promoteReplica(
+            promotion,
+            group == ShardMap.CONTROLLER_GROUP
+                ? controller.encodePromotionCommand(newestMap)
+                : ByteString.EMPTY)
+        .thenRun(() -> recordPromotion(group, requireNonNull(raft.getPlacements().get(group))));
+  }
+
+  /** Repeats until the map has the promotion. No map may name a promoted controller's node yet. */
+  private void recordPromotion(int group, Placement placement) {
+    if (placement.getPromotionCount() <= getRecordedPromotionCount(group)) {
+      return;
+    }
+    ControllerClient client = view.getControllerClient();
+    GroupPlacement message = Placements.toMessage(group, placement);
+    Futures.onCompletion(
+        CompletableFuture.completedFuture(message)
+            .thenCompose(this::writePromotion)
+            .exceptionallyCompose(_ -> client.callLeader(RECORD_PROMOTION, message))
+            .thenCompose(view.getFile()::saveChanges),
+        (_, _) -> scheduler.schedule(RETRY_DELAY, () -> recordPromotion(group, placement)));
+  }
+
+  private CompletableFuture<ShardMapChanges> writePromotion(GroupPlacement placement) {
+    return writer.executeCommand(ShardMapCommand.newBuilder().setRecordPromotion(placement));
+  }
+
+  private int getRecordedPromotionCount(int group) {
+    return Placements.getPlacement(view.getControllerClient().getShardMap(), group)
+        .getPromotionCount();
+  }
+}
