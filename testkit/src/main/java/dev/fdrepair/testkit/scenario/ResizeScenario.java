@@ -133,8 +133,7 @@ public final class ResizeScenario {
     awaitBalance(client);
 
     History history = workload.finish();
-    // The nodes learn of the last removal with their next heartbeat.
-    simulation.runFor(Duration.ofSeconds(2));
+    
     checkBalance(leavingNodes);
     counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
     counts.put("committed passes and undos", (long) history.getCommittedPasses().size());
