@@ -142,6 +142,20 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns a store in which the {@link TableCheckpoint} {@code manifest}, whose files must be
+   * present, is {@code newVersion}. Of this store it has only the current and the retained
+   * versions. The caller closes this store.
+   */
+  public TableStore reopenWithCheckpoint(ByteString manifest, long newVersion) {
+    TableFiles newFiles = files.withEmptyCache();
+    synchronized (state) {
+      state.live.sealMemtable();
+      return new TableStore(
+          newFiles, host, ManifestReader.replaceState(newFiles, state, manifest, newVersion));
+    }
+  }
+
   public TableFiles getFiles() {
     return files;
   }

@@ -3,6 +3,8 @@ package dev.fdrepair.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellOrigin;
@@ -21,7 +23,9 @@ import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.review.ReviewPatches;
 import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
+import dev.fdrepair.storage.split.TableSplitter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +41,8 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
@@ -70,7 +76,12 @@ class RandomHistoryTest {
   private final Map<List<Value>, List<String>> deletedRows = new HashMap<>();
   private StoreFixture fixture;
   private Operation stagedOperation;
+  private boolean finalizesLogs;
   private SplittableRandom random;
+
+  static IntStream getSplitSeeds() {
+    return getSeeds().filter(seed -> seed % 5 == 0);
+  }
 
   static IntStream getSeeds() {
     return IntStream.range(0, Integer.getInteger("storage.seedCount", 60));
@@ -79,6 +90,23 @@ class RandomHistoryTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
   void everyReadMatchesTheModel(int seed) {
+    runHistory(seed, () -> {});
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSplitSeeds")
+  void everyReadOfAChildMatchesTheModel(int seed) {
+    finalizesLogs = true;
+    runHistory(
+        seed,
+        () -> {
+          if (stagedOperation == null && random.nextInt(25) == 0) {
+            continueAsChild();
+          }
+        });
+  }
+
+  private void runHistory(int seed, Runnable stepListener) {
     random = new SplittableRandom(seed);
     // With the lower limit, deltas overflow into new segments and temporary files.
     fixture = new StoreFixture(SCHEMA, seed % 2 == 0 ? 1 << 20 : 1 << 10);
@@ -93,7 +121,32 @@ class RandomHistoryTest {
         case 7 -> checkSnapshot(fixture.store.openLive(), live);
         default -> mutateTable();
       }
+      stepListener.run();
     }
+    checkAllReads();
+  }
+
+  /** Splits the store twice, with writes in between, and replaces it by one of its children. */
+  private void continueAsChild() {
+    long salt = random.nextLong();
+    int childCount = random.nextInt(2, 4);
+    int child = random.nextInt(childCount);
+    ToIntFunction<List<Value>> childFunction =
+        key -> Hashes.getBucket(Hashes.mixBits(PrimaryKey.of(key).hash() ^ salt), childCount);
+    var splitter = new TableSplitter(fixture.files, childCount, childFunction, _ -> {});
+    var _ = fixture.splitStore(splitter);
+    putRow();
+    ByteString manifest = fixture.splitStore(splitter).get(child).manifest();
+    retainVersion();
+    fixture.replaceStore(manifest);
+
+    Predicate<List<Value>> isForeign = key -> childFunction.applyAsInt(key) != child;
+    live.rows.keySet().removeIf(isForeign);
+    deletedRows.keySet().removeIf(isForeign);
+    retainedOperations.forEach(operation -> operation.snapshot().rows.keySet().removeIf(isForeign));
+    committedLogs
+        .values()
+        .forEach(log -> log.removeIf(entry -> isForeign.test(entry.rewrite().key())));
     checkAllReads();
   }
 
@@ -350,7 +403,12 @@ class RandomHistoryTest {
         operation.id(), live.applyPatch(operation.rewrites(), operation.id(), fixture.position));
     retainedOperations.add(operation);
     if (retainedOperations.size() > RETAINED_COUNT) {
-      fixture.store.releaseSnapshot(retainedOperations.remove().id());
+      long operationId = retainedOperations.remove().id();
+      if (finalizesLogs) {
+        fixture.store.finalizeLog(operationId);
+      } else {
+        fixture.store.releaseSnapshot(operationId);
+      }
     }
   }
 

@@ -26,6 +26,7 @@ import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
+import dev.fdrepair.storage.split.TableSplitter;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -250,6 +252,26 @@ public final class StoreFixture implements StoreHost {
     disk.contents.keySet().retainAll(checkpoint.files());
     assertThat(disk.contents.keySet()).containsExactlyElementsOf(checkpoint.files());
     return checkpoint.manifest();
+  }
+
+  public List<TableCheckpoint> splitStore(TableSplitter splitter) {
+    TableCheckpoint checkpoint = store.startCheckpoint();
+    scheduler.await(checkpoint.durable());
+    return splitter.splitCheckpoint(checkpoint.manifest());
+  }
+
+  /** Makes {@code manifest} the next version, as the commit of a split does. */
+  public void replaceStore(ByteString manifest) {
+    TableStore parent = store;
+    store = parent.reopenWithCheckpoint(manifest, parent.getVersion() + 1);
+    parent.close();
+  }
+
+  /** Splits off the rows that {@code isKept} rejects. */
+  public void retainKeys(Predicate<String> isKept) {
+    var splitter =
+        new TableSplitter(files, 2, key -> isKept.test(key.getFirst().toString()) ? 1 : 0, _ -> {});
+    replaceStore(splitStore(splitter).get(1).manifest());
   }
 
   public void restoreStore(ByteString manifest) {

@@ -75,17 +75,17 @@ final class ResizeService {
     dispatcher.register(
         MembershipClient.GET_REBALANCE_PROGRESS,
         _ -> controller.readCatalog().thenCompose(_ -> confirmProgress(getProgress())));
-}
+  }
 
-/**
- * The operator may then switch off the removed nodes. A restart of the others would wait for those, unless the
- * controller's members have the removal in their shard map files.
- */
-private CompletableFuture<RebalanceProgress> confirmProgress(RebalanceProgress progress) {
-  return progress.getIsComplete()
-      ? mapSaver.apply(controller.getShardMap().getChanges()).thenApply(_ -> progress)
-      : CompletableFuture.completedFuture(progress);
-}
+  /**
+   * The operator may then switch off the removed nodes. A restart of the others would wait for
+   * those, unless the controller's members have the removal in their shard map files.
+   */
+  private CompletableFuture<RebalanceProgress> confirmProgress(RebalanceProgress progress) {
+    return progress.getIsComplete()
+        ? mapSaver.apply(controller.getShardMap().getChanges()).thenApply(_ -> progress)
+        : CompletableFuture.completedFuture(progress);
+  }
 
   private long computeEndMillis(MaintenanceRequest request) {
     return request.getDurationMillis() <= 0

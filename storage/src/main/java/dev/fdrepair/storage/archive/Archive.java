@@ -84,6 +84,22 @@ public record Archive(Owner owner, StoredArchive stored) {
     return new Archive(owner, StoredArchive.newBuilder().addAllFiles(files).build());
   }
 
+  /**
+   * Writes an archive with what {@code mapper} returns for the records of {@code file}, under the
+   * same ids.
+   */
+  public StoredArchive transformFile(
+      StoredArchiveFile file, Function<ArchiveRecord, Optional<ArchiveRecord>> mapper) {
+    Iterator<ArchiveRecord> records =
+        Iterators.concat(
+            Iterators.transform(
+                openFile(file).readRecords(file.getFirstId()),
+                record -> mapper.apply(record).stream().iterator()));
+    return records.hasNext()
+        ? StoredArchive.newBuilder().addFiles(writeFile(records)).build()
+        : StoredArchive.getDefaultInstance();
+  }
+
   /** Returns a view of the newest files, which are to be merged with {@code newRecords}. */
   private static List<StoredArchiveFile> selectMergedSuffix(
       List<StoredArchiveFile> files, List<ArchiveRecord> newRecords) {

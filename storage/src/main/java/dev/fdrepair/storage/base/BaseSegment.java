@@ -137,11 +137,11 @@ public final class BaseSegment implements RowBatch {
     return !fileName.isEmpty();
   }
 
-  boolean isSmall() {
+  public boolean isSmall() {
     return isSmall;
   }
 
-  Segment getSegment() {
+  public Segment getSegment() {
     return segment;
   }
 

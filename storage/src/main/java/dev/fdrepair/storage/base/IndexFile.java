@@ -29,7 +29,7 @@ public record IndexFile(FramedFile file, List<Integer> columns) {
   }
 
   /** Writes and fsyncs the indexes of {@code columns}. */
-  static IndexFile writeIndexes(TableFiles files, BaseSegment rows, List<Integer> columns) {
+  public static IndexFile writeIndexes(TableFiles files, BaseSegment rows, List<Integer> columns) {
     var buffer = new SectionBuffer();
     try (FramedFile.Writer writer = files.createFile(FileKind.INDEX)) {
       for (int column : columns) {

@@ -85,7 +85,31 @@ public final class RowActions {
     return filesByColumn.getOrDefault(column, files).getFile(row);
   }
 
-  StoredRowActions toMessage() {
+  /** Returns the actions of a segment that has only the ascending {@code rows} of this one. */
+  public RowActions selectRows(int[] rows) {
+    var selected = new Builder();
+    for (int index = 0; index < rows.length; index++) {
+      int row = rows[index];
+      if (deletingRows.get(row)) {
+        selected.setDeleting(index);
+      }
+      if (replacingRows.get(row)) {
+        selected.setReplacing(index);
+      }
+      for (int column : keptRowsByColumn.keySet()) {
+        if (getKeptRows(column).get(row)) {
+          selected.setKept(index, column);
+        }
+      }
+      selected.setFile(index, getFile(row));
+      for (int column : filesByColumn.keySet()) {
+        selected.setFile(index, column, getFile(row, column));
+      }
+    }
+    return selected.finishSegment();
+  }
+
+  public StoredRowActions toMessage() {
     StoredRowActions.Builder message =
         StoredRowActions.newBuilder()
             .setDeletingRows(Messages.encodeBitmap(deletingRows))

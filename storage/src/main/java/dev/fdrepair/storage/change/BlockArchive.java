@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  *
  * @param newFileListener receives the name of each file before it is written
  */
-record BlockArchive(TableFiles files, Consumer<String> newFileListener) implements Archive.Owner {
+public record BlockArchive(TableFiles files, Consumer<String> newFileListener)
+    implements Archive.Owner {
   /** Allows 32 GiB of changes in one overlay, and 2^43 log positions. */
   static final long IDS_PER_POSITION = 1 << 20;
 

@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** Converts the messages of {@code change.proto}. */
-final class ChangeCodec {
+public final class ChangeCodec {
   private ChangeCodec() {}
 
   static StoredRowChange.Builder encodeKey(List<Value> key) {
@@ -42,7 +42,7 @@ final class ChangeCodec {
     }
   }
 
-  static ChangeBlock decodeBlock(ArchiveRecord record) {
+  public static ChangeBlock decodeBlock(ArchiveRecord record) {
     try {
       return ChangeBlock.parseFrom(record.getContent());
     } catch (InvalidProtocolBufferException failure) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.delta;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.column.ColumnBuilder;
@@ -10,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,26 @@ public final class DeltaBuilder {
                     .toList(),
                 getCells(column)));
     deltas.forEach(delta -> recordWritePosition(delta.getReference().getWritePosition()));
+  }
+
+  /**
+   * Adds the cells of {@code delta} in the ascending {@code rows} to an empty builder. Each row's
+   * index becomes its number.
+   */
+  public void addRows(SegmentDelta delta, int[] rows) {
+    for (int column : delta.streamColumns().toArray()) {
+      Cells target = getCells(column);
+      for (var cursor = new CellCursor(requireNonNull(delta.findCells(column)));
+          cursor.getRow() != Integer.MAX_VALUE;
+          cursor.advance()) {
+        int index = Arrays.binarySearch(rows, cursor.getRow());
+        if (index >= 0) {
+          target.rows().add(index);
+          byteCount += (long) Long.BYTES + cursor.copyValue(target.values());
+        }
+      }
+    }
+    recordWritePosition(delta.getReference().getWritePosition());
   }
 
   /** Empties the builder and returns the delta, whose section is valid until the next call. */

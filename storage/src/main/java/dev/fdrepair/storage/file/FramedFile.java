@@ -242,6 +242,8 @@ public final class FramedFile {
     private final Disk.OutputFile output;
     private final SectionBuffer header = new SectionBuffer();
     private final SectionBuffer footer = new SectionBuffer();
+    private final FileKind kind;
+    private int formatVersion = FormatVersion.STORAGE_FILE.getCurrent();
     private int sectionCount;
     private long unsyncedByteCount;
     private long uncheckedByteCount = SPACE_CHECK_INTERVAL_BYTES;
@@ -257,8 +259,17 @@ public final class FramedFile {
         directory.close();
         throw failure;
       }
-      header.appendInt(MAGIC);
-      header.appendInt(kind.getCode() | (FormatVersion.STORAGE_FILE.getCurrent() << Short.SIZE));
+      this.kind = kind;
+    }
+
+    /**
+     * Declares the version of content that is copied from an older file. It precedes the first
+     * section.
+     */
+    @CanIgnoreReturnValue
+    public Writer setFormatVersion(int version) {
+      formatVersion = version;
+      return this;
     }
 
     public void appendSection(MemorySegment section) {
@@ -270,6 +281,8 @@ public final class FramedFile {
 
     private void beginSection() {
       if (sectionCount++ == 0) {
+        header.appendInt(MAGIC);
+        header.appendInt(kind.getCode() | (formatVersion << Short.SIZE));
         output.append(header.getContent().asByteBuffer());
       }
     }
@@ -314,6 +327,12 @@ public final class FramedFile {
     @CanIgnoreReturnValue
     public String finishTemporarily(MessageLite metadata) {
       return appendFooter(List.of(metadata));
+    }
+
+    /** Completes the file, which {@link #close} deletes, and returns its content. */
+    public byte[] finishAsBytes(MessageLite metadata) {
+      finishTemporarily(metadata);
+      return disk.readFile(path);
     }
 
     private String appendFooter(Iterable<? extends MessageLite> metadata) {

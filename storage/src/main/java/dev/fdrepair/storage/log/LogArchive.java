@@ -85,7 +85,7 @@ public record LogArchive(TableFiles files, StoredArchive stored) implements Arch
         .build();
   }
 
-  private RewriteLog decodeLog(ArchiveRecord record) {
+  public RewriteLog decodeLog(ArchiveRecord record) {
     String name = "the archived log of operation " + record.getId();
     ArchivedLog log;
     try {

@@ -131,6 +131,10 @@ public final class Segment {
     return InMemorySection.copyOf(section.getContent());
   }
 
+  public SegmentLayout getLayout() {
+    return layout;
+  }
+
   public int getRowCount() {
     return rowCount;
   }

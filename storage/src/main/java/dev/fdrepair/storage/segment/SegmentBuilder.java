@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.column.Compression;
@@ -132,6 +133,37 @@ public final class SegmentBuilder {
       }
     }
     return true;
+  }
+
+  /**
+   * Adds {@code rows} of {@code source}, which has the same layout. Only those in its key index are
+   * indexed.
+   */
+  public void copyRows(Segment source, int[] rows) {
+    long[] keyHashes = source.hashKeys(rows);
+    for (int index = 0; index < rows.length; index++) {
+      int row = rows[index];
+      if (source.findCandidateRow(keyHashes[index], candidate -> candidate == row)
+          == Segment.NO_ROW) {
+        unindexedRows.set(getRowCount() + index);
+      }
+    }
+    int[] codes = new int[rows.length];
+    for (int column = 0; column < columns.length; column++) {
+      ColumnBuilder target = columns[column];
+      ColumnVector cells = source.getColumn(column);
+      cells.gatherCodes(rows, rows.length, codes);
+      cells.visitValues(
+          codes,
+          rows.length,
+          (index, bytes, offset, length) -> {
+            if (codes[index] == ColumnVector.NULL_CODE) {
+              target.addNull();
+            } else {
+              target.addBytes(bytes, offset, length);
+            }
+          });
+    }
   }
 
   /** Keeps {@code rows} out of the key index, so that no search finds them. */

@@ -47,13 +47,37 @@ public final class ManifestReader {
    * Opens {@code state}, whose memtables are sealed but need not be flushed, with {@code files}.
    */
   public static TableState copyState(TableFiles files, TableState state) {
+    return copyState(files, state, ManifestWriter.encodeState(state));
+  }
+
+  /**
+   * Like {@link #copyState}, but {@code manifest} supplies everything except the rows of the
+   * current and the earlier versions, which are retained. Its rows become {@code newVersion}.
+   */
+  public static TableState replaceState(
+      TableFiles files, TableState state, ByteString manifest, long newVersion) {
+    StoredManifest replaced = parseManifest(ManifestWriter.encodeState(state));
+    StoredManifest.Builder combined =
+        parseManifest(manifest).toBuilder().setTableVersion(newVersion);
+    combined
+        .addAllRetainedVersions(replaced.getRetainedVersionsList())
+        .addRetainedVersions(
+            StoredVersion.newBuilder()
+                .setTableVersion(state.version)
+                .setLayers(replaced.getLive()));
+    TableState result = copyState(files, state, combined.build().toByteString());
+    result.endTimesByVersion.putAll(state.endTimesByVersion);
+    return result;
+  }
+
+  private static TableState copyState(TableFiles files, TableState state, ByteString manifest) {
     var reader = new ManifestReader(files);
     state.getLayerStacks().stream()
         .flatMap(LayerStack::streamMemtables)
         .filter(memtable -> !memtable.isFlushed())
         .forEach(memtable ->
             reader.layersByName.computeIfAbsent(memtable.fileName(), _ -> memtable.copyTo(files)));
-    return readState(files, ManifestWriter.encodeState(state), reader);
+    return readState(files, manifest, reader);
   }
 
   private static TableState readState(TableFiles files, ByteString bytes, ManifestReader reader) {
@@ -78,7 +102,7 @@ public final class ManifestReader {
     return state;
   }
 
-  private static StoredManifest parseManifest(ByteString bytes) {
+  public static StoredManifest parseManifest(ByteString bytes) {
     StoredManifest manifest;
     try {
       manifest = StoredManifest.parseFrom(bytes);

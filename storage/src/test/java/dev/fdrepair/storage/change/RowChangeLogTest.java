@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.change.RowChange.ChangedCell;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +39,7 @@ class RowChangeLogTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("getSeeds")
-  void listsExactlyTheChangesAcrossCompactionsAndRestarts(int seed) {
+  void listsExactlyTheChangesAcrossCompactionsRestartsAndASplit(int seed) {
     var random = new SplittableRandom(seed);
     loadAndRecordRows(createRows(5, "zip"));
     for (int step = 0; step < 150; step++) {
@@ -64,6 +66,16 @@ class RowChangeLogTest {
       }
     }
     checkLog(0);
+
+    Predicate<String> isKept = key -> Integer.parseInt(key) % 3 == seed % 3;
+    fixture.retainKeys(isKept);
+    changedKeysByPosition.replaceAll((_, keys) -> Sets.filter(keys, isKept::test));
+    changesByLoad
+        .values()
+        .forEach(changes ->
+            changes.removeIf(change -> !isKept.test(change.key().getFirst().toString())));
+    checkLog(0);
+    checkLog(fixture.position / 2);
   }
 
   @Test

@@ -72,6 +72,25 @@ class LogArchiveTest {
   }
 
   @Test
+  void childOfASplitHasTheArchivedEntriesOfItsRows() {
+    runPasses(60);
+    restartStore();
+
+    fixture.retainKeys(key -> key.startsWith("temporary"));
+    restartStore();
+
+    assertThat(listFiles(FileKind.ARCHIVE)).isNotEmpty();
+    expectedLogs.forEach((passId, log) ->
+        assertThat(fixture.readLog(passId))
+            .isEqualTo(
+                log.stream()
+                    .filter(entry -> !entry.rewrite().key().equals(createKey("1")))
+                    .toList()));
+    assertThat(findLogIds("temporary 7", 0)).hasSize(2);
+    assertThat(findLogIds("1", 0)).isEmpty();
+  }
+
+  @Test
   void archivedPassCanBeUndone() {
     long firstPassId = fixture.runPass(ZIP, "10002");
     finalizeLog(firstPassId);

@@ -133,7 +133,7 @@ public final class ResizeScenario {
     awaitBalance(client);
 
     History history = workload.finish();
-    
+
     checkBalance(leavingNodes);
     counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
     counts.put("committed passes and undos", (long) history.getCommittedPasses().size());

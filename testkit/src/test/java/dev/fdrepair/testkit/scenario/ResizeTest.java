@@ -67,21 +67,21 @@ class ResizeTest {
   }
 
   @Test
-void clusterRestartsWithoutTheRemovedNodesAsSoonAsTheRemovalIsComplete() {
-  startCluster(8);
-  var _ = await(membership.removeNodes(List.of(3, 4, 5, 6, 7)));
-  while (!await(membership.getRebalanceProgress()).getIsComplete()) {
-    simulation.runFor(Duration.ofMillis(5));
+  void clusterRestartsWithoutTheRemovedNodesAsSoonAsTheRemovalIsComplete() {
+    startCluster(8);
+    var _ = await(membership.removeNodes(List.of(3, 4, 5, 6, 7)));
+    while (!await(membership.getRebalanceProgress()).getIsComplete()) {
+      simulation.runFor(Duration.ofMillis(5));
+    }
+
+    IntStream.range(0, 8).forEach(node -> cluster.getProcess(node).losePower());
+    IntStream.range(0, 3).forEach(cluster::startNode);
+
+    cluster.awaitReady();
+    assertThat(countRows()).isEqualTo(ROW_COUNT);
   }
 
-  IntStream.range(0, 8).forEach(node -> cluster.getProcess(node).losePower());
-  IntStream.range(0, 3).forEach(cluster::startNode);
-
-  cluster.awaitReady();
-  assertThat(countRows()).isEqualTo(ROW_COUNT);
-}
-
-@Test
+  @Test
   void foundingNodeWithAnEmptyDiskRejoinsAfterItsPeersAreRemoved() {
     startCluster(3);
     addNodes(6);

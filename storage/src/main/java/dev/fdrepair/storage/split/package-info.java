@@ -1,0 +1,9 @@
+/**
+ * Divides one shard's files of a table among the shards that replace it.
+ *
+ * <p>Each file becomes one file per child, with only that child's rows, and each manifest one
+ * manifest per child. Nothing is merged or converted: layers, log positions, histories and format
+ * versions stay as they are. A child is therefore an ordinary table, with all snapshots, rewrite
+ * logs and changes of its rows.
+ */
+package dev.fdrepair.storage.split;
