@@ -1,4 +1,4 @@
-# A pass after an upsert of long values ends a node that has a retained index (open)
+# A pass after an upsert of long values ends a node that has a retained index
 
 **Found by** the developers, while they repeated the fix for long values on a larger table.
 
@@ -11,3 +11,6 @@ queues all changes since the retained index for one round, through `GroupingCoun
 **Partial fix.** `ChangeCodec` spills the changes beyond eight times a round's usual size, and sends them in further rounds
 (`LargeCountTest.longChangesSinceARetainedIndexTakeSeveralRounds`). The same steps then left the node running in two of two runs. The pass now gets past the count,
 but aborts during its inference with 97 MiB in use. That was not traced.
+
+**Rest of the fix.** Spillable arrays now [leave more of a small heap](../design/memory-budget.md#small-heaps-and-dense-nodes). Three dry runs of a table of this
+shape then used the index, with at most 63 MiB live. The earlier build was not run on that table.

@@ -75,11 +75,30 @@ The second change was not run alone. For both workloads, the sorted export after
 with 256 MiB and two cores as on one node with 3 GiB and four cores. One edit in a group of 30 million rows took 2.5 s on three nodes of
 512 MiB, and a second edit 1.1 s.
 
+## Small heaps and dense nodes
+
+Two aborts through `HeapMonitor` had one cause: arrays that can spill took the heap first, and never give it back.
+
+**Long values on 128 MiB.** A `merge` of 70 values of 1 MiB with a node down aborted in some runs. A dump had 37 MiB of spillable
+groups, 15 MiB of classes and jar directories, and about 20 MiB in copies of summaries and messages. The headroom for the last two was capped at a quarter of the
+jobs' limit, 19 MiB, although neither shrinks with the heap. The cap is now half. The most live bytes after a full collection went from 90 MiB in four
+passes, of which one aborted, to 79 MiB in ten; the monitor's limit is 97 MiB. 350,000 `insurer` rows with 30% errors now commit on three such nodes.
+
+**The screen of a dense node.** Six million `insurer` rows aborted on 220 MiB.
+
+| In the dumps | MiB | Remedy |
+|---|--:|---|
+| Recycled slabs of the first scan's records, under the screen's overdraft | 93 | A table above 80 bytes of budget per row gets no overdraft, and its free slabs are released between the two scans |
+| The representatives' addresses and row counts, without a reservation | 24 | Spillable, like the weights and recencies of all rows, which took 8 bytes per row each |
+| Eight threads' sort buffers | 30 | One thread per 32 MiB of budget; released after each scan's rounds |
+
+Limiting only the records' slabs was not enough: the pass still aborted at 177 MiB. With all three changes it finishes on 170 MiB, which is the 29 bytes per row
+of a dense node, with at most 116 MiB live. What still grows with the rows on the heap is 5 bytes per representative, and 4 bytes per KiB of open files.
+
 ## Not done
 
 - A pass's rows do not spill, and its slabs do not shrink to make room for them. The first count is
   charged as if every row were disputed, although the clear cases need less. Cell sizes come from 64 rows.
-- On 128 MiB the monitor still aborts a pass with 30% dirty rows. Batches do not leave the fixed headroom that slabs leave.
 - On 3,600 MiB that pass causes full collections of 0.8 to 1.4 s, probably because each batch becomes garbage in the old
   generation. Halving the batches of a pass that needs several anyway is untried.
 - `check` drops its forecast, then its samples, instead of computing them in key ranges.

@@ -4,6 +4,7 @@ import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,9 +44,13 @@ public final class ArrayWriter {
   }
 
   public void writeLongs(long[] values) {
-    writeNumber((long) Long.BYTES * values.length);
-    for (long value : values) {
-      writeNumber(value);
+    writeLongs(values.length, index -> values[index]);
+  }
+
+  public void writeLongs(int count, IntToLongFunction values) {
+    writeNumber((long) Long.BYTES * count);
+    for (int index = 0; index < count; index++) {
+      writeNumber(values.applyAsLong(index));
     }
   }
 

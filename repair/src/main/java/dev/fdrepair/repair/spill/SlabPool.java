@@ -31,8 +31,9 @@ public final class SlabPool {
   private static final int HEADROOM_DIVISOR = 4;
 
   /**
-   * They also leave this much, up to the same share, for what no pool reserves: classes, the tables
-   * of open segments and a pass's sample. On a small heap the budget's own margin is less.
+   * They also leave this much, up to half of that limit, for what no pool reserves: classes, the
+   * tables of open segments, a pass's sample, and the brief copies of long cells. None of those
+   * shrinks with the heap.
    */
   private static final long MAX_FIXED_HEADROOM_BYTES = 48 << 20;
 
@@ -78,9 +79,12 @@ public final class SlabPool {
 
   /** Reserves heap for an array that the caller can do without or can spill. */
   public synchronized boolean tryReserveBytes(long byteCount) {
-    long headroomBytes = overdraftBytes > 0 ? 0 : memory.getLimitBytes() / HEADROOM_DIVISOR;
+    long limitBytes = memory.getLimitBytes();
+    long headroomBytes =
+        Math.min(limitBytes / 2, MAX_FIXED_HEADROOM_BYTES)
+            + (overdraftBytes > 0 ? 0 : limitBytes / HEADROOM_DIVISOR);
     return byteCount - overdraftBytes <= budgetBytes - memory.getReservedBytes()
-        && getFreeBytes() - byteCount >= headroomBytes
+        && memory.getAvailableBytes() - byteCount >= headroomBytes
         && memory.tryReserveBytes(byteCount);
   }
 
@@ -119,7 +123,7 @@ public final class SlabPool {
 
   /** Returns whether an array of {@code length} bytes goes on the heap, and reserves it if so. */
   boolean tryPlaceOnHeap(long length) {
-    if (length >= MIN_SPILLED_BYTES) {
+    if (length >= MIN_SPILLED_BYTES && length <= Integer.MAX_VALUE) {
       return tryReserveBytes(length);
     }
     reserveBytes(length);

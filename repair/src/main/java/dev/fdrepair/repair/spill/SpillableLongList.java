@@ -4,6 +4,7 @@ import dev.fdrepair.core.env.ScratchBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A growing array of longs. Any thread may read it while none changes it. */
@@ -28,6 +29,12 @@ public final class SpillableLongList {
 
   private int capacity;
   private int size;
+
+  /** Sets one element during {@link #fillElements}. */
+  @FunctionalInterface
+  public interface ElementWriter {
+    void setElement(int index, long value);
+  }
 
   public SpillableLongList(SlabPool pool) {
     this.pool = pool;
@@ -64,6 +71,15 @@ public final class SpillableLongList {
       scratch.putLong(index * Long.BYTES, value);
     } else {
       laterElements.put(index - elements.length, value);
+    }
+  }
+
+  /** Runs {@code filler}, whose threads may set different elements concurrently. */
+  public void fillElements(Consumer<ElementWriter> filler) {
+    if (scratch == null) {
+      filler.accept(this::set);
+    } else {
+      scratch.updateRange(0, size * Long.BYTES, () -> filler.accept(laterElements::put));
     }
   }
 

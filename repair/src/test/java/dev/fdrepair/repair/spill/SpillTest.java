@@ -54,6 +54,17 @@ final class SpillTest {
     assertThat(memory.getReservedBytes()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1 << 30})
+  void longListIsFilledConcurrently(long budgetBytes) {
+    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, space), COUNT);
+
+    list.fillElements(
+        writer -> IntStream.range(0, COUNT).parallel().forEach(i -> writer.setElement(i, -i)));
+
+    assertThat(IntStream.range(0, COUNT).filter(i -> list.get(i) != -i)).isEmpty();
+  }
+
   /** A list of 2^17 elements is full, so its last ones are outside its array. */
   @ParameterizedTest
   @ValueSource(longs = {0, 300_000, 1 << 30})

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStore;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Plans, scans and exchanges the indexes of a full pass. The pass task owns it. */
 public final class IndexBuilder {
@@ -27,7 +27,7 @@ public final class IndexBuilder {
   private final IndexRounds rounds;
 
   /** The weights and recencies of all rows, by their measure in an aggregate of all columns. */
-  private final Map<Integer, long[]> rowMeasures = new HashMap<>();
+  private final Map<Integer, SpillableLongList> rowMeasures = new HashMap<>();
 
   private IndexBuilder(CountContext context, long maxHeapBytes) {
     this.context = context;
@@ -41,9 +41,13 @@ public final class IndexBuilder {
   public static Map<Grouping, KeyIndex> buildIndexes(
       CountContext context, List<Grouping> groupings) {
     // The indexes stay for the whole pass, so they must leave heap for the later phases.
-    long budgetBytes = context.options().memoryBudgetBytes();
-    boolean isTableLarge = context.maxWorkerRowCount() > budgetBytes / MIN_BUDGET_BYTES_PER_ROW;
-    return buildIndexes(context, groupings, isTableLarge ? 0 : budgetBytes / 2);
+    return buildIndexes(
+        context, groupings, isTableLarge(context) ? 0 : context.options().memoryBudgetBytes() / 2);
+  }
+
+  private static boolean isTableLarge(CountContext context) {
+    return context.maxWorkerRowCount()
+        > context.options().memoryBudgetBytes() / MIN_BUDGET_BYTES_PER_ROW;
   }
 
   /** Spills all but {@code maxHeapBytes} of the indexes. */
@@ -53,7 +57,8 @@ public final class IndexBuilder {
       return Map.of();
     }
     Map<Grouping, KeyIndex> indexes = new HashMap<>();
-    context.slabs().setOverdraft(true);
+    // A large table spills in any case, and its arrays that cannot spill need the heap.
+    context.slabs().setOverdraft(!isTableLarge(context));
     for (KeyIndex index :
         new IndexBuilder(context, maxHeapBytes)
             .buildIndexes(new KeySample(context).estimateStatistics(groupings))) {
@@ -86,6 +91,9 @@ public final class IndexBuilder {
 
     timer.finishStep("representatives");
     timer.logSteps("all rows");
+    if (isTableLarge(context)) {
+      context.slabs().discardFreeSlabs();
+    }
 
     List<ScanOutput> memberOutputs = new ArrayList<>();
     for (int i = 0; i < closures.size(); i++) {
@@ -117,7 +125,7 @@ public final class IndexBuilder {
         createFormat(
             grouping.withValueColumns(
                 IntStream.range(0, context.table().getSchema().getColumnCount()).boxed().toList()));
-    long[] @Nullable [] measures = new long[format.getWidth()][];
+    var measures = new SpillableLongList[format.getWidth()];
     for (int measure = AggregateFormat.ROW_COUNT + 1; measure < measures.length; measure++) {
       measures[measure] =
           rowMeasures.computeIfAbsent(
@@ -126,18 +134,19 @@ public final class IndexBuilder {
     return new IndexSpec(grouping, format, statistics, findsDuplicates, allRows, null, measures);
   }
 
-  private long[] measureRows(AggregateFormat format, int measure) {
-    long[] values = new long[allRows.getCount()];
+  private SpillableLongList measureRows(AggregateFormat format, int measure) {
+    var values = new SpillableLongList(context.slabs(), allRows.getCount());
     List<Sources.Range> ranges = allRows.listRanges(ROWS_PER_MEASURE_TASK);
-    context
-        .scheduler()
-        .runInParallel(
-            ranges.size(),
-            index -> {
-              for (int row = ranges.get(index).start(); row < ranges.get(index).end(); row++) {
-                values[row] = format.measureRow(measure, context.table(), row);
-              }
-            });
+    values.fillElements(writer ->
+        context
+            .scheduler()
+            .runInParallel(
+                ranges.size(),
+                index -> {
+                  for (int row = ranges.get(index).start(); row < ranges.get(index).end(); row++) {
+                    writer.setElement(row, format.measureRow(measure, context.table(), row));
+                  }
+                }));
     return values;
   }
 }

@@ -12,6 +12,7 @@ import dev.fdrepair.repair.count.codec.GroupingCodec;
 import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -114,7 +115,6 @@ public final class IndexFormat {
     for (int count = reader.readInt(); count > 0; count--) {
       KeyIndex duplicateIndex = readKeyIndex(reader, context, null, /* findsDuplicates= */ true);
       closures.add(new Representatives(reader, context, duplicateIndex));
-      slabs.reserveBytes(closures.getLast().getHeapBytes());
     }
     Map<Grouping, KeyIndex> indexes = new HashMap<>();
     for (int count = reader.readInt(); count > 0; count--) {
@@ -158,7 +158,7 @@ public final class IndexFormat {
     var statistics = new KeyStatistics(reader.readNumber(), new IntOpenHashSet(reader.readInts()));
     var format = new AggregateFormat(context.table().getRuleSet(), grouping);
     // Only a scan reads the weights and recencies of the sources.
-    long[] @Nullable [] sourceMeasures = new long[format.getWidth()][];
+    var sourceMeasures = new SpillableLongList[format.getWidth()];
     IndexSpec spec =
         representatives != null
             ? representatives.createSpec(grouping, format, statistics)

@@ -13,12 +13,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,9 @@ final class IndexRounds {
    * The budget for each record in a round. Its stream, sent message and received message take less.
    */
   private static final int BUDGET_BYTES_PER_RECORD = 32;
+
+  /** A thread's {@link PartitionBuffers} take about an eighth of this, and are not reserved. */
+  private static final long BUDGET_BYTES_PER_THREAD = 32 << 20;
 
   // Smaller batches would overlap more, but their rounds and messages cost more than that gains.
   private static final long MIN_BATCH_RECORD_COUNT = 6_000_000;
@@ -112,12 +115,14 @@ final class IndexRounds {
         .scheduler()
         .runInParallel(
             indexes.size(),
+            countThreads(),
             i ->
                 indexes
                     .get(i)
                     .buildSplitEntries(outputs.get(i), new PartitionBuffers(), indexStore));
 
     runBatches(listBatches(indexes, outputs, recordCounts));
+    freeBuffers.clear();
     indexes.forEach(KeyIndex::numberVariants);
     return indexes;
   }
@@ -314,17 +319,24 @@ final class IndexRounds {
   }
 
   private <R> List<R> mapPartitions(List<Partition> batch, Step<R> step) {
-    return context
+    List<R> results = new ArrayList<>(Collections.nCopies(batch.size(), null));
+    context
         .scheduler()
-        .mapInParallel(
-            IntStream.range(0, batch.size()).boxed().toList(),
+        .runInParallel(
+            batch.size(),
+            countThreads(),
             position -> {
               context.exchange().throwIfCancelled();
               PartitionBuffers buffers =
                   Objects.requireNonNullElseGet(freeBuffers.poll(), PartitionBuffers::new);
-              R result = step.runStep(batch.get(position), position, buffers);
+              results.set(position, step.runStep(batch.get(position), position, buffers));
               freeBuffers.add(buffers);
-              return result;
             });
+    return results;
+  }
+
+  private int countThreads() {
+    return Math.clamp(
+        context.options().memoryBudgetBytes() / BUDGET_BYTES_PER_THREAD, 1, Integer.MAX_VALUE);
   }
 }

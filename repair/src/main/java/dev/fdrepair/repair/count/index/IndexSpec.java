@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +20,10 @@ record IndexSpec(
     boolean findsDuplicates,
     Sources sources,
     @Nullable Representatives representatives,
-    long[] @Nullable [] sourceMeasures) {
+    @Nullable SpillableLongList[] sourceMeasures) {
 
   long getSourceMeasure(int measure, int source) {
-    long[] values = sourceMeasures[measure];
-    return values == null ? 1 : values[source];
+    SpillableLongList values = sourceMeasures[measure];
+    return values == null ? 1 : values.get(source);
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,7 @@ final class PartialAggregator {
     int[] sources = hasher.getBlock().getSources();
     int start = hasher.getChunkStart();
     int size = hasher.getChunkSize();
-    long[] rowCountsBySource = spec.sourceMeasures()[AggregateFormat.ROW_COUNT];
+    SpillableLongList rowCountsBySource = spec.sourceMeasures()[AggregateFormat.ROW_COUNT];
     if (rowCountsBySource != null) {
       gatherRowCounts(rowCountsBySource, sources, start, size);
     }
@@ -152,13 +153,10 @@ final class PartialAggregator {
     }
   }
 
-  private void gatherRowCounts(long[] rowCountsBySource, int[] sources, int start, int size) {
-    if (sources[start + size - 1] - sources[start] == size - 1) {
-      System.arraycopy(rowCountsBySource, sources[start], rowCounts, 0, size);
-      return;
-    }
+  private void gatherRowCounts(
+      SpillableLongList rowCountsBySource, int[] sources, int start, int size) {
     for (int i = 0; i < size; i++) {
-      rowCounts[i] = rowCountsBySource[sources[start + i]];
+      rowCounts[i] = rowCountsBySource.get(sources[start + i]);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.ArrayWriter;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -11,8 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one worker that each stand for all rows of the table that equal them in the columns
@@ -27,13 +28,13 @@ final class Representatives {
   private final KeyIndex duplicateIndex;
   private final Sources sources;
 
-  // By source. They are views of the arrays below, or of an index file.
+  // By source. They are views of spillable arrays, or of an index file.
   private final IntToLongFunction addressLookup;
   private final IntToLongFunction rowCountLookup;
 
-  // Empty after a read from a file.
-  private final long[] addresses;
-  private final long[][] measures;
+  // Without content after a read from a file.
+
+  private final SpillableLongList[] measures;
   private final byte[] smallRowCounts;
 
   /** Orders by row the representatives that {@link #appendRepresentative} has encoded. */
@@ -47,33 +48,43 @@ final class Representatives {
     for (int word = 0; word < rowBitmap.length; word++) {
       ranks[word + 1] = ranks[word] + Long.bitCount(rowBitmap[word]);
     }
-    int[] rows = listRows(rowBitmap, ranks[rowBitmap.length]);
-    sources = new Sources(snapshot, rows);
-    addresses = new long[rows.length];
-    measures = new long[width][rows.length];
-    smallRowCounts = new byte[rows.length];
-    addressLookup = source -> addresses[source];
-    rowCountLookup = source -> measures[AggregateFormat.ROW_COUNT][source];
-    context
-        .scheduler()
-        .runInParallel(parts.size(), index -> copyFields(parts.get(index), rowBitmap, ranks));
+    int count = ranks[rowBitmap.length];
+    context.slabs().reserveBytes((long) (Integer.BYTES + Byte.BYTES) * count);
+    sources = new Sources(snapshot, listRows(rowBitmap, count));
+    IntUnaryOperator sourcesByRow =
+        row ->
+            ranks[row / Long.SIZE] + Long.bitCount(rowBitmap[row / Long.SIZE] & ((1L << row) - 1));
+    var fields = new SpillableLongList[AGGREGATE + width];
+    for (int field = ADDRESS; field < fields.length; field++) {
+      fields[field] = new SpillableLongList(context.slabs(), count);
+      copyField(context, parts, field, fields, sourcesByRow);
+    }
+
+    measures = Arrays.copyOfRange(fields, AGGREGATE, fields.length);
+    addressLookup = fields[ADDRESS]::get;
+    rowCountLookup = measures[AggregateFormat.ROW_COUNT]::get;
+    smallRowCounts = new byte[count];
+    for (int source = 0; source < count; source++) {
+      long rowCount = getRowCount(source);
+      smallRowCounts[source] = rowCount > Byte.MAX_VALUE ? 0 : (byte) rowCount;
+    }
   }
 
   /** Reads an instance that keeps only its rows on the heap. No scan can use it. */
   Representatives(ArrayReader reader, CountContext context, KeyIndex duplicateIndex) {
     this.duplicateIndex = duplicateIndex;
     sources = new Sources(context.getSnapshot(), reader.readInts());
+    context.slabs().reserveBytes((long) Integer.BYTES * sources.getCount());
     addressLookup = reader.readStoredArray(Long.BYTES)::getLong;
     rowCountLookup = reader.readStoredArray(Long.BYTES)::getLong;
-    addresses = new long[0];
-    measures = new long[duplicateIndex.getSpec().aggregateFormat().getWidth()][0];
+    measures = new SpillableLongList[duplicateIndex.getSpec().aggregateFormat().getWidth()];
     smallRowCounts = new byte[0];
   }
 
   void writeTo(ArrayWriter writer) {
     writer.writeInts(IntStream.range(0, sources.getCount()).map(sources::getRow).toArray());
-    writer.writeLongs(addresses);
-    writer.writeLongs(measures[AggregateFormat.ROW_COUNT]);
+    writer.writeLongs(sources.getCount(), addressLookup);
+    writer.writeLongs(sources.getCount(), rowCountLookup);
   }
 
   static void appendRepresentative(int row, long address, long[] aggregate, LongList part) {
@@ -91,13 +102,6 @@ final class Representatives {
     return smallRowCounts;
   }
 
-  long getHeapBytes() {
-    return (long) Integer.BYTES * sources.getCount()
-        + (long) Long.BYTES * addresses.length
-        + smallRowCounts.length
-        + Long.BYTES * Arrays.stream(measures).mapToLong(values -> values.length).sum();
-  }
-
   /** Returns the number of rows, on all workers, that {@code source} stands for. */
   long getRowCount(int source) {
     return rowCountLookup.applyAsLong(source);
@@ -109,7 +113,7 @@ final class Representatives {
 
   /** Returns the input of an index of {@code grouping}, whose columns are in the closure. */
   IndexSpec createSpec(Grouping grouping, AggregateFormat format, KeyStatistics statistics) {
-    long[] @Nullable [] sourceMeasures = new long[format.getWidth()][];
+    var sourceMeasures = new SpillableLongList[format.getWidth()];
     for (int measure = 0; measure < sourceMeasures.length; measure++) {
       sourceMeasures[measure] =
           measures[format.mapMeasure(measure, duplicateIndex.getSpec().aggregateFormat())];
@@ -143,17 +147,24 @@ final class Representatives {
     return rows;
   }
 
-  private void copyFields(StoredArray part, long[] rowBitmap, int[] ranks) {
-    for (int start = 0; start < part.getLength(); start += AGGREGATE + measures.length) {
-      int row = (int) part.getLong(start + ROW);
-      int source =
-          ranks[row / Long.SIZE] + Long.bitCount(rowBitmap[row / Long.SIZE] & ((1L << row) - 1));
-      addresses[source] = part.getLong(start + ADDRESS);
-      for (int measure = 0; measure < measures.length; measure++) {
-        measures[measure][source] = part.getLong(start + AGGREGATE + measure);
-      }
-      long rowCount = measures[AggregateFormat.ROW_COUNT][source];
-      smallRowCounts[source] = rowCount > Byte.MAX_VALUE ? 0 : (byte) rowCount;
-    }
+  private static void copyField(
+      CountContext context,
+      List<StoredArray> parts,
+      int field,
+      SpillableLongList[] fields,
+      IntUnaryOperator sourcesByRow) {
+    fields[field].fillElements(writer ->
+        context
+            .scheduler()
+            .runInParallel(
+                parts.size(),
+                index -> {
+                  StoredArray part = parts.get(index);
+                  for (int start = 0; start < part.getLength(); start += fields.length) {
+                    writer.setElement(
+                        sourcesByRow.applyAsInt((int) part.getLong(start + ROW)),
+                        part.getLong(start + field));
+                  }
+                }));
   }
 }

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -50,14 +49,8 @@ public final class RetainedIndex {
             .filter(grouping ->
                 !new AggregateFormat(context.table().getRuleSet(), grouping).hasRecencies())
             .toList();
-    Map<Grouping, KeyIndex> indexes =
-        IndexBuilder.buildIndexes(context, groupings, /* maxHeapBytes= */ 0);
-    indexes.values().stream()
-        .map(index -> index.getSpec().representatives())
-        .filter(Objects::nonNull)
-        .distinct()
-        .forEach(representatives -> context.slabs().reserveBytes(representatives.getHeapBytes()));
-    return new RetainedIndex(context, indexes);
+    return new RetainedIndex(
+        context, IndexBuilder.buildIndexes(context, groupings, /* maxHeapBytes= */ 0));
   }
 
   CountContext getContext() {

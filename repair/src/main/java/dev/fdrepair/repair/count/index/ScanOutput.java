@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.codec.AggregateFormat;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -77,7 +78,7 @@ final class ScanOutput {
   /** Sets each of {@code values} to the measure of the real or counted source at the same index. */
   void gatherMeasures(int measure, int[] sources, int count, long[] values) {
     int realCount = spec.sources().getCount();
-    long[] realValues = spec.sourceMeasures()[measure];
+    SpillableLongList realValues = spec.sourceMeasures()[measure];
     Representatives representatives = spec.representatives();
     byte[] smallValues =
         representatives != null && measure == AggregateFormat.ROW_COUNT
@@ -88,7 +89,7 @@ final class ScanOutput {
       if (source < smallValues.length && smallValues[source] > 0) {
         values[i] = smallValues[source];
       } else if (source < realCount) {
-        values[i] = realValues == null ? 1 : realValues[source];
+        values[i] = realValues == null ? 1 : realValues.get(source);
       } else {
         values[i] =
             countedAggregates.getLong(
