@@ -5,8 +5,6 @@ A tester who wrote none of the fixes tried other inputs of the same kinds at `3d
 
 | Script | Result | `703d3f02` |
 |---|---|---|
-| `prefer_latest_markers_and_lossy_copies.sh` | Under `prefer latest`, `########`, `#NV` or `Not Specified` overwrites three streets, and `2130` three `02130` | |
-| `wrong_charset_and_text_majority.sh` | Two `Z¸rich` replace the original | |
 
 A history check at the same commit found no lost write in about 35,000 writes with 34 faults. Its model lacks tombstones and the rules of `reject`, so it
 verified neither. Two anomalies of one fault-free run were not isolated: violations after a `reject`, and a count of 142 instead of 143 directly after

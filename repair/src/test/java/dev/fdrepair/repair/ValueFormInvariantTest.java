@@ -9,8 +9,6 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,17 +31,6 @@ class ValueFormInvariantTest {
           new RepairOptions(RepairPolicy.GUARDED, 1, 1),
           new RepairOptions(RepairPolicy.MERGE, 1, 1));
 
-  private static final Map<String, IntFunction<String>> COLUMNS =
-      Map.of(
-          "city", ValueFormInvariantTest::createCity,
-          "street", index -> (index + 1) + " " + createCity(index) + " St",
-          "zip", index -> "%05d".formatted(1000 + 487 * index),
-          "phone", index -> "617-555-%04d".formatted(index * 37),
-          "country", index -> "" + (char) ('A' + index % 13) + (char) ('B' + index % 7),
-          "plan", index -> List.of("None", "Basic", "Gold").get(index % 3),
-          "sign", index -> index % 2 == 0 ? "+" : "-",
-          "quantity", index -> Integer.toString(index * index % 997));
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -64,6 +51,7 @@ class ValueFormInvariantTest {
           street | P.O. Box 12       | 7 Oakton St   | 2
           zip    | K1A 0B1           | 60601         | 3
           zip    | 02130-1234        | 60601         | 3
+          quantity | PH              | 140           | 3
           phone  | +44 20 7946 0958  | 617-555-0100  | 3
           """)
   void majorityInAnUncommonShapeWins(
@@ -131,7 +119,21 @@ class ValueFormInvariantTest {
                 "#REF!",
                 "#DIV/0!",
                 "#NAME?",
+                "########",
+                "*",
+                "\u2022\u2022\u2022",
+                "#NV",
+                "#N/D",
+                "#\u00a1VALOR!",
+                "Err:502",
+                "Not Specified",
                 "Not Available"));
+    if (column.equals("city") || column.equals("street")) {
+      markers.addAll(List.of("0", "-1"));
+    }
+    if (column.equals("street")) {
+      markers.addAll(List.of("No Address", "not on file"));
+    }
     if (column.equals("zip") || column.equals("phone")) {
       markers.addAll(List.of("unbekannt", "k.A.", "sin datos"));
     }
@@ -155,6 +157,10 @@ class ValueFormInvariantTest {
     "country, NA",
     "plan, None",
     "sign, -",
+    "price, $$$$",
+    "hashtag, #NYC",
+    "model, 911",
+    "city, No Name",
     "city, Nat",
     "city, Winston-Salem",
     "street, One Market Plaza",
@@ -182,6 +188,91 @@ class ValueFormInvariantTest {
     table.runPass();
 
     assertThat(listLabels(table, rows)).containsOnly("02130");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "zip, 02130, 2130",
+    "zip, 02132, 2132.0",
+    "zip, 60601, 60601.0",
+    "city, Zürich, ZÃ¼rich",
+    "city, Zürich, Z¸rich"
+  })
+  void corruptedCopyLosesUnderEveryDirective(String column, String original, String copy) {
+    for (String directive :
+        List.of(
+            PREFER_LATEST,
+            "prefer majority for label",
+            "prefer edits for label",
+            "trust day = '2026-02-01' weight 5")) {
+      VersionedTable table = createTable(column, directive);
+      List<Integer> rows = new ArrayList<>();
+      for (int[] counts : new int[][] {{3, 1}, {1, 1}, {1, 9}, {400, 1}, {1, 400}}) {
+        rows.addAll(addHistory(table, original, counts[0], copy, counts[1]));
+      }
+
+      table.runPass();
+
+      assertThat(listLabels(table, rows)).as(directive).containsOnly(original);
+    }
+  }
+
+  @Test
+  void newestCopyConfirmsItsOriginal() {
+    VersionedTable table = createTable("zip", PREFER_LATEST);
+    int firstRow = table.getRowCount();
+    for (int group = 0; group < 16; group++) {
+      table.addRowsWithCells(1, "G" + group, "02130", "2026-01-05");
+      table.addRowsWithCells(1 + group % 4, "G" + group, "60601", "2026-01-06");
+      table.addRowsWithCells(1 + group / 4, "G" + group, "2130", "2026-01-07");
+    }
+
+    table.runPass();
+
+    assertThat(listLabels(table, IntStream.range(firstRow, table.getRowCount()).boxed().toList()))
+        .containsOnly("02130");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Zürich, windows-1252, x-MacRoman",
+    "Zürich, windows-1252, IBM437",
+    "Zürich, windows-1252, windows-1251",
+    "Kraków, windows-1252, IBM437",
+    "Kraków, windows-1252, x-MacRoman",
+    "Bogotá, windows-1252, x-MacRoman",
+    "Köln, IBM850, windows-1252",
+    "München, x-MacRoman, windows-1252",
+    "Wrocław, windows-1250, windows-1252",
+    "Москва, windows-1251, windows-1252"
+  })
+  void textOfAnotherLegacyCharsetLoses(String original, String written, String read) {
+    String copy = new String(original.getBytes(Charset.forName(written)), Charset.forName(read));
+    VersionedTable table = createTable("city", "");
+    List<Integer> rows = addGroup(table, copy, 2, original, 1);
+    rows.addAll(addGroup(table, copy, 9, original, 1));
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly(original);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "O’Fallon, OíFallon",
+    "Acme™, Acmeô",
+    "Straße, Straáe",
+    "Köln, Käln",
+    "Xµm, XÁm",
+    "żółć, ¿ó³æ"
+  })
+  void majorityIsNoCopyOfItsOwnMisdecoding(String majority, String minority) {
+    VersionedTable table = createTable("city", "");
+    List<Integer> rows = addGroup(table, majority, 9, minority, 1);
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly(majority);
   }
 
   @Test
@@ -290,7 +381,20 @@ class ValueFormInvariantTest {
   }
 
   private static IntFunction<String> getColumn(String name) {
-    return Objects.requireNonNull(COLUMNS.get(name));
+    return switch (name) {
+      case "city" -> ValueFormInvariantTest::createCity;
+      case "street" -> index -> (index + 1) + " " + createCity(index) + " St";
+      case "zip" -> index -> "%05d".formatted(1000 + 487 * index);
+      case "phone" -> index -> "617-555-%04d".formatted(index * 37);
+      case "country" -> index -> "" + (char) ('A' + index % 13) + (char) ('B' + index % 7);
+      case "plan" -> index -> List.of("None", "Basic", "Gold").get(index % 3);
+      case "price" -> index -> index % 200 == 0 ? "$$$$" : "$".repeat(1 + index % 3);
+      case "hashtag" -> index -> "#" + createCity(index);
+      case "model" -> index -> index % 12 == 0 ? Integer.toString(100 + index) : createCity(index);
+      case "sign" -> index -> index % 2 == 0 ? "+" : "-";
+      case "quantity" -> index -> Integer.toString(index * index % 997);
+      default -> throw new IllegalArgumentException("unknown column " + name);
+    };
   }
 
   private static String createCity(int index) {

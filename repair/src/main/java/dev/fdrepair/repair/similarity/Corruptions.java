@@ -5,8 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.Value;
 import java.nio.charset.Charset;
-import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -14,23 +15,53 @@ import java.util.stream.Stream;
  * error undoes it.
  */
 public final class Corruptions {
-  /** The charsets that UTF-8 is commonly mistaken for. */
-  private static final List<Charset> WRONG_CHARSETS =
-      Stream.of(
-              "windows-1252",
-              "ISO-8859-1",
-              "ISO-8859-15",
-              "windows-1250",
-              "windows-1251",
-              "IBM437",
-              "IBM850",
-              "x-MacRoman",
-              "GBK",
-              "windows-31j")
+  /** The charsets that are commonly mistaken for UTF-8 and for each other. */
+  private static final List<Charset> LEGACY_CHARSETS =
+      Stream.concat(
+              IntStream.rangeClosed(1250, 1257).mapToObj(number -> "windows-" + number),
+              Stream.of(
+                  "ISO-8859-1",
+                  "ISO-8859-2",
+                  "ISO-8859-15",
+                  "IBM437",
+                  "IBM850",
+                  "IBM852",
+                  "IBM866",
+                  "KOI8-R",
+                  "x-MacRoman",
+                  "GBK",
+                  "windows-31j"))
           .filter(Charset::isSupported)
           .map(Charset::forName)
           .toList();
 
+  /** The non-ASCII symbols that ordinary text has at the start or end of a word. */
+  private static final String TYPOGRAPHY =
+      "\u00a0\u00a1\u00a3\u00a5\u00a9\u00ab\u00ae\u00b0\u00b2\u00b3\u00bb\u00bf"
+          + "\u2013\u2014\u2018\u2019\u201c\u201d\u201e\u2026\u20ac\u2122";
+
+  /** Matches a non-ASCII character at a position at which no language has it. */
+  private static final Pattern MISPLACED_CHARACTER =
+      Pattern.compile(
+          "(?=\\P{ASCII})(?:"
+              // A symbol in a word, except for an apostrophe, a dash or a space.
+              + "(?<=\\p{L})[^\\p{L}\\p{M}\u00a0\u2013\u2014\u2019](?=\\p{L})"
+              // An unusual symbol beside a word.
+              + "|(?=[^\\p{L}\\p{M}"
+              + TYPOGRAPHY
+              + "])(?:(?<=\\p{L}).|.(?=\\p{L}))"
+              // A capital after the start of a word in lower case, or the reverse.
+              + "|(?<=\\p{Ll})\\p{Lu}|(?<=\\p{Lu})\\p{Lu}(?=\\p{Ll})|[\\p{Ll}&&[^\u00df]](?=\\p{Lu})"
+              // A letter of another script in a Latin word, except for the prefix micro.
+              + "|(?=[\\p{Lm}[\\p{L}&&[^\\p{IsLatin}\\u00b5\\u03bc]]])(?:(?<=[a-zA-Z]).|.(?=[a-zA-Z]))"
+              // The fifth accented letter in succession.
+              + "|(?<=[\\p{IsLatin}&&\\P{ASCII}]{4})\\p{IsLatin})",
+          Pattern.DOTALL);
+
+  /** What a spreadsheet or a data frame appends to an integer. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]00?$");
+
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher SUBSTITUTE = CharMatcher.anyOf("?\uFFFD\u001A");
   private static final CharMatcher PRESERVED = CharMatcher.ascii().and(SUBSTITUTE.negate());
 
@@ -51,28 +82,60 @@ public final class Corruptions {
         && SUBSTITUTE.removeFrom(text).chars().allMatch(code -> source.indexOf(code) >= 0)) {
       return true;
     }
-    // Each wrong decoding lengthens the UTF-8 text.
-    return copy.getLength() > original.getLength()
-        && !isAscii(copy)
-        && WRONG_CHARSETS.stream().anyMatch(charset -> isDecodedAs(text, original, charset));
+    if (isAscii(copy)) {
+      return false;
+    }
+    // Each wrong decoding lengthens UTF-8 text.
+    return (copy.getLength() > original.getLength()
+            && LEGACY_CHARSETS.stream().anyMatch(charset -> isDecodedAs(text, original, charset)))
+        || isTranscoded(text, source);
   }
 
-  /** Whether {@code copy} is {@code original} without some of its leading zeros. */
-  public static boolean lacksLeadingZeros(Value copy, Value original) {
+  /**
+   * Whether {@code copy} is {@code original} read as a number: without some of its leading zeros,
+   * or with a fraction of zero.
+   */
+  public static boolean isParsedAsNumber(Value copy, Value original) {
     byte[] bytes = original.getBytes();
-    int zeroCount = bytes.length - copy.getLength();
-    for (int index = 0; index < zeroCount; index++) {
-      if (bytes[index] != '0') {
-        return false;
-      }
+    if (bytes.length == 0 || (bytes[0] != '0' && copy.getLength() < bytes.length + 2)) {
+      return false;
     }
-    return zeroCount > 0
-        && Arrays.equals(bytes, zeroCount, bytes.length, copy.getBytes(), 0, copy.getLength());
+    String source = original.toString();
+    String text =
+        DIGIT.matchesAllOf(source)
+            ? ZERO_FRACTION.matcher(copy.toString()).replaceFirst("")
+            : copy.toString();
+    return !copy.equals(original)
+        && source.endsWith(text)
+        && CharMatcher.is('0').matchesAllOf(source.substring(0, source.length() - text.length()));
   }
 
   /** Whether {@code copy} is a spreadsheet's rounded form of {@code original}, such as 1.2E+11. */
   public static boolean isRoundedToExponent(Value copy, Value original) {
     return hasExponent(copy) && !hasExponent(original) && ValueSimilarity.isRounded(copy, original);
+  }
+
+  /**
+   * Whether {@code text} is {@code source} written in one legacy charset and read in another. That
+   * also holds in reverse, so only a misplaced character shows which of the two is the copy.
+   */
+  private static boolean isTranscoded(String text, String source) {
+    if (!hasOwnMisplacedCharacter(text, source) || hasOwnMisplacedCharacter(source, text)) {
+      return false;
+    }
+    return LEGACY_CHARSETS.stream()
+        .filter(charset -> charset.newEncoder().canEncode(source))
+        .map(source::getBytes)
+        .anyMatch(bytes ->
+            LEGACY_CHARSETS.stream()
+                .anyMatch(charset -> matchesDecoding(text, new String(bytes, charset))));
+  }
+
+  private static boolean hasOwnMisplacedCharacter(String text, String other) {
+    return MISPLACED_CHARACTER
+        .matcher(text)
+        .results()
+        .anyMatch(match -> !other.contains(match.group()));
   }
 
   private static boolean isDecodedAs(String text, Value original, Charset charset) {

@@ -42,6 +42,7 @@ public final class NullMarkers {
           "notavailable",
           "notapplicable",
           "notprovided",
+          "notspecified",
           "objectobject");
 
   private static final IntSet AMBIGUOUS_WORD_HASHES =
@@ -53,7 +54,8 @@ public final class NullMarkers {
   private static final CharMatcher WORD_PUNCTUATION =
       CharMatcher.anyOf(" -_./\\?()[]<>\u2013\u2014");
   private static final int MAX_WORD_LENGTH = 16;
-  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#[A-Z][A-Z/0]++[!?]");
+  private static final Pattern SPREADSHEET_ERROR =
+      Pattern.compile("#[\u00a1\u00bf]?\\p{Lu}[\\p{Lu}/0]++[!?]|Err:\\d{3}");
   private static final Pattern BLANK = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]++");
 
   private static final Value SURNAME_MARKER = Value.of("Null");
@@ -94,7 +96,7 @@ public final class NullMarkers {
   public static boolean isMarker(WorkingTable table, int column, @Nullable Value value) {
     return value != null
         && ((isBuiltInMarker(value) && !table.isRealKey(column, value))
-            || table.getDomain(column).isUnusedNullWord(value)
+            || table.getDomain(column).isMarker(value)
             || table.isIgnored(column, value));
   }
 
@@ -106,7 +108,8 @@ public final class NullMarkers {
     Value trimmed = trimPadding(value);
     byte[] bytes = trimmed.getBytes();
     return (bytes.length <= MAX_MARKER_LENGTH && MARKERS.contains(trimmed))
-        || (bytes[0] == '#' && SPREADSHEET_ERROR.matcher(trimmed.toString()).matches())
+        || ((bytes[0] == '#' || (bytes.length > 3 && bytes[3] == ':'))
+            && SPREADSHEET_ERROR.matcher(trimmed.toString()).matches())
         || (bytes[0] < 0 && BLANK.matcher(trimmed.toString()).matches())
         || isDefaultNumber(value);
   }
@@ -189,8 +192,9 @@ public final class NullMarkers {
     ValueDomain domain = table.getDomain(column);
     return value == null
         || isMissingValue(value)
-        || domain.isUnusedNullWord(value)
-        || domain.lacksNumber(value);
+        || domain.isMarker(value)
+        || domain.lacksNumber(value)
+        || domain.isNumberAmongWords(value);
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

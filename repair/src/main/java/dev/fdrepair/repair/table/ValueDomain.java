@@ -3,10 +3,12 @@ package dev.fdrepair.repair.table;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.similarity.ValueFeature;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 
 /**
  * The type of the values that a sample shows in one column. It decides which values cannot be data
@@ -26,7 +28,21 @@ public final class ValueDomain {
   /** A category is at most so many times rarer than the column's average one. */
   private static final int MAX_CATEGORY_RARITY = 4;
 
+  /** A column of text uses numbers as names if more of its further distinct values are one. */
+  private static final double MAX_STRAY_NUMBER_SHARE = 0.02;
+
+  /** Numbers of at most this length are often labels: floors, units, sizes. */
+  private static final int MAX_LABEL_LENGTH = 4;
+
   private static final long NO_FORMAT = -1;
+
+  private static final Pattern SYMBOLS = Pattern.compile("[^\\p{L}\\p{N}]++");
+
+  /** A spreadsheet's error in any language, such as #NV. */
+  private static final Pattern ERROR_TAG = Pattern.compile("#\\p{Lu}[\\p{Lu}/.]++ *+");
+
+  private static final Pattern NEGATION = Pattern.compile("(?i)(?:no|not|none) \\D++");
+  private static final Pattern LABEL = Pattern.compile("[A-Z]{1," + MAX_LABEL_LENGTH + "}");
 
   private enum Type {
     UNKNOWN,
@@ -43,7 +59,19 @@ public final class ValueDomain {
   /** The {@linkplain #hashFormat format} that nearly all values have, or {@link #NO_FORMAT}. */
   private final long codeFormat;
 
+  // Whether nearly all values have the property.
+  private final boolean hasAlphanumerics;
+  private final boolean hasNoTags;
+  private final boolean hasDigits;
+  private final boolean hasWords;
+  private final boolean hasLabelLength;
+
   private ValueDomain() {
+    hasAlphanumerics = false;
+    hasNoTags = false;
+    hasDigits = false;
+    hasWords = false;
+    hasLabelLength = false;
     type = Type.UNKNOWN;
     categories = Set.of();
     codeFormat = NO_FORMAT;
@@ -52,23 +80,31 @@ public final class ValueDomain {
   /** Derives the domain from the distinct non-NULL {@code values} of a sample. */
   public ValueDomain(Collection<Value> values, ToIntFunction<Value> cellCounts) {
     categories = findCategories(values, cellCounts);
-    var formats = new LongArrayList(values.size());
+    List<Value> data =
+        values.stream().filter(value -> !NullMarkers.resemblesMarker(value)).toList();
+    var formats = new long[data.size()];
     long letterCount = 0;
     long digitCount = 0;
     int valuesWithDigitCount = 0;
-    for (Value value : values) {
-      if (!NullMarkers.resemblesMarker(value)) {
-        int valueDigitCount = countDigits(value);
-        letterCount += countLetters(value);
-        digitCount += valueDigitCount;
-        valuesWithDigitCount += Math.min(1, valueDigitCount);
-        formats.add(hashFormat(value));
-      }
+    int numberCount = 0;
+    for (int index = 0; index < formats.length; index++) {
+      Value value = data.get(index);
+      int valueLetterCount = countLetters(value);
+      int valueDigitCount = countDigits(value);
+      letterCount += valueLetterCount;
+      digitCount += valueDigitCount;
+      valuesWithDigitCount += Math.min(1, valueDigitCount);
+      numberCount += valueLetterCount == 0 && valueDigitCount > 0 ? 1 : 0;
+      formats[index] = hashFormat(value);
     }
-    codeFormat = findCodeFormat(formats.toLongArray());
+    codeFormat = findCodeFormat(formats);
+    hasDigits = isNearlyAll(valuesWithDigitCount, data.size());
+    hasAlphanumerics = holdsForNearlyAll(data, value -> !hasOnlySymbols(value));
+    hasNoTags = holdsForNearlyAll(data, value -> !beginsWith(value, '#'));
+    hasLabelLength = holdsForNearlyAll(data, value -> value.getLength() <= MAX_LABEL_LENGTH);
+    hasWords = numberCount - 1 <= MAX_STRAY_NUMBER_SHARE * data.size();
     type =
-        digitCount > 2 * letterCount
-                && valuesWithDigitCount >= MIN_CONFORMING_SHARE * formats.size()
+        digitCount > 2 * letterCount && hasDigits
             ? Type.NUMERIC
             : letterCount > digitCount ? Type.TEXT : Type.OTHER;
   }
@@ -78,12 +114,29 @@ public final class ValueDomain {
     return type == Type.TEXT && codeFormat == NO_FORMAT;
   }
 
-  /** Whether {@code value} is a word for a missing value that this column does not use as data. */
-  public boolean isUnusedNullWord(Value value) {
+  /**
+   * Whether {@code value} is a notation for a missing one that this column does not use as data.
+   */
+  public boolean isMarker(Value value) {
     return type != Type.UNKNOWN
-        && NullMarkers.isAmbiguousNullWord(value)
+        && (NullMarkers.isAmbiguousNullWord(value)
+            || (hasAlphanumerics && hasOnlySymbols(value))
+            || (hasNoTags && beginsWith(value, '#') && matches(ERROR_TAG, value))
+            || (hasDigits
+                && (beginsWith(value, 'N') || beginsWith(value, 'n'))
+                && matches(NEGATION, value)))
         && !categories.contains(value)
         && hashFormat(value) != codeFormat;
+  }
+
+  /** Whether {@code value} has no letter in a column of text that uses no numbers as names. */
+  boolean isNumberAmongWords(Value value) {
+    return hasWords && lacksText(value) && !categories.contains(value);
+  }
+
+  /** Whether {@code value} has a few capitals among short numbers, like the unit PH or size XL. */
+  public boolean isLabel(Value value) {
+    return hasLabelLength && matches(LABEL, value);
   }
 
   /** Whether {@code value} has no digit in a numeric column, in any language or notation. */
@@ -94,6 +147,31 @@ public final class ValueDomain {
   /** Whether {@code value} has no letter in a column of text. */
   public boolean lacksText(Value value) {
     return type == Type.TEXT && countLetters(value) == 0;
+  }
+
+  private static boolean holdsForNearlyAll(List<Value> values, Predicate<Value> property) {
+    return isNearlyAll(values.stream().filter(property).count(), values.size());
+  }
+
+  private static boolean isNearlyAll(long count, int totalCount) {
+    return totalCount > 0 && count >= MIN_CONFORMING_SHARE * totalCount;
+  }
+
+  private static boolean hasOnlySymbols(Value value) {
+    for (byte character : value.getBytes()) {
+      if (NullMarkers.isAsciiLetter(character) || (character >= '0' && character <= '9')) {
+        return false;
+      }
+    }
+    return matches(SYMBOLS, value);
+  }
+
+  private static boolean beginsWith(Value value, char character) {
+    return value.getLength() > 0 && value.getBytes()[0] == character;
+  }
+
+  private static boolean matches(Pattern pattern, Value value) {
+    return pattern.matcher(value.toString()).matches();
   }
 
   private static Set<Value> findCategories(

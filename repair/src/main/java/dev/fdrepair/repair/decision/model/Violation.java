@@ -204,7 +204,8 @@ public final class Violation {
   /** Whether {@code value} is ignored, or a marker that does not fill most of the group. */
   public boolean isLosingMarker(@Nullable Value value) {
     return value != null
-        && (NullMarkers.isMissingValue(rules.getTable(), column, value)
+        && ((NullMarkers.isMissingValue(rules.getTable(), column, value)
+                && (isMarker(value) || !rules.getTable().getDomain(column).isLabel(value)))
             || rules.getTable().isIgnored(column, value))
         && !NullMarkers.isDominantMarker(
             rules.getTable(),
@@ -245,7 +246,8 @@ public final class Violation {
         && Iterables.any(
             group.getSummary().getColumn(column).topValues(),
             aggregate ->
-                NullMarkers.isRealValue(rules.getTable(), column, aggregate.value())
+                !aggregate.value().equals(value)
+                    && NullMarkers.isRealValue(rules.getTable(), column, aggregate.value())
                     && !hasOnlyMovedRows(aggregate.value())
                     && maxWeightRatio * aggregate.weight() >= marker.support().weight()
                     && !ValueSimilarity.mayBeTypo(aggregate.value(), value));

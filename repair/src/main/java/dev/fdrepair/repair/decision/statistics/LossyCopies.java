@@ -41,8 +41,8 @@ public final class LossyCopies {
    * source, because no error does the reverse.
    */
   public boolean isCorruptedCopy(int column, Value value, Value original) {
-    return (Corruptions.lacksLeadingZeros(value, original)
-            && sample.getModel(column).isZeroPaddedCode(original))
+    return (Corruptions.isParsedAsNumber(value, original)
+            && sample.getModel(column).isFixedWidthCode(original))
         || Corruptions.isRoundedToExponent(value, original)
         || Corruptions.isMisdecoded(value, original);
   }

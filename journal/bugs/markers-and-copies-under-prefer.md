@@ -1,0 +1,29 @@
+# Markers and corrupted copies under `prefer`, and legacy charsets
+
+A tester's variants of [the bugs about a value's form](form-of-a-value.md).
+
+| Symptom | Cause | Rule |
+|---|---|---|
+| Under `prefer latest`, `2130` or `2132.0` overwrote `02130` and `02132` | Any `prefer`, and a higher `trust`, turned off the test for copies | A corrupted copy loses under all of them, and its original takes its time. Only a client's edit is exempt |
+| `########`, `#NV`, `*`, `0` and `No Address` overwrote streets | Markers were a list of words | A value is missing if it lacks what nearly all values of its column have: a letter or digit, a letter, or the absence of a leading `#`. So is a negation among values with digits |
+| Two `Z¸rich` replaced `Zürich` | Only UTF-8 was known as the true charset | A round trip through two legacy charsets. It holds in both directions, so the copy is the one with a misplaced character |
+| Five `PH` lost to one `140` | `Violation.isOutranked` took a short missing value for its own real rival, so it lost at any ratio | The rival is another value. A few capitals among short numbers are not malformed |
+
+`Err:502` and `Not Specified` only extend the lists.
+
+## Options that were rejected without a run
+
+- **A marker is a value that many unrelated groups have, in a column whose other values belong to one group each.** That needs no language. But `Self-employed`
+  among employers, or a dormitory among streets, has the same statistics, and could then never be the newest value. A phrase such as `Keine Angabe` stays a limit.
+- **The copy has symbols where its rival has letters.** `O’Fallon` and `Acme™` would lose to their own misdecodings `OíFallon` and `Acmeô`.
+- **Every lossy copy loses under `prefer latest`.** `Gold` after `Gold Plus` and `IBM` after `Ibm` are ordinary changes.
+
+Policy `merge` ranks a class's values by an associative operation, which cannot compare pairs. It gains the markers, but not the copies.
+
+## Scores
+
+Seeds from 61001, before and after. The logs are identical for `insurer` at three error rates, `claims`, `hierarchy` and `random`, 28 tables in all. Six of `logistics` have
+other logs but equal scores, and so have two timelines each of `billing` and `rental`. On two of `purchasing`, precision went from 0.9397 to 0.9395, and recall from 0.8691 to 0.8682.
+The four public tables were not run.
+
+**Test.** `ValueFormInvariantTest`.
