@@ -86,7 +86,7 @@ class LogArchiveTest {
                 log.stream()
                     .filter(entry -> !entry.rewrite().key().equals(createKey("1")))
                     .toList()));
-    assertThat(findLogIds("temporary 7", 0)).hasSize(2);
+    assertThat(findLogIds("temporary 7", 0)).hasSize(1);
     assertThat(findLogIds("1", 0)).isEmpty();
   }
 
