@@ -299,6 +299,11 @@ public record TableSegment(
     return deltas.stream().mapToLong(SegmentDelta::getByteCount).sum();
   }
 
+  /** Returns the size of the deltas that the next compaction must combine. */
+  public long getTransientDeltaByteCount() {
+    return deltas.stream().mapToLong(delta -> delta.isDurable() ? 0 : delta.getByteCount()).sum();
+  }
+
   /** Returns a position after which no row was written. */
   public long getWritePosition() {
     return deltas.stream()

@@ -3,6 +3,7 @@ package dev.fdrepair.storage.compaction;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import com.google.protobuf.Empty;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -48,6 +48,8 @@ final class Compactor {
   private static final double MAX_OBSOLESCENCE_AFTER_PATCH = 0.65;
 
   private static final double MIN_LARGE_PATCH_ENTRIES_PER_ROW = 0.0025;
+
+  private static final int LIMIT_STEP_COUNT = 64;
 
   private static final int MIN_ROW_COUNT_PER_HELPER = 1 << 16;
 
@@ -158,16 +160,34 @@ final class Compactor {
         });
   }
 
-  /** Returns 1 if half of the rows are deleted, or the deltas are half of the file or a builder. */
+  /**
+   * Returns 1 if half of the rows are deleted, if the replaced cells are a quarter of the file, or
+   * if the deltas are as large as the file or as two builders. Histories count least, because a
+   * rewrite frees none of them.
+   *
+   * <p>Segments age at the same rate, and retained snapshots keep a rewritten segment's old file. The
+   * limits therefore differ by a factor that each segment derives from its random name.
+   */
   private double computeObsolescence(TableSegment segment) {
-    long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
-    long storedDeltaBytes =
-        segment.deltas().stream().mapToLong(delta -> delta.getReference().getByteCount()).sum();
-    return 2
-        * Doubles.max(
-            1 - (double) segment.getLiveRowCount() / segment.getRowCount(),
-            (double) segment.getDeltaByteCount() / Math.max(1, maxHeapBytes),
-            (double) storedDeltaBytes / files.getFileSize(segment.base().getFileName()));
+    String fileName = segment.base().getFileName();
+    double fileBytes = Math.max(1, files.getFileSize(fileName));
+    long deltaBytes = 0;
+    long historyBytes = 0;
+    for (SegmentDelta delta : segment.deltas()) {
+      deltaBytes += delta.getReference().getByteCount();
+      historyBytes += delta.getReference().getHistoryByteCount();
+    }
+    double limitFactor =
+        1 + Hashes.getBucket(Hashes.mixBits(fileName.hashCode()), LIMIT_STEP_COUNT) / (double) LIMIT_STEP_COUNT;
+    return Doubles.max(
+        2 * (1 - (double) segment.getLiveRowCount() / segment.getRowCount()),
+        4 * (deltaBytes - historyBytes) / fileBytes / limitFactor,
+        deltaBytes / fileBytes / limitFactor,
+        segment.getDeltaByteCount() / (2.0 * Math.max(1, getMaxBuilderBytes())) / limitFactor);
+  }
+
+  private long getMaxBuilderBytes() {
+    return files.getLimits().otherSegments().maxHeapBytes();
   }
 
   private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {
@@ -184,11 +204,9 @@ final class Compactor {
   /** Writes one file, with one combined delta for each segment that has a delta to replace. */
   private void writeDeltas() {
     Set<String> keptFileNames = findMostlyLiveDeltaFiles();
-    Predicate<SegmentDelta> canStay =
-        delta -> keptFileNames.contains(delta.getReference().getFileName());
     List<TableSegment> targets =
         segments.values().stream()
-            .filter(segment -> !segment.deltas().stream().allMatch(canStay))
+            .filter(segment -> countKeptDeltas(segment, keptFileNames) < segment.deltas().size())
             .toList();
     if (targets.isEmpty()) {
       return;
@@ -197,10 +215,7 @@ final class Compactor {
     List<Replacement> replacements = new ArrayList<>();
     String fileName = files.createName(FileKind.DELTA);
     long transientBytes =
-        targets.stream()
-            .flatMap(segment -> segment.deltas().stream())
-            .mapToLong(delta -> canStay.test(delta) ? 0 : delta.getByteCount())
-            .sum();
+        targets.stream().mapToLong(TableSegment::getTransientDeltaByteCount).sum();
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.DELTA)) {
       HelperTasks.runBuilders(
           files,
@@ -210,9 +225,7 @@ final class Compactor {
             var builder = new DeltaBuilder();
             for (TableSegment segment = queue.poll(); segment != null; segment = queue.poll()) {
               List<SegmentDelta> deltas = segment.deltas();
-              int keptCount =
-                  DeltaBuilder.countKeptDeltas(
-                      deltas, (int) deltas.stream().takeWhile(canStay).count());
+              int keptCount = countKeptDeltas(segment, keptFileNames);
               builder.addDeltas(deltas.subList(keptCount, deltas.size()));
               DeltaBuilder.EncodedDelta delta = builder.encodeDelta(Compression.SYMBOL_TABLE);
               DeltaReference.Builder reference =
@@ -236,6 +249,18 @@ final class Compactor {
         putSegment(segment.withDelta(replacement.keptCount(), delta));
       }
     }
+  }
+
+  private int countKeptDeltas(TableSegment segment, Set<String> keptFileNames) {
+    List<SegmentDelta> deltas = segment.deltas();
+    return DeltaBuilder.countKeptDeltas(
+        deltas,
+        (int) deltas.stream().takeWhile(SegmentDelta::isDurable).count(),
+        (int)
+            deltas.stream()
+                .takeWhile(delta -> keptFileNames.contains(delta.getReference().getFileName()))
+                .count(),
+        getMaxBuilderBytes() * 2 / 3);
   }
 
   /** The deltas of the other files are copied, so that those files can be deleted. */

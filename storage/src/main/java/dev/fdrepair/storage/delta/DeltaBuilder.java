@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the cells of one delta after another. Confined to one thread. */
 public final class DeltaBuilder {
-  private static final int SIZE_RATIO = 4;
+  private static final int SIZE_RATIO = 2;
 
   /** Training a symbol table takes milliseconds, which a smaller column does not repay. */
   private static final int MIN_COMPRESSED_COLUMN_BYTES = 128 << 10;
@@ -51,14 +51,24 @@ public final class DeltaBuilder {
   }
 
   /**
-   * Returns how many of a segment's oldest {@code deltas}, at most {@code maxCount}, stay when the
-   * others are combined. Their sizes then fall geometrically, which keeps them few.
+   * Returns how many of a segment's oldest {@code deltas} stay when the others are combined. Their
+   * sizes then fall geometrically, which keeps them few.
+   *
+   * @param maxCount the deltas from this index on are combined in any case
+   * @param preferredMaxCount those from this index on are combined whatever their relative sizes
+   * @param maxByteCount no further delta is included if the builder would exceed this size
    */
-  public static int countKeptDeltas(List<SegmentDelta> deltas, int maxCount) {
+  public static int countKeptDeltas(
+      List<SegmentDelta> deltas, int maxCount, int preferredMaxCount, long maxByteCount) {
     long combinedBytes = deltas.stream().skip(maxCount).mapToLong(SegmentDelta::getByteCount).sum();
     int count = maxCount;
-    while (count > 0 && deltas.get(count - 1).getByteCount() <= SIZE_RATIO * combinedBytes) {
-      combinedBytes += deltas.get(--count).getByteCount();
+    for (; count > 0; count--) {
+      long byteCount = deltas.get(count - 1).getByteCount();
+      if (combinedBytes + byteCount > maxByteCount
+          || (count <= preferredMaxCount && byteCount > SIZE_RATIO * combinedBytes)) {
+        break;
+      }
+      combinedBytes += byteCount;
     }
     return count;
   }
@@ -112,7 +122,9 @@ public final class DeltaBuilder {
             .filter(column -> !getCells(column).rows().isEmpty())
             .toArray();
     buffer.appendInt(columns.length);
+    long historyByteCount = 0;
     for (int column : columns) {
+      long startOffset = buffer.getContent().byteSize();
       Cells cells = getCells(column);
       buffer.appendInt(column);
       buffer.appendInt(cells.rows().size());
@@ -123,6 +135,9 @@ public final class DeltaBuilder {
               ? Compression.NONE
               : compression,
           buffer);
+      if (column == SegmentDelta.HISTORY_COLUMN) {
+        historyByteCount = buffer.getContent().byteSize() - startOffset;
+      }
       cells.rows().clear();
       cells.values().clear();
     }
@@ -130,6 +145,7 @@ public final class DeltaBuilder {
     DeltaReference reference =
         DeltaReference.newBuilder()
             .setByteCount(section.byteSize())
+            .setHistoryByteCount(historyByteCount)
             .setCellByteCount(byteCount)
             .setWritePosition(writePosition)
             .build();

@@ -41,20 +41,14 @@ public final class HistoryColumn {
     this.rowCount = rowCount;
   }
 
+  /** Returns the message as it was stored, which can have format version 1. */
   public static StoredRowHistory parseHistory(Value cell) {
+    byte[] bytes = cell.getBytes();
     try {
-      return StoredRowHistory.parseFrom(cell.getBytes());
-    } catch (InvalidProtocolBufferException failure) {
-      throw createMalformedException(failure);
-    }
-  }
-
-  /** Parses a cell, and converts it if it has format version 1. */
-  static StoredRowHistory parseCurrent(byte[] bytes, int offset, int length) {
-    try {
-      StoredRowHistory stored = StoredRowHistory.parser().parseFrom(bytes, offset, length);
-      return stored.hasFeatureBits() ? stored : new HistoryRecord(stored).encodeHistory();
-    } catch (InvalidProtocolBufferException failure) {
+      return HistoryReader.isPacked(bytes, 0, bytes.length)
+          ? new HistoryReader(bytes, 0, bytes.length).readMessage()
+          : StoredRowHistory.parseFrom(bytes);
+    } catch (IOException failure) {
       throw createMalformedException(failure);
     }
   }
@@ -104,29 +98,12 @@ public final class HistoryColumn {
   private void visitSummaries(ObjIntConsumer<Summary> visitor) {
     cells.visitDictionary((code, bytes, offset, length) -> {
       try {
-        visitor.accept(readSummary(bytes, offset, length), code);
+        var reader = new HistoryReader(bytes, offset, length);
+        visitor.accept(
+            new Summary(reader.writePosition, reader.changePosition, reader.featureBits), code);
       } catch (IOException failure) {
         throw createMalformedException(failure);
       }
     });
-  }
-
-  private static Summary readSummary(byte[] bytes, int offset, int length) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(bytes, offset, length);
-    long writePosition = 0;
-    long changePosition = 0;
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      switch (WireFormat.getTagFieldNumber(tag)) {
-        case StoredRowHistory.WRITE_POSITION_FIELD_NUMBER -> writePosition = input.readUInt64();
-        case StoredRowHistory.CHANGE_POSITION_FIELD_NUMBER -> changePosition = input.readUInt64();
-        case StoredRowHistory.FEATURE_BITS_FIELD_NUMBER -> {
-          return new Summary(writePosition, changePosition, input.readUInt32());
-        }
-        default -> input.skipField(tag);
-      }
-    }
-    StoredRowHistory migrated = parseCurrent(bytes, offset, length);
-    return new Summary(
-        migrated.getWritePosition(), migrated.getChangePosition(), migrated.getFeatureBits());
   }
 }

@@ -45,9 +45,8 @@ public final class HistoryDecoder {
   public static HistoryDecoder decodeHistory(byte[] bytes) {
     var decoder = new HistoryDecoder();
     try {
-      return decoder.readRow(bytes)
-          ? decoder
-          : decodeHistory(HistoryColumn.parseCurrent(bytes, 0, bytes.length).toByteArray());
+      decoder.readRow(new HistoryReader(bytes, 0, bytes.length));
+      return decoder;
     } catch (IOException failure) {
       throw HistoryColumn.createMalformedException(failure);
     }
@@ -99,79 +98,43 @@ public final class HistoryDecoder {
         cellsByColumn.buildOrThrow());
   }
 
-  /** Returns whether the history has the current format. */
-  private boolean readRow(byte[] bytes) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(bytes);
-    boolean isCurrent = false;
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      int field = WireFormat.getTagFieldNumber(tag);
-      isCurrent |= field == StoredRowHistory.FEATURE_BITS_FIELD_NUMBER;
-      switch (field) {
-        case StoredRowHistory.INSERT_POSITION_FIELD_NUMBER -> insertPosition = input.readUInt64();
-        case StoredRowHistory.INSERT_TIME_FIELD_NUMBER -> insertTime = input.readInt64();
-        case StoredRowHistory.INSERTED_BY_CLIENT_FIELD_NUMBER ->
-            insertOrigin = input.readBool() ? CellOrigin.INSERT : CellOrigin.LOAD;
-        case StoredRowHistory.CELLS_FIELD_NUMBER -> cells.add(readCell(input, bytes));
-        default -> input.skipField(tag);
-      }
+  private void readRow(HistoryReader reader) throws IOException {
+    reader.readInsert();
+    insertPosition = reader.insertPosition;
+    insertTime = reader.insertTime;
+    insertOrigin = reader.isInsertedByClient ? CellOrigin.INSERT : CellOrigin.LOAD;
+    reader.skipStamps();
+    for (int count = reader.readCount(); count > 0; count--) {
+      cells.add(readCell(reader));
     }
-    return isCurrent;
   }
 
-  private static Cell readCell(CodedInputStream input, byte[] bytes) throws IOException {
-    int length = input.readRawVarint32();
-    int offset = input.getTotalBytesRead();
-    int outerLimit = input.pushLimit(length);
+  private static Cell readCell(HistoryReader reader) throws IOException {
+    reader.readCell();
     var cell = new Cell();
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      switch (WireFormat.getTagFieldNumber(tag)) {
-        case StoredCellHistory.COLUMN_FIELD_NUMBER -> cell.column = input.readUInt32();
-        case StoredCellHistory.CHANGE_POSITION_FIELD_NUMBER ->
-            cell.changePosition = input.readUInt64();
-        case StoredCellHistory.CHANGES_FIELD_NUMBER ->
-            cell.changes.add(
-                readChange(
-                    input, cell.changes.isEmpty() ? null : cell.changes.getLast().oldValue()));
-        case StoredCellHistory.REWRITE_DIGEST_FIELD_NUMBER ->
-            cell.digest =
-                CellRecord.decodeDigest(StoredRewriteDigest.parseFrom(input.readByteArray()));
-        case StoredCellHistory.EXCEPTION_ID_FIELD_NUMBER -> {
-          input.skipField(tag);
-          cell.exception =
-              CellRecord.decodeException(
-                  StoredCellHistory.parser().parseFrom(bytes, offset, length));
-        }
-        default -> input.skipField(tag);
-      }
+    cell.column = reader.column;
+    cell.changePosition = reader.cellChangePosition;
+    if (reader.otherFields.hasRewriteDigest()) {
+      cell.digest = CellRecord.decodeDigest(reader.otherFields.getRewriteDigest());
     }
-    input.popLimit(outerLimit);
+    if (reader.otherFields.hasExceptionId()) {
+      cell.exception = CellRecord.decodeException(reader.otherFields);
+    }
+    // A change that stores no new value has the old value of its successor.
+    Value impliedValue = null;
+    for (int count = reader.readCount(); count > 0; count--) {
+      reader.readChange();
+      Value oldValue = wrapValue(reader.oldValue);
+      Value newValue =
+          reader.newValue != null || reader.hasNewNull ? wrapValue(reader.newValue) : impliedValue;
+      cell.changes.add(
+          new CellChange(CellRecord.ORIGINS.get(reader.origin), reader.time, oldValue, newValue));
+      impliedValue = oldValue;
+    }
     return cell;
   }
 
-  /** A change that stores no new value has {@code impliedValue}. */
-  private static CellChange readChange(CodedInputStream input, @Nullable Value impliedValue)
-      throws IOException {
-    int outerLimit = input.pushLimit(input.readRawVarint32());
-    int origin = 0;
-    long time = 0;
-    Value oldValue = null;
-    Value newValue = impliedValue;
-    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      switch (WireFormat.getTagFieldNumber(tag)) {
-        case StoredCellChange.ORIGIN_FIELD_NUMBER -> origin = input.readUInt32();
-        case StoredCellChange.TIME_FIELD_NUMBER -> time = input.readInt64();
-        case StoredCellChange.OLD_VALUE_FIELD_NUMBER ->
-            oldValue = Value.wrap(input.readByteArray());
-        case StoredCellChange.NEW_LITERAL_FIELD_NUMBER ->
-            newValue = Value.wrap(input.readByteArray());
-        case StoredCellChange.NEW_NULL_FIELD_NUMBER -> {
-          input.skipField(tag);
-          newValue = null;
-        }
-        default -> input.skipField(tag);
-      }
-    }
-    input.popLimit(outerLimit);
-    return new CellChange(CellRecord.ORIGINS.get(origin), time, oldValue, newValue);
+  private static @Nullable Value wrapValue(byte @Nullable [] bytes) {
+    return bytes == null ? null : Value.wrap(bytes);
   }
 }

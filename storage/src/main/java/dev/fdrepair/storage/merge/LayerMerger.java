@@ -228,7 +228,7 @@ final class LayerMerger {
     if (!target.equals(deltaTarget)) {
       finishDelta();
       deltaTarget = target;
-      deltaCapacity = maxHeapBytes - getSegment(target).getDeltaByteCount();
+      deltaCapacity = maxHeapBytes - getSegment(target).getTransientDeltaByteCount();
     }
   }
 
@@ -251,7 +251,7 @@ final class LayerMerger {
       List<SegmentDelta> deltas = segment.deltas();
       int durableCount = (int) deltas.stream().filter(SegmentDelta::isDurable).count();
       int keptCount =
-          Math.max(durableCount, DeltaBuilder.countKeptDeltas(deltas, deltas.size() - 1));
+          Math.max(durableCount, DeltaBuilder.countKeptDeltas(deltas, deltas.size() - 1, deltas.size(), Long.MAX_VALUE));
       if (keptCount < deltas.size() - 1) {
         deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
         segment = segment.withDelta(keptCount, buildDelta(segment));

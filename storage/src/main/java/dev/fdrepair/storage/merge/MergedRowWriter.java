@@ -12,6 +12,7 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.HistoryWriter;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
@@ -136,7 +137,7 @@ public final class MergedRowWriter {
             .mapToObj(segment::getColumn)
             .toList();
     Value loadHistory =
-        Messages.encodeCell(new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
+        HistoryWriter.packHistory(new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
     long maxRowBytes =
         segment.segment().getMaxRowBytes()
             + segment.deltas().stream().mapToLong(SegmentDelta::getMaxRowBytes).sum();

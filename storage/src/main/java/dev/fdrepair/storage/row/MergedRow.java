@@ -14,6 +14,7 @@ import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.HistoryWriter;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
@@ -183,7 +184,7 @@ public final class MergedRow {
 
   public Value encodeHistory() {
     checkState(recordsChanges, "the row of a point read has an incomplete history");
-    return Messages.encodeCell(getHistory().encodeHistory());
+    return HistoryWriter.packHistory(getHistory().encodeHistory());
   }
 
   /** Whether a client or a load wrote the cell, or inserted the row, after {@code position}. */

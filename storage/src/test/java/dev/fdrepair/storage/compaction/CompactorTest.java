@@ -9,11 +9,14 @@ import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
+import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +48,34 @@ class CompactorTest {
     assertThat(table.store.getLiveFiles()).containsAll(initialFiles);
     assertThat(table.store.openLive().getBatches()).hasSizeLessThan(8);
     assertThat(table.scanLiveRows()).hasSize(1_012);
+  }
+
+  @Test
+  void deltasBeyondOneBuilderMoveNoRowsAndStayFew() {
+    var table =
+        new StoreFixture(
+            SCHEMA,
+            new StorageLimits(
+                new SegmentLimits(4_096, 1 << 24), new SegmentLimits(4_096, 1 << 16), 12, 1 << 20));
+    var random = new SplittableRandom(1);
+    table.loadRows(
+        IntStream.range(0, 2_000)
+            .mapToObj(id -> createRow(Integer.toString(id), createText(random), "city"))
+            .toList());
+    Set<String> loadedNames = table.store.openLive().listBaseRows().keySet();
+
+    for (int id = 0; id < 2_000; id++) {
+      table.putCell(Integer.toString(id), 2, "town");
+      if (id % 100 == 99) {
+        table.scheduler.runTasks();
+      }
+    }
+
+    assertThat(table.store.openLive().listBaseRows()).containsOnlyKeys(loadedNames);
+    var segment = (TableSegment) Iterables.getOnlyElement(table.store.openLive().getBatches());
+    assertThat(segment.getDeltaByteCount()).isGreaterThan(1 << 16);
+    assertThat(segment.deltas()).hasSizeBetween(2, 6);
+    assertThat(table.scanLiveRows()).hasSize(2_000);
   }
 
   @Test
@@ -107,6 +138,10 @@ class CompactorTest {
             .toList());
     assertThat(fixture.scanLiveRows()).hasSize(rowCount);
     return fixture;
+  }
+
+  private static String createText(SplittableRandom random) {
+    return random.longs(8).mapToObj(Long::toHexString).collect(Collectors.joining());
   }
 
   private static String getCity(int segmentIndex) {
