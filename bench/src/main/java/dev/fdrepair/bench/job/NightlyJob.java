@@ -25,6 +25,12 @@ import java.util.stream.Stream;
  * the latencies are those of the last night.
  */
 final class NightlyJob {
+  /** A node deletes an obsolete file within this time, in which a small table has many nights. */
+  private static final Duration FILE_DELETION_DELAY = Duration.ofSeconds(100);
+
+  /** Until then, retained snapshots keep most of the files that the nights replace. */
+  private static final int MIN_SETTLED_NIGHT_COUNT = 7;
+
   private final FdRepairClient client;
   private final Terminal terminal;
   private final JobOptions jobOptions;
@@ -88,10 +94,16 @@ final class NightlyJob {
     } finally {
       clients.stopRequests();
     }
+    DiskMeter.Usage settledDisk = null;
+    if (nights.size() >= MIN_SETTLED_NIGHT_COUNT) {
+      terminal.printProgress("waiting for the deletion of obsolete files");
+      client.getEnvironment().scheduler().sleep(FILE_DELETION_DELAY);
+      settledDisk = disk.measureUsage();
+    }
     JobReport nightlyPass =
         mainJob.checkPass(setup, nights.getLast().pass(), truth, ShardAudit.Baseline.SNAPSHOT);
     return new NightlyReport(
-        firstPass.withLostWrites(clients), nightlyPass.withTraffic(clients), nights);
+        firstPass.withLostWrites(clients), nightlyPass.withTraffic(clients), nights, settledDisk);
   }
 
   private NightlyReport.Night measureNight(

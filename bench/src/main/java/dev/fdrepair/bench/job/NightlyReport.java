@@ -12,12 +12,19 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The figures of one run of {@link NightlyJob}. Both passes report the lost writes of the whole
  * run, and {@code nightlyPass} has its latencies.
+ *
+ * @param settledDisk the files after the last night's obsolete ones have been deleted, if measured
  */
-record NightlyReport(JobReport firstPass, JobReport nightlyPass, List<Night> nights) {
+record NightlyReport(
+    JobReport firstPass,
+    JobReport nightlyPass,
+    List<Night> nights,
+    DiskMeter.@Nullable Usage settledDisk) {
   /** The period between the first pass's checks and the merge. */
   static final String IDLE_PERIOD = "daytime";
 
@@ -89,6 +96,13 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, List<Night> nig
     json.put("nightly_pass", nightlyPass.toJson());
     json.putAll(nights.getLast().toJson());
     json.put("nights", Lists.transform(nights, Night::toJson));
+    if (settledDisk != null) {
+      json.put(
+          "settled_disk_bytes_per_row", nights.getLast().divideByRows(settledDisk.getTotalBytes()));
+      json.put(
+          "settled_disk_bytes_per_row_by_extension",
+          Maps.transformValues(settledDisk.bytesByExtension(), nights.getLast()::divideByRows));
+    }
     return json;
   }
 
@@ -103,13 +117,19 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, List<Night> nig
     addStep(table, "compaction", "compaction", night.compactionSeconds());
     return String.format(
         Locale.ROOT,
-        "%s\n%s\n%s%s\nThe merge of %,d rows in %d feeds, its pass and the compaction took %s.",
+        "%s\n%s\n%s%s%s\nThe merge of %,d rows in %d feeds, its pass and the compaction took %s.",
         firstPass.formatText(),
         nightlyPass.formatText(),
         table,
         IntStream.range(0, nights.size())
             .mapToObj(index -> "Night " + (index + 1) + ": " + nights.get(index).formatSummary())
             .collect(Collectors.joining("\n")),
+        settledDisk == null
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                "\nWithout obsolete files: %.0f bytes per row on all replicas",
+                night.divideByRows(settledDisk.getTotalBytes())),
         night.mergedRows(),
         night.feeds(),
         TerminalText.formatSeconds(night.getTotalSeconds()));

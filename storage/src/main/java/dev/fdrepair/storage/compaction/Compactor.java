@@ -165,8 +165,8 @@ final class Compactor {
    * if the deltas are as large as the file or as two builders. Histories count least, because a
    * rewrite frees none of them.
    *
-   * <p>Segments age at the same rate, and retained snapshots keep a rewritten segment's old file. The
-   * limits therefore differ by a factor that each segment derives from its random name.
+   * <p>Segments age at the same rate, and retained snapshots keep a rewritten segment's old file.
+   * The limits therefore differ by a factor that each segment derives from its random name.
    */
   private double computeObsolescence(TableSegment segment) {
     String fileName = segment.base().getFileName();
@@ -178,7 +178,9 @@ final class Compactor {
       historyBytes += delta.getReference().getHistoryByteCount();
     }
     double limitFactor =
-        1 + Hashes.getBucket(Hashes.mixBits(fileName.hashCode()), LIMIT_STEP_COUNT) / (double) LIMIT_STEP_COUNT;
+        1
+            + Hashes.getBucket(Hashes.mixBits(fileName.hashCode()), LIMIT_STEP_COUNT)
+                / (double) LIMIT_STEP_COUNT;
     return Doubles.max(
         2 * (1 - (double) segment.getLiveRowCount() / segment.getRowCount()),
         4 * (deltaBytes - historyBytes) / fileBytes / limitFactor,

@@ -1,8 +1,6 @@
 package dev.fdrepair.storage.history;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
@@ -10,9 +8,6 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.RewriteDigest;
 import dev.fdrepair.core.table.RowHistory;
-import dev.fdrepair.storage.proto.StoredCellChange;
-import dev.fdrepair.storage.proto.StoredCellHistory;
-import dev.fdrepair.storage.proto.StoredRewriteDigest;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -251,7 +251,10 @@ final class LayerMerger {
       List<SegmentDelta> deltas = segment.deltas();
       int durableCount = (int) deltas.stream().filter(SegmentDelta::isDurable).count();
       int keptCount =
-          Math.max(durableCount, DeltaBuilder.countKeptDeltas(deltas, deltas.size() - 1, deltas.size(), Long.MAX_VALUE));
+          Math.max(
+              durableCount,
+              DeltaBuilder.countKeptDeltas(
+                  deltas, deltas.size() - 1, deltas.size(), Long.MAX_VALUE));
       if (keptCount < deltas.size() - 1) {
         deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
         segment = segment.withDelta(keptCount, buildDelta(segment));

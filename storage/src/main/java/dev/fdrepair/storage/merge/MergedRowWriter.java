@@ -9,7 +9,6 @@ import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
-import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.HistoryWriter;
@@ -137,7 +136,8 @@ public final class MergedRowWriter {
             .mapToObj(segment::getColumn)
             .toList();
     Value loadHistory =
-        HistoryWriter.packHistory(new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
+        HistoryWriter.packHistory(
+            new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
     long maxRowBytes =
         segment.segment().getMaxRowBytes()
             + segment.deltas().stream().mapToLong(SegmentDelta::getMaxRowBytes).sum();

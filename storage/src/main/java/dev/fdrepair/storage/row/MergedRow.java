@@ -12,7 +12,6 @@ import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.RowLocation;
-import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.HistoryWriter;
 import dev.fdrepair.storage.history.WriteStamp;
