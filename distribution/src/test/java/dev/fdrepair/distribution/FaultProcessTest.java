@@ -30,6 +30,8 @@ class FaultProcessTest {
 
     assertThat(result.lifecycle().findViolations()).isEmpty();
     assertThat(result.lifecycle().getCommittedTransactionCount()).isPositive();
+    assertThat(result.transactions().findViolations()).isEmpty();
+    assertThat(result.transactions().getCommittedCount()).isPositive();
     History history = result.history();
     assertThat(HistoryChecker.findViolations(history)).isEmpty();
     assertThat(history.getAcknowledgedWriteCount()).isPositive();

@@ -11,6 +11,7 @@ import dev.fdrepair.cli.remote.UploadedOutput;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.formats.FileFormats;
@@ -62,6 +63,19 @@ final class OutputOptions {
    * count.
    */
   long writeRows(
+      FdRepairClient client,
+      Table table,
+      TableView view,
+      RowSelection selection,
+      List<Integer> skippedShards,
+      Terminal terminal) {
+    try (TableView cut =
+        view.withShards(shard -> !skippedShards.contains(shard)).openCut(Filter.ALL)) {
+      return writeCut(client, table, cut, selection, skippedShards, terminal);
+    }
+  }
+
+  private long writeCut(
       FdRepairClient client,
       Table table,
       TableView view,

@@ -132,7 +132,8 @@ public final class LeaderRouter {
     return transport;
   }
 
-  List<Integer> getReplicas(int group) {
+  /** Returns the cached nodes of {@code group}. */
+  public List<Integer> getReplicas(int group) {
     return replicaLookup.apply(group);
   }
 

@@ -3,20 +3,19 @@ package dev.fdrepair.client.table;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.client.table.proto.ChangePositions;
-import dev.fdrepair.client.table.proto.PositionRequest;
-import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Futures;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** A point in the sequence of a table's changes: one log position per shard. Its text is opaque. */
+/**
+ * A point in the sequence of a table's changes: one log position per shard, which divide no
+ * transaction. Its text is opaque.
+ */
 public record ChangeCursor(ChangePositions positions) {
   /** Keeps a command line from reading the text as an option. */
   private static final String PREFIX = "c";
@@ -37,20 +36,13 @@ public record ChangeCursor(ChangePositions positions) {
   }
 
   static ChangeCursor fetchCursor(TableContext table) {
-    List<CompletableFuture<Int64Value>> positions = new ArrayList<>();
-    for (int shard = 0; shard < table.partitioner().getShardCount(); shard++) {
-      var request = PositionRequest.newBuilder().setShard(shard).setTableId(table.getTableId());
-      positions.add(
-          table
-              .getRouter()
-              .callLeader(shard, RowMethods.GET_POSITION, request.build(), table.timeout()));
-    }
+    List<Integer> shards = IntStream.range(0, table.partitioner().getShardCount()).boxed().toList();
+    List<CutState> cut =
+        table.awaitPage(table.getCuts().fetchCut(table, table.createSelector().build(), shards));
     return new ChangeCursor(
         ChangePositions.newBuilder()
             .setTableId(table.getTableId())
-            .addAllPositions(
-                Lists.transform(
-                    table.await(Futures.collectResults(positions)), Int64Value::getValue))
+            .addAllPositions(Lists.transform(cut, CutState::getPosition))
             .build());
   }
 

@@ -3,7 +3,6 @@ package dev.fdrepair.client.table;
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.client.table.proto.ChangedKeys;
 import dev.fdrepair.client.table.proto.ScanRequest;
-import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implements AutoCloseable {
   private final TableContext table;
-  private final ViewSelector view;
+  private final TableView view;
   private final ChangeCursor since;
   private final Iterator<Integer> shards;
   private final Set<List<@Nullable Value>> deletedKeys = new HashSet<>();
@@ -36,8 +35,9 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
     }
   }
 
-  ChangeScan(TableContext table, ViewSelector view, ChangeCursor since, List<Integer> shards) {
-    since.checkTable(table);
+  /** Takes ownership of {@code view}. */
+  ChangeScan(TableContext table, TableView view, ChangeCursor since, List<Integer> shards) {
+
     this.table = table;
     this.view = view;
     this.since = since;
@@ -62,19 +62,20 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
         deletedKeys.clear();
         startScan(true);
       } else {
+        close();
         return endOfData();
       }
     }
   }
 
   private void startScan(boolean isOfDeletedKeys) {
-    close();
+    closeCursor();
     readsDeletedKeys = isOfDeletedKeys;
     Projection projection = Projection.resolve(table.schema(), List.of());
     ScanRequest request =
         ScanRequest.newBuilder()
             .setShard(shard)
-            .setView(view)
+            .setView(view.getSelector(shard))
             .addAllColumns(projection.columns())
             .setLimit(Long.MAX_VALUE)
             .setChangedKeys(
@@ -86,9 +87,13 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
     rows = cursor.iterator();
   }
 
-  /** Releases the open scan of a shard. */
   @Override
   public void close() {
+    closeCursor();
+    view.close();
+  }
+
+  private void closeCursor() {
     if (cursor != null) {
       cursor.close();
     }

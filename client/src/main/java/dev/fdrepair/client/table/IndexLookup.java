@@ -14,6 +14,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the few rows that an index finds, with one request per node and no pin. Each shard reads
- * its live rows linearizably, so if all report one table version, the result is that of a pinned
- * scan.
+ * its live rows linearizably, so if all report one table version and their positions are a cut, the
+ * result is that of a pinned scan.
  */
 final class IndexLookup {
   private static final int MAX_VALUE_COUNT = 16;
@@ -44,6 +45,7 @@ final class IndexLookup {
     List<Integer> shards =
         ShardPruner.selectShards(table.schema(), table.partitioner(), scan.filter());
     MemoryAccount memory = table.resultMemory().get();
+    List<Long> earlierPositions = table.getCuts().copyKnownPositions(shards);
     LeaderRouter router = table.getRouter();
     List<CompletableFuture<LookupResponse>> responses = new ArrayList<>();
     for (List<Integer> nodeShards :
@@ -58,11 +60,27 @@ final class IndexLookup {
               nodeShards.getFirst(), RowMethods.LOOK_UP_ROWS, request, table.getPageTimeout()));
     }
     return Futures.collectResults(responses)
-        .thenApply(results ->
-            Optional.of(
-                    results.stream().flatMap(result -> result.getShardsList().stream()).toList())
-                .filter(shardRows -> shardRows.size() == shards.size() && hasOneVersion(shardRows))
-                .map(shardRows -> decodeRows(shardRows, projection, scan.limit(), memory)));
+        .thenCompose(results -> {
+          List<ShardRows> shardRows =
+              results.stream()
+                  .flatMap(result -> result.getShardsList().stream())
+                  .sorted(Comparator.comparingInt(ShardRows::getShard))
+                  .toList();
+          if (shardRows.size() != shards.size() || !hasOneVersion(shardRows)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          return table
+              .getCuts()
+              .confirmCut(
+                  table,
+                  shards,
+                  earlierPositions,
+                  Lists.transform(shardRows, ShardRows::getTransactionPosition))
+              .thenApply(isCut ->
+                  isCut
+                      ? Optional.of(decodeRows(shardRows, projection, scan.limit(), memory))
+                      : Optional.empty());
+        });
   }
 
   private static boolean hasFewValues(Filter filter, Schema schema) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
@@ -37,7 +38,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private final Iterator<ScanRequest> requests;
   private final Deque<ResumableScan> openScans = new ArrayDeque<>();
   private final Iterator<Row> rows = new RowIterator();
-  private Runnable closeAction = () -> {};
+  private final List<Runnable> closeActions = new ArrayList<>();
   private Iterator<Row> pageRows = Collections.emptyIterator();
   private long remainingLimit;
   private long returnedRowCount;
@@ -81,11 +82,11 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
     closed = true;
     openScans.forEach(ResumableScan::close);
     openScans.clear();
-    closeAction.run();
+    closeActions.forEach(Runnable::run);
   }
 
-  void setCloseAction(Runnable action) {
-    closeAction = action;
+  void addCloseAction(Runnable action) {
+    closeActions.add(action);
   }
 
   /** Advances to a page that has unread rows, and returns false if there is none. */

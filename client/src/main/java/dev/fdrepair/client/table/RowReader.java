@@ -94,7 +94,10 @@ final class RowReader {
   private CompletableFuture<Map<Key, Row>> readShard(
       int shard, List<Key> keys, Projection projection, MemoryAccount memory) {
     var request =
-        GetRequest.newBuilder().setShard(shard).setView(view).addAllColumns(projection.columns());
+        GetRequest.newBuilder()
+            .setShard(shard)
+            .setView(TransactionCuts.selectShard(view, shard))
+            .addAllColumns(projection.columns());
     keys.forEach(key -> request.addKeys(CellWriter.encodeCells(key.values())));
     return table
         .getRouter()

@@ -2,6 +2,7 @@ package dev.fdrepair.client.table;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.table.proto.ScanRequest;
@@ -22,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads and writes the rows of one table.
  *
- * <p>Single-row reads and all writes are linearizable. Reads of several rows see one table version.
- * Requests fail over to a new leader until the timeout, and a retried write applies once. A write
- * that fails with OUTCOME_UNKNOWN may have been applied; after any other error it was not.
+ * <p>Single-row reads and all writes are linearizable. Reads of several rows see one table version,
+ * and all or nothing of each write. Requests fail over to a new leader until the timeout, and a
+ * retried write applies once. A write that fails with OUTCOME_UNKNOWN may have been applied; after
+ * any other error it was not.
  *
  * <p>Blocking methods throw FdRepairException. Each {@code Async} method reports every failure
  * through its future, whose callbacks run on a network thread and must not block. Concurrent writes
@@ -147,7 +149,7 @@ public final class Table {
     TableView view = pinVersion();
     try {
       RowCursor cursor = view.scan(scan);
-      cursor.setCloseAction(view::close);
+      cursor.addCloseAction(view::close);
       return cursor;
     } catch (RuntimeException failure) {
       view.close();
@@ -258,7 +260,12 @@ public final class Table {
             .setVersion(version)
             .setStartTimeMillis(pinned.getVersionStartTimeMillis())
             .build(),
-        PinLease.start(table, version));
+        Lease.start(
+            table.client().getScheduler(),
+            ControllerClient.PIN_LEASE_DURATION.dividedBy(3),
+            () -> {
+              var _ = table.client().getController().renewPin(table.getTableId(), version);
+            }));
   }
 
   private <T> CompletableFuture<T> readPinnedVersion(

@@ -1,5 +1,7 @@
 package dev.fdrepair.client.table;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
@@ -20,10 +22,14 @@ import java.util.random.RandomGenerator;
 public final class TableClient {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final int MAX_TRACKED_TABLE_COUNT = 100;
+
   private final Environment environment;
   private final Transport transport;
   private final ControllerClient controller;
   private final AdminClient admin;
+  private final Cache<Long, TransactionCuts> cutsByTableId =
+      CacheBuilder.newBuilder().maximumSize(MAX_TRACKED_TABLE_COUNT).build();
   private final Map<Integer, WriteSession> sessionsByShard = new ConcurrentHashMap<>();
 
   public TableClient(
@@ -50,6 +56,10 @@ public final class TableClient {
             DEFAULT_TIMEOUT,
             /* hasExplicitTimeout= */ false,
             MemoryAccount::createUnlimited));
+  }
+
+  TransactionCuts getCuts(long tableId) {
+    return cutsByTableId.asMap().computeIfAbsent(tableId, _ -> new TransactionCuts());
   }
 
   Disk getDisk() {

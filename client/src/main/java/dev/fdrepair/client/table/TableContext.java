@@ -69,6 +69,10 @@ record TableContext(
     return timeout.multipliedBy(PAGE_TIMEOUT_FACTOR);
   }
 
+  TransactionCuts getCuts() {
+    return client.getCuts(getTableId());
+  }
+
   LeaderRouter getRouter() {
     return client.getController().getRouter();
   }

@@ -2,42 +2,48 @@ package dev.fdrepair.client.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table at one pinned version, or the snapshot of one pass.
  *
  * <p>All reads of a view lie on the same side of every pass, load and undo. A pass's snapshot is
- * immutable. A pinned version keeps receiving row writes until the next version is committed. Reads
- * fail with VERSION_EXPIRED once the shards have released the view. Thread-safe.
+ * immutable. A pinned version keeps receiving row writes until the next version is committed. Each
+ * read of several shards sees all or nothing of each write. Reads fail with VERSION_EXPIRED once
+ * the shards have released the view. Thread-safe.
  */
 public final class TableView implements AutoCloseable {
   private final TableContext table;
   private final ViewSelector selector;
   private final RowReader reader;
-  private final @Nullable PinLease lease;
+  private final @Nullable Lease lease;
   private final IntPredicate isShardScanned;
 
-  TableView(TableContext table, ViewSelector selector, @Nullable PinLease lease) {
+  TableView(TableContext table, ViewSelector selector, @Nullable Lease lease) {
     this(table, selector, lease, _ -> true);
   }
 
   private TableView(
       TableContext table,
       ViewSelector selector,
-      @Nullable PinLease lease,
+      @Nullable Lease lease,
       IntPredicate isShardScanned) {
     this.isShardScanned = isShardScanned;
     this.table = table;
@@ -49,6 +55,63 @@ public final class TableView implements AutoCloseable {
   /** Returns the message with which {@link Table#openView} opens this view in another process. */
   public ViewSelector getSelector() {
     return selector;
+  }
+
+  /** Like {@link #getSelector()}, for reads of only {@code shard}. */
+  public ViewSelector getSelector(int shard) {
+    return TransactionCuts.selectShard(selector, shard);
+  }
+
+  /**
+   * Returns a view in which all reads of the rows that match {@code filter}, also of single shards,
+   * together see all or nothing of each write. It has every write that was acknowledged before this
+   * call, and no later one of several shards. It must be closed, and this view must stay open.
+   */
+  public TableView openCut(Filter filter) {
+    return openCut(selectShards(filter));
+  }
+
+  private TableView openCut(List<Integer> shards) {
+    CompletableFuture<TableView> cut = openCutAsync(shards);
+    try {
+      return table.awaitPage(cut);
+    } catch (FdRepairException failure) {
+      var _ = cut.thenAccept(TableView::close);
+      throw failure;
+    }
+  }
+
+  private CompletableFuture<TableView> openCutAsync(List<Integer> shards) {
+    if (shards.size() <= 1
+        || !selector.hasVersion()
+        || selector.getTransactionPositionsCount() > 0) {
+      return CompletableFuture.completedFuture(withShards(_ -> true));
+    }
+    return table
+        .getCuts()
+        .fetchCut(table, selector, shards)
+        .thenApply(states -> {
+          ViewSelector.Builder cut = selector.toBuilder();
+          Streams.forEachPair(
+              shards.stream(),
+              states.stream(),
+              (shard, state) -> cut.putTransactionPositions(shard, state.getTransactionPosition()));
+          ViewSelector cutSelector = cut.build();
+          return new TableView(
+              table, cutSelector, TransactionCuts.startLease(table, cutSelector), isShardScanned);
+        });
+  }
+
+  /** The account of the result belongs to the calling thread. */
+  private <T> CompletableFuture<T> readCut(
+      Supplier<List<Integer>> shards, Function<TableView, CompletableFuture<T>> read) {
+    MemoryAccount memory = table.resultMemory().get();
+    var view = new TableView(table.withResultMemory(() -> memory), selector, null, isShardScanned);
+    return TableContext.startOperation(() ->
+        view.openCutAsync(shards.get())
+            .thenCompose(cut ->
+                TableContext.startOperation(() -> read.apply(cut))
+                    .whenComplete((_, _) -> cut.close())));
   }
 
   /** Returns a view whose scans and counts omit {@code shard}. This view must stay open. */
@@ -82,12 +145,25 @@ public final class TableView implements AutoCloseable {
   }
 
   public CompletableFuture<Map<Key, Row>> getAllAsync(List<Key> keys, List<String> columns) {
-    return reader.getRows(keys, columns);
+    List<Key> copiedKeys = List.copyOf(keys);
+    List<String> copiedColumns = List.copyOf(columns);
+    return readCut(
+        () -> copiedKeys.stream().map(table::getShard).distinct().toList(),
+        cut -> cut.reader.getRows(copiedKeys, copiedColumns));
   }
 
   /** Streams the matching rows from the shards that can hold any. */
   public RowCursor scan(Scan scan) {
-    return scanShards(selectShards(scan.filter()), scan);
+    List<Integer> shards = selectShards(scan.filter());
+    TableView cut = openCut(shards);
+    try {
+      RowCursor cursor = cut.scanShards(shards, scan);
+      cursor.addCloseAction(cut::close);
+      return cursor;
+    } catch (RuntimeException failure) {
+      cut.close();
+      throw failure;
+    }
   }
 
   /** Streams the matching rows of one shard, from 0 to {@link Table#getShardCount} - 1. */
@@ -103,15 +179,17 @@ public final class TableView implements AutoCloseable {
    */
   public ChangeScan scanChanges(ChangeCursor cursor) {
     checkIsPinnedVersion();
-    return new ChangeScan(table, selector, cursor, selectShards(Filter.ALL));
+    cursor.checkTable(table);
+    return new ChangeScan(table, openCut(Filter.ALL), cursor, selectShards(Filter.ALL));
   }
 
   /** Like {@link #scanChanges}, for one shard. */
   public ChangeScan scanShardChanges(int shard, ChangeCursor cursor) {
     checkIsPinnedVersion();
+    cursor.checkTable(table);
     return new ChangeScan(
         table,
-        selector,
+        withShards(_ -> true),
         cursor,
         List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())));
   }
@@ -122,18 +200,21 @@ public final class TableView implements AutoCloseable {
   }
 
   public CompletableFuture<Long> countAsync(Filter filter) {
-    return TableContext.startOperation(() -> {
-      CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
-      for (ScanRequest request : createRequests(selectShards(filter), filter, List.of())) {
-        CompletableFuture<ScanPage> page =
-            table
-                .getRouter()
-                .callLeader(
-                    request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout());
-        total = total.thenCombine(page.thenApply(TableView::countRows), Long::sum);
-      }
-      return table.applyExplicitTimeout(total);
-    });
+    return table.applyExplicitTimeout(
+        readCut(() -> selectShards(filter), cut -> cut.countShards(filter)));
+  }
+
+  private CompletableFuture<Long> countShards(Filter filter) {
+    CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
+    for (ScanRequest request : createRequests(selectShards(filter), filter, List.of())) {
+      CompletableFuture<ScanPage> page =
+          table
+              .getRouter()
+              .callLeader(
+                  request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout());
+      total = total.thenCombine(page.thenApply(TableView::countRows), Long::sum);
+    }
+    return total;
   }
 
   /**
@@ -149,7 +230,7 @@ public final class TableView implements AutoCloseable {
     return new WriteBatch().addAll(this, mutations).commitAsync();
   }
 
-  /** Stops renewing the pin. */
+  /** Stops renewing the pin or the cut. */
   @Override
   public void close() {
     if (lease != null) {
@@ -163,7 +244,8 @@ public final class TableView implements AutoCloseable {
 
   /** Yields the node that has just served this view of {@code shard}. */
   public CompletableFuture<Integer> findLeaderAsync(int shard) {
-    ScanRequest emptyScan = ScanRequest.newBuilder().setView(selector).setShard(shard).build();
+    ScanRequest emptyScan =
+        ScanRequest.newBuilder().setView(getSelector(shard)).setShard(shard).build();
     return table
         .getRouter()
         .callLeader(shard, RowMethods.START_SCAN, emptyScan, table.getPageTimeout())
@@ -190,11 +272,12 @@ public final class TableView implements AutoCloseable {
       List<Integer> shards, Filter filter, List<Integer> columns) {
     var request =
         ScanRequest.newBuilder()
-            .setView(selector)
             .addAllColumns(columns)
             .setFilter(filter.toMessage(table.schema()))
             .setLimit(Long.MAX_VALUE);
-    return shards.stream().map(shard -> request.setShard(shard).build()).toList();
+    return shards.stream()
+        .map(shard -> request.setShard(shard).setView(getSelector(shard)).build())
+        .toList();
   }
 
   TableContext getContext() {

@@ -20,6 +20,7 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.scan.LookupService;
 import dev.fdrepair.server.shard.state.RequestMemory;
+import dev.fdrepair.server.shard.state.RetainedCuts;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.server.shard.state.TransactionFinisher;
@@ -83,7 +84,11 @@ final class RowService {
     Function<ShardTable, GetResponse> reader =
         table -> {
           responseMemory.resizeTo(0);
-          return readRows(table, request, responseMemory);
+          return readRows(
+              table,
+              replica.findCutRows(request.getView()).map(RetainedCuts.Rows::snapshot).orElse(null),
+              request,
+              responseMemory);
         };
     return prefetcher
         .prefetchRows(replica, request)
@@ -100,13 +105,17 @@ final class RowService {
     return replicas.apply(request.getShard()).writeRows(request, clock.getTime());
   }
 
-  static GetResponse readRows(ShardTable table, GetRequest request, MemoryAccount memory) {
+  /** {@code cutRows} replace those of the request's version, unless they are null. */
+  static GetResponse readRows(
+      ShardTable table, @Nullable TableSnapshot cutRows, GetRequest request, MemoryAccount memory) {
     Schema schema = table.getSchema();
     List<Integer> columns = request.getColumnsList();
     ColumnIndexes.checkColumns(schema, columns);
     // Live reads avoid a snapshot, which would have to freeze the memtable.
     TableSnapshot snapshot =
-        table.isLive(request.getView()) ? null : table.openSnapshot(request.getView());
+        cutRows != null || table.isLive(request.getView())
+            ? cutRows
+            : table.openSnapshot(request.getView());
     GetResponse.Builder response = GetResponse.newBuilder();
     var cells = new CellWriter();
     Function<RowCells, CellWriter> reader =

@@ -76,7 +76,7 @@ class ReadCostTest {
     try (MemoryAccount memory = environment.memory().openAccount(MemoryPool.REQUESTS)) {
       assertSimilarCost(
           () ->
-              assertThat(RowService.readRows(table, request, memory).getCells())
+              assertThat(RowService.readRows(table, null, request, memory).getCells())
                   .isEqualTo(expectedCells),
           this::readWholeRow);
     }

@@ -73,7 +73,6 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
     fragment
         .setTable(table.table().getDescriptor())
         .getScanBuilder()
-        .setView(table.view().getSelector())
         .setFilter(filter.toMessage(table.table().getSchema()))
         .setLimit(Long.MAX_VALUE);
     var reader =
@@ -175,7 +174,11 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
 
     private CompletableFuture<FragmentPage> requestFirstPage(Attempt newAttempt) {
       FragmentRequest.Builder request = newAttempt.request().toBuilder().setFragment(fragment);
-      request.getFragmentBuilder().getScanBuilder().setShard(shard);
+      request
+          .getFragmentBuilder()
+          .getScanBuilder()
+          .setShard(shard)
+          .setView(view.getSelector(shard));
       return sendRequest(newAttempt, request.build());
     }
 

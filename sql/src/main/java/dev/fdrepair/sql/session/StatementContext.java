@@ -112,12 +112,14 @@ final class StatementContext implements PlanContext {
   private String splitTable(String name) {
     session.getTransaction().checkExplicit("fdrepair.split_table");
     OpenTable table = session.openTable(RelationName.ofTable(name));
-    TableView view = session.getTransaction().openView(table);
+    TableView version = session.getTransaction().openView(table);
+    session.getTransaction().addEndAction(version::close);
+    TableView view = version.openCut(Filter.ALL);
     session.getTransaction().addEndAction(view::close);
     return ArrayText.formatElements(
         view.selectShards(Filter.ALL).stream()
             .<@Nullable String>map(shard ->
-                new TableSplit(view.getSelector(), shard, table.table().getShardCount())
+                new TableSplit(view.getSelector(shard), shard, table.table().getShardCount())
                     .formatCondition())
             .toList());
   }

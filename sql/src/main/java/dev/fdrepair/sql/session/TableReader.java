@@ -35,6 +35,7 @@ final class TableReader implements Relation {
   private final OpenTable table;
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
+  private final List<TableView> cuts = new ArrayList<>();
   private boolean isRetained;
   private boolean isSplit;
 
@@ -77,8 +78,9 @@ final class TableReader implements Relation {
     if (changesByKey.isEmpty()) {
       return getView().count(filter);
     }
-    try (RowStream rows = scanChangedShards(filter, List.of())) {
-      return getUnchangedShards().count(filter) + Streams.stream(rows.iterator()).count();
+    TableView cut = openCut(filter);
+    try (RowStream rows = scanChangedShards(cut, filter, List.of())) {
+      return selectUnchangedShards(cut).count(filter) + Streams.stream(rows.iterator()).count();
     }
   }
 
@@ -93,7 +95,9 @@ final class TableReader implements Relation {
                     new Scan(
                         getColumns().getSchema().getKeyNames(), selection.filter(), Long.MAX_VALUE))
                 .isPresent();
-    return isLocal ? Optional.empty() : Optional.of(new ShardedTable(table.table(), getView()));
+    return isLocal
+        ? Optional.empty()
+        : Optional.of(new ShardedTable(table.table(), openCut(selection.filter())));
   }
 
   @Override
@@ -120,6 +124,7 @@ final class TableReader implements Relation {
 
   @Override
   public void close() {
+    cuts.forEach(TableView::close);
     if (view != null) {
       view.close();
     }
@@ -130,6 +135,12 @@ final class TableReader implements Relation {
       view = transaction.openView(table);
     }
     return view;
+  }
+
+  /** Returns a view for several reads that must agree on other sessions' transactions. */
+  private TableView openCut(Filter filter) {
+    cuts.add(getView().openCut(filter));
+    return cuts.getLast();
   }
 
   private boolean allowsLiveRead() {
@@ -144,8 +155,9 @@ final class TableReader implements Relation {
   private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {
     var scan = new Scan(getColumns().getNames(columns), filter, limit);
     if (!changesByKey.isEmpty()) {
-      return scanChangedShards(filter, columns)
-          .concatRows(streamRows(getUnchangedShards().scan(scan)))
+      TableView cut = openCut(filter);
+      return scanChangedShards(cut, filter, columns)
+          .concatRows(streamRows(selectUnchangedShards(cut).scan(scan)))
           .limitRows(limit);
     }
     Optional<List<Row>> rows =
@@ -158,18 +170,18 @@ final class TableReader implements Relation {
   /**
    * Reads the changed rows and their shards' other rows in one scan, so atomic writes are whole.
    */
-  private RowStream scanChangedShards(Filter filter, List<Integer> columns) {
+  private RowStream scanChangedShards(TableView cut, Filter filter, List<Integer> columns) {
     var overlay = new PendingOverlay(getColumns().getSchema(), changesByKey, filter, columns);
     RowStream storedRows =
-        streamRows(getView().withShards(findChangedShards()::contains).scan(overlay.getScan()));
+        streamRows(cut.withShards(findChangedShards()::contains).scan(overlay.getScan()));
     return new RowStream(
         getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter),
         storedRows::close);
   }
 
-  private TableView getUnchangedShards() {
+  private TableView selectUnchangedShards(TableView cut) {
     Set<Integer> changedShards = findChangedShards();
-    return getView().withShards(shard -> !changedShards.contains(shard));
+    return cut.withShards(shard -> !changedShards.contains(shard));
   }
 
   private Set<Integer> findChangedShards() {

@@ -7,10 +7,14 @@ import dev.fdrepair.sql.type.SqlState;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One shard of one table version, which any connection can read while another keeps it pinned. */
+/**
+ * One shard of one cut of a table version, which any connection can read while another keeps it
+ * pinned.
+ */
 record TableSplit(ViewSelector view, int shard, int shardCount) {
   private static final Pattern TOKEN =
-      Pattern.compile("(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9})");
+      Pattern.compile(
+          "(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9}):(\\d{1,18})");
 
   static TableSplit parseToken(String token) {
     Matcher parts = TOKEN.matcher(token);
@@ -25,15 +29,22 @@ record TableSplit(ViewSelector view, int shard, int shardCount) {
             .setTableId(Long.parseUnsignedLong(parts.group(1), 16))
             .setVersion(Long.parseLong(parts.group(2)))
             .setStartTimeMillis(Long.parseLong(parts.group(3)))
+            .putTransactionPositions(
+                Integer.parseInt(parts.group(4)), Long.parseLong(parts.group(6)))
             .build(),
         Integer.parseInt(parts.group(4)),
         Integer.parseInt(parts.group(5)));
   }
 
   String formatCondition() {
-    return "fdrepair.in_split('%x:%d:%d:%d/%d')"
+    return "fdrepair.in_split('%x:%d:%d:%d/%d:%d')"
         .formatted(
-            view.getTableId(), view.getVersion(), view.getStartTimeMillis(), shard, shardCount);
+            view.getTableId(),
+            view.getVersion(),
+            view.getStartTimeMillis(),
+            shard,
+            shardCount,
+            view.getTransactionPositionsOrDefault(shard, 0));
   }
 
   TableView openView(OpenTable table) {

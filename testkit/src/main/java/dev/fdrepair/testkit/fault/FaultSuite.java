@@ -18,6 +18,8 @@ import dev.fdrepair.testkit.history.JavaHistoryClient;
 import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
 import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
+import dev.fdrepair.testkit.transaction.TransactionHistory;
+import dev.fdrepair.testkit.transaction.TransactionWorkload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -56,7 +58,11 @@ public final class FaultSuite {
       Fault fault, int nodeId, boolean isCoordinator, String phase, Interval interval) {}
 
   /** What the clients saw, and the faults. */
-  public record Result(History history, LifecycleHistory lifecycle, List<InjectedFault> faults) {}
+  public record Result(
+      History history,
+      LifecycleHistory lifecycle,
+      TransactionHistory transactions,
+      List<InjectedFault> faults) {}
 
   private FaultSuite(Options options, ProxiedCluster cluster, FdRepairClient client) {
     this.options = options;
@@ -96,6 +102,8 @@ public final class FaultSuite {
         HistoryWorkload.start(client, historyOptions, JavaHistoryClient::new);
     LifecycleWorkload lifecycle =
         LifecycleWorkload.start(client, "lifecycle", options.seed(), pool::commitTransaction);
+    TransactionWorkload transactions =
+        TransactionWorkload.start(client, "accounts", options.seed(), pool);
     for (LocalNode node : cluster.getNodes()) {
       injector.backUpDisk(node);
     }
@@ -108,7 +116,7 @@ public final class FaultSuite {
       awaitReady();
       injector.backUpDisk(cluster.getNodes().get(injected.nodeId()));
     }
-    return new Result(workload.finish(), lifecycle.finish(), injectedFaults);
+    return new Result(workload.finish(), lifecycle.finish(), transactions.finish(), injectedFaults);
   }
 
   private InjectedFault injectFault(Fault fault, HistoryWorkload workload, PhaseSelector phases)

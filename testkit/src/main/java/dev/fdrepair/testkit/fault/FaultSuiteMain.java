@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.fault;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.Quantiles;
 import dev.fdrepair.testkit.fault.FaultSuite.InjectedFault;
 import dev.fdrepair.testkit.history.HistoryReport;
@@ -60,9 +61,13 @@ public final class FaultSuiteMain implements Callable<Integer> {
             drawFaults(),
             System.out::println);
     System.out.println(result.lifecycle());
+    System.out.println(result.transactions());
     boolean isCorrect =
         HistoryReport.checkAndPrint(
-                result.history(), result.lifecycle().findViolations(), System.out)
+                result.history(),
+                Iterables.concat(
+                    result.lifecycle().findViolations(), result.transactions().findViolations()),
+                System.out)
             .isEmpty();
     printFailoverTimes(result);
     return isCorrect ? 0 : 1;

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.fault;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
@@ -12,6 +13,8 @@ import dev.fdrepair.testkit.history.HistoryWorkload;
 import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
 import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
+import dev.fdrepair.testkit.transaction.TransactionHistory;
+import dev.fdrepair.testkit.transaction.TransactionWorkload;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -76,18 +79,27 @@ public final class HistoryMain implements Callable<Integer> {
       LifecycleWorkload lifecycle =
           LifecycleWorkload.start(
               client, table.name() + "_lifecycle", seed, pool::commitTransaction);
+      TransactionWorkload transactions =
+          TransactionWorkload.start(client, table.name() + "_accounts", seed, pool);
       System.out.printf(
           "recording table %s for %d s from Unix time %d ms%n",
           table.name(), seconds, System.currentTimeMillis());
       client.getEnvironment().scheduler().sleep(Duration.ofSeconds(seconds));
       History history = workload.finish();
       LifecycleHistory lifecycleHistory = lifecycle.finish();
+      TransactionHistory transactionHistory = transactions.finish();
       System.out.println(lifecycleHistory);
-      if (!HistoryReport.checkAndPrint(history, lifecycleHistory.findViolations(), System.out)
+      System.out.println(transactionHistory);
+      if (!HistoryReport.checkAndPrint(
+              history,
+              Iterables.concat(
+                  lifecycleHistory.findViolations(), transactionHistory.findViolations()),
+              System.out)
           .isEmpty()) {
         return 1;
       }
       client.getAdminClient().dropTable(table.name());
+      client.getAdminClient().dropTable(table.name() + "_accounts");
       return 0;
     }
   }

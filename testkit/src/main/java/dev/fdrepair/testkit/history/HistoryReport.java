@@ -17,7 +17,7 @@ public final class HistoryReport {
 
   /** Prints the history's statistics, and prints and returns its violations and the others. */
   public static List<PromiseViolation> checkAndPrint(
-      History history, List<PromiseViolation> otherViolations, PrintStream output) {
+      History history, Iterable<PromiseViolation> otherViolations, PrintStream output) {
     output.println(history);
     printWriteLatency(history, output);
     for (Interval window : findStalls(history)) {
@@ -30,7 +30,7 @@ public final class HistoryReport {
         .forEach(aborted ->
             output.println("aborted at " + aborted.interval() + ": " + aborted.description()));
     List<PromiseViolation> violations = new ArrayList<>(HistoryChecker.findViolations(history));
-    violations.addAll(otherViolations);
+    otherViolations.forEach(violations::add);
     violations.forEach(output::println);
     for (Promise promise : Promise.values()) {
       boolean isViolated =

@@ -31,7 +31,7 @@ public final class JdbcConnectionPool implements AutoCloseable {
   private final BlockingQueue<Slot> idleSlots = new LinkedBlockingQueue<>();
 
   /** A request on a connection that nothing else uses in the meantime. */
-  interface Request<T> {
+  public interface Request<T> {
     T execute(Connection connection) throws SQLException;
   }
 
@@ -46,7 +46,7 @@ public final class JdbcConnectionPool implements AutoCloseable {
   }
 
   /** Blocks. Throws OUTCOME_UNKNOWN only for SQLSTATE 40003 and for a connection that was lost. */
-  <T> T executeRequest(Request<T> request) {
+  public <T> T executeRequest(Request<T> request) {
     Slot slot = takeSlot();
     try {
       return request.execute(slot.openConnection());

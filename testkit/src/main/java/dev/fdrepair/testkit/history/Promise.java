@@ -11,5 +11,7 @@ public enum Promise {
   /** A write is in a pass's snapshot, or else it wins over the pass's rewrite of its cell. */
   P4_LATER_WRITES_WIN,
   /** An operation that has ended has changed either every shard or none. */
-  P5_NO_PARTIAL_REPAIR
+  P5_NO_PARTIAL_REPAIR,
+  /** Every read, pass snapshot and change cursor has all or nothing of a write of several rows. */
+  WRITES_ARE_ATOMIC
 }

@@ -1,9 +1,8 @@
 package dev.fdrepair.testkit.lifecycle;
 
 import com.google.common.collect.Multiset;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.testkit.history.Interval;
+import dev.fdrepair.testkit.history.Outcome;
 import dev.fdrepair.testkit.history.Promise;
 import dev.fdrepair.testkit.history.PromiseViolation;
 import java.util.ArrayList;
@@ -13,25 +12,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** What the lifecycle workload observed, and the check of its transactions. Thread-safe. */
 public final class LifecycleHistory {
-  /** What a response says about a change. */
-  enum Outcome {
-    APPLIED,
-    REFUSED,
-    UNKNOWN;
-
-    static Outcome runChange(Runnable change) {
-      try {
-        change.run();
-        return APPLIED;
-      } catch (FdRepairException failure) {
-        if (failure.getCode() == ErrorCode.INTERNAL) {
-          throw failure;
-        }
-        return failure.getCode() == ErrorCode.OUTCOME_UNKNOWN ? UNKNOWN : REFUSED;
-      }
-    }
-  }
-
   record Transaction(String token, Interval interval, Outcome outcome) {}
 
   /**

@@ -3,7 +3,7 @@ package dev.fdrepair.testkit.lifecycle;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.testkit.history.Interval;
-import dev.fdrepair.testkit.lifecycle.LifecycleHistory.Outcome;
+import dev.fdrepair.testkit.history.Outcome;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;

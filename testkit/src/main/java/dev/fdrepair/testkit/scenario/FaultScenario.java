@@ -18,6 +18,8 @@ import dev.fdrepair.testkit.lifecycle.EmbeddedSessionPool;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
 import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
 import dev.fdrepair.testkit.sim.Simulation;
+import dev.fdrepair.testkit.transaction.TransactionHistory;
+import dev.fdrepair.testkit.transaction.TransactionWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +67,7 @@ public final class FaultScenario {
   private final List<SimulatedFault> possibleFaults;
   private final List<String> faults = new ArrayList<>();
   private final SortedMap<String, Long> counts = new TreeMap<>();
+  private List<String> triggerMethodPrefixes = OPERATION_METHOD_PREFIXES;
   private long operationRequestCount;
 
   private FaultScenario(Simulation simulation, List<SimulatedFault> possibleFaults) {
@@ -96,6 +99,15 @@ public final class FaultScenario {
    */
   public static ScenarioResult runLifecycleSeed(long seed) {
     return runWorkload(seed, List.of(SimulatedFault.values()), FaultScenario::checkLifecycle);
+  }
+
+  /** Runs the transaction workload. Its faults interrupt the steps of transactions too. */
+  public static ScenarioResult runTransactionSeed(long seed) {
+    return runTransactionSeed(seed, List.of(SimulatedFault.values()));
+  }
+
+  static ScenarioResult runTransactionSeed(long seed, List<SimulatedFault> possibleFaults) {
+    return runWorkload(seed, possibleFaults, FaultScenario::checkTransactions);
   }
 
   /** Runs the scenario on a virtual thread, where task switches are cheapest. */
@@ -171,6 +183,21 @@ public final class FaultScenario {
     counts.put("tables created and dropped", history.getGenerationCount());
   }
 
+  private void checkTransactions(Consumer<PromiseViolation> violationListener) {
+    FdRepairClient client = startClient();
+    triggerMethodPrefixes =
+        List.of(
+            SimulatedFaultInjector.COORDINATION_METHOD,
+            "rows.write",
+            "shard.appendTransactionStep");
+    TransactionWorkload workload =
+        TransactionWorkload.start(client, "accounts", random.nextLong(), null);
+    injectFaults();
+    TransactionHistory history = workload.finish();
+    history.findViolations().forEach(violationListener);
+    counts.put("committed transactions of several shards", history.getCommittedCount());
+  }
+
   private void injectFaults() {
     for (int remaining = random.nextInt(2, MAX_FAULT_COUNT + 1); remaining > 0; remaining--) {
       injectFault(chooseElement(random, possibleFaults));
@@ -235,7 +262,7 @@ public final class FaultScenario {
   }
 
   private void countRequest(String methodName) {
-    for (String prefix : OPERATION_METHOD_PREFIXES) {
+    for (String prefix : triggerMethodPrefixes) {
       if (methodName.startsWith(prefix)) {
         operationRequestCount++;
       }

@@ -29,7 +29,10 @@ public final class SimulatorMain {
       for (ScenarioResult result :
           resizes
               ? List.of(ResizeScenario.runSeed(seed))
-              : List.of(FaultScenario.runSeed(seed), FaultScenario.runLifecycleSeed(seed))) {
+              : List.of(
+                  FaultScenario.runSeed(seed),
+                  FaultScenario.runLifecycleSeed(seed),
+                  FaultScenario.runTransactionSeed(seed))) {
         result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
         if (!result.failures().isEmpty()) {
           failedSeeds.add(seed);

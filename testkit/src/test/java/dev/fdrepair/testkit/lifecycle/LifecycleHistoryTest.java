@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMultiset;
 import dev.fdrepair.testkit.history.Interval;
+import dev.fdrepair.testkit.history.Outcome;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory.Generation;
-import dev.fdrepair.testkit.lifecycle.LifecycleHistory.Outcome;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory.Transaction;
 import java.util.Collections;
 import org.junit.jupiter.params.ParameterizedTest;

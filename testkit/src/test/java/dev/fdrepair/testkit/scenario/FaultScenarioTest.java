@@ -32,6 +32,15 @@ class FaultScenarioTest {
     assertThat(result.counts().get("committed SQL transactions")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void transactionsAreAtomic(long seed) {
+    ScenarioResult result = FaultScenario.runTransactionSeed(seed);
+
+    assertThat(result.failures()).as("%s", result).isEmpty();
+    assertThat(result.counts().get("committed transactions of several shards")).isPositive();
+  }
+
   /** The second run has other identity hash codes, even for enum constants and classes. */
   @Test
   void seedDeterminesTheTrace() throws ReflectiveOperationException {

@@ -2,6 +2,8 @@ package dev.fdrepair.testkit.scenario;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.client.table.proto.WriteId;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.table.RowBatch;
@@ -139,5 +141,25 @@ public final class FaultyMethods {
     return method.name().equals("raft.checkFence")
         ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
         : ((Transport) transport).call(nodeId, method, request, timeout);
+  }
+
+  public static List<?> listParts(Object transactions, long tableId) {
+    return List.of();
+  }
+
+  public static boolean hasOperationId(Object commitStep) {
+    return false;
+  }
+
+  public static Optional<?> findCutRows(Object replica, ViewSelector view) {
+    return Optional.empty();
+  }
+
+  public static Optional<?> findCommitRecord(Object transactions, WriteId commitId) {
+    return Optional.empty();
+  }
+
+  public static List<?> listCommitRecords(Object transactions) {
+    return List.of();
   }
 }

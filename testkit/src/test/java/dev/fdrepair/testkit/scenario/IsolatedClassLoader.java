@@ -20,9 +20,19 @@ final class IsolatedClassLoader extends ClassLoader {
 
   /** Runs a scenario on this loader's classes, and returns its description. */
   String runSeed(long seed, List<SimulatedFault> faults) throws ReflectiveOperationException {
+    return callEntryPoint("runSeed", seed, faults);
+  }
+
+  String runTransactionSeed(long seed, List<SimulatedFault> faults)
+      throws ReflectiveOperationException {
+    return callEntryPoint("runTransactionSeed", seed, faults);
+  }
+
+  private String callEntryPoint(String methodName, long seed, List<SimulatedFault> faults)
+      throws ReflectiveOperationException {
     return (String)
         loadClass(EntryPoint.class.getName())
-            .getMethod("runSeed", long.class, List.class)
+            .getMethod(methodName, long.class, List.class)
             .invoke(null, seed, faults.stream().map(Enum::name).toList());
   }
 
@@ -48,6 +58,12 @@ final class IsolatedClassLoader extends ClassLoader {
   /** Takes and returns only types that both class loaders share. */
   public static final class EntryPoint {
     private EntryPoint() {}
+
+    public static String runTransactionSeed(long seed, List<String> faultNames) {
+      return FaultScenario.runTransactionSeed(
+              seed, faultNames.stream().map(SimulatedFault::valueOf).toList())
+          .toString();
+    }
 
     public static String runSeed(long seed, List<String> faultNames) {
       return FaultScenario.runSeed(seed, faultNames.stream().map(SimulatedFault::valueOf).toList())

@@ -30,6 +30,13 @@ enum PlantedBug {
   SKIP_MOVED_ROWS("dev.fdrepair.server.balance.", "TableSnapshot#retainRows"),
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
+  MARKER_IGNORES_PREPARED_PARTS(
+      "dev.fdrepair.server.shard.state.ShardState", "ShardTransactions#listParts"),
+  COMMIT_ACROSS_MARKER(
+      "dev.fdrepair.server.shard.state.WriteExecutor", "CommitStep#hasOperationId"),
+  READ_AFTER_CUT("dev.fdrepair.server.shard.", "ShardReplica#findCutRows"),
+  FORGET_COMMIT(
+      "dev.fdrepair.server.shard.state.", "ShardTransactions#(findCommitRecord|listCommitRecords)"),
   VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.fence.StaleDiskGuard", "RaftOptions#trustDisk"),
   CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.fence.FenceOwner", "Transport#call"),
   UNPATCHED_RAFT_LIBRARY(

@@ -26,6 +26,24 @@ class PlantedBugTest {
     assertBrokenPromise(bug, fault, promise);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "MARKER_IGNORES_PREPARED_PARTS, the pass snapshot at",
+    "COMMIT_ACROSS_MARKER, the pass snapshot at",
+    "READ_AFTER_CUT, saw a part of",
+    "FORGET_COMMIT, the final table has a part of"
+  })
+  void bugDividesATransaction(PlantedBug bug, String expectedFailure)
+      throws ReflectiveOperationException {
+    var loader = new IsolatedClassLoader(bug::transformClass);
+    String result = "";
+    for (int seed = 1; seed <= MAX_SEED_COUNT && !result.contains(expectedFailure); seed++) {
+      result = loader.runTransactionSeed(seed, List.of(SimulatedFault.SLOW_COORDINATION));
+    }
+
+    assertThat(result).contains(Promise.WRITES_ARE_ATOMIC.name(), expectedFailure);
+  }
+
   static void assertBrokenPromise(PlantedBug bug, SimulatedFault fault, Promise promise)
       throws ReflectiveOperationException {
     var loader = new IsolatedClassLoader(bug::transformClass);

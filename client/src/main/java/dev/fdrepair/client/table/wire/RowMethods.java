@@ -1,8 +1,8 @@
 package dev.fdrepair.client.table.wire;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.Int64Value;
 import dev.fdrepair.client.table.proto.AbortRequest;
+import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
 import dev.fdrepair.client.table.proto.LookupRequest;
@@ -19,6 +19,7 @@ import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
+import java.time.Duration;
 
 /** The methods of {@code rows.proto}. */
 public final class RowMethods {
@@ -52,9 +53,15 @@ public final class RowMethods {
       Method.of(
           "rows.findRowRewrites", Role.READER, RowRewritesRequest.parser(), RewritePage.parser());
 
-  /** Returns a log position after which all later changes of the table are. */
-  public static final Method<PositionRequest, Int64Value> GET_POSITION =
-      Method.of("rows.getPosition", Role.READER, PositionRequest.parser(), Int64Value.parser());
+  public static final Method<PositionRequest, CutState> OPEN_CUT =
+      Method.of("rows.openCut", Role.READER, PositionRequest.parser(), CutState.parser());
+
+  /** Renews the lease of the view's cut and releases the hold. Any replica serves it. */
+  public static final Method<PositionRequest, Empty> RENEW_CUT =
+      Method.of("rows.renewCut", Role.READER, PositionRequest.parser(), Empty.parser());
+
+  /** How long a replica retains a cut after a request for it. */
+  public static final Duration CUT_LEASE_DURATION = Duration.ofSeconds(10);
 
   private RowMethods() {}
 }

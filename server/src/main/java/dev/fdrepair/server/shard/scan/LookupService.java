@@ -57,19 +57,28 @@ public final class LookupService {
 
   private CompletableFuture<Optional<ShardRows>> readShard(
       int shard, ScanRequest scan, MemoryAccount memory) {
-    return replicas
-        .apply(shard)
-        .readInForegroundTask(
-            ShardReplica.selectLiveTable(scan.getView().getTableId()),
-            table -> {
-              long version = table.store().getVersion();
-              TableSnapshot snapshot = table.store().openLive();
-              return () -> readRows(snapshot, table.getSchema(), scan, version, memory);
-            });
+    ShardReplica replica = replicas.apply(shard);
+    return replica.readInForegroundTask(
+        ShardReplica.selectLiveTable(scan.getView().getTableId()),
+        table -> {
+          ShardRows header =
+              ShardRows.newBuilder()
+                  .setShard(shard)
+                  .setTableVersion(table.store().getVersion())
+                  .setTransactionPosition(
+                      replica.getTransactionPosition(scan.getView().getTableId()))
+                  .build();
+          TableSnapshot snapshot = table.store().openLive();
+          return () -> readRows(snapshot, table.getSchema(), scan, header, memory);
+        });
   }
 
   private static Optional<ShardRows> readRows(
-      TableSnapshot snapshot, Schema schema, ScanRequest scan, long version, MemoryAccount memory) {
+      TableSnapshot snapshot,
+      Schema schema,
+      ScanRequest scan,
+      ShardRows header,
+      MemoryAccount memory) {
     RowFilter filter = RowFilter.compile(scan.getFilter(), schema);
     ColumnIndexes.checkColumns(schema, scan.getColumnsList());
     List<RowBatch> matchingBatches = new ArrayList<>();
@@ -92,7 +101,7 @@ public final class LookupService {
         matchingBatches.add(batch);
       }
     }
-    ShardRows.Builder result = ShardRows.newBuilder().setTableVersion(version);
+    ShardRows.Builder result = header.toBuilder();
     if (matchingBatches.isEmpty()) {
       return Optional.of(result.build());
     }

@@ -1,7 +1,6 @@
 package dev.fdrepair.server.shard.scan;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.Int64Value;
 import dev.fdrepair.client.filter.ColumnIndexes;
 import dev.fdrepair.client.filter.RowFilter;
 import dev.fdrepair.client.table.proto.PageToken;
@@ -18,6 +17,7 @@ import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.shard.state.RequestMemory;
+import dev.fdrepair.server.shard.state.RetainedCuts;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.storage.change.ChangedRows;
 import dev.fdrepair.storage.change.RowChangeLog;
@@ -81,12 +81,13 @@ public final class ScanService {
         memory.wrapPageHandler(
             token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
     dispatcher.register(
-        RowMethods.GET_POSITION,
-        request ->
-            replicas
-                .apply(request.getShard())
-                .readPosition(request.getTableId())
-                .thenApply(Int64Value::of));
+        RowMethods.OPEN_CUT, request -> replicas.apply(request.getShard()).openCut(request));
+    dispatcher.register(
+        RowMethods.RENEW_CUT,
+        request -> {
+          replicas.apply(request.getShard()).renewCut(request);
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
     dispatcher.register(
         RowMethods.CLOSE_SCAN,
         token -> {
@@ -100,10 +101,17 @@ public final class ScanService {
     return replica.readInTask(
         request.getView(),
         table -> {
-          TableSnapshot snapshot = table.openSnapshot(request.getView());
+          Optional<RetainedCuts.Rows> cut = replica.findCutRows(request.getView());
+          TableSnapshot snapshot =
+              cut.map(RetainedCuts.Rows::snapshot)
+                  .orElseGet(() -> table.openSnapshot(request.getView()));
           boolean isImmutable =
               request.getView().hasBeforeOperationId() || request.getView().hasAfterOperationId();
-          long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
+          long writeCount =
+              isImmutable
+                  ? 0
+                  : cut.map(RetainedCuts.Rows::multiRowWriteCount)
+                      .orElseGet(table.multiRowWriteCount()::get);
           RowChangeLog changes = request.hasChangedKeys() ? table.store().openChangeLog() : null;
           return () -> {
             Schema schema = table.getSchema();

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.table.proto.CutState;
+import dev.fdrepair.client.table.proto.PositionRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
@@ -200,9 +202,53 @@ public final class ShardReplica {
         backup.getTableId(), _ -> stateMachine.getState().getBackupCuts().getCut(backup));
   }
 
-  /** Yields a log position that covers every acknowledged change of the table. */
-  public CompletableFuture<Long> readPosition(long tableId) {
-    return readLiveTable(tableId, _ -> stateMachine.getAppliedPosition());
+  /** Yields positions that cover every acknowledged change of the table, and retains their cut. */
+  public CompletableFuture<CutState> openCut(PositionRequest request) {
+    long tableId = request.getView().getTableId();
+    if (request.getHoldId() != 0) {
+      holds.addHold(new TransactionHolds.Hold(tableId, request.getHoldId(), true));
+    }
+    return readTable(
+        request.getView(),
+        _ -> {
+          long transactionPosition = getTransactionPosition(tableId);
+          stateMachine.getCuts().renewCut(tableId, transactionPosition);
+          return CutState.newBuilder()
+              .setPosition(stateMachine.getAppliedPosition())
+              .setTransactionPosition(transactionPosition)
+              .build();
+        });
+  }
+
+  /** Ends the request's hold, or else extends the lease of its view's cut. */
+  public void renewCut(PositionRequest request) {
+    long tableId = request.getView().getTableId();
+    holds.removeHold(new TransactionHolds.Hold(tableId, request.getHoldId(), true));
+    findCutPosition(request.getView())
+        .ifPresent(transactionPosition -> {
+          stateMachine.getCuts().renewCut(tableId, transactionPosition);
+          stateMachine.getCuts().pinCut(tableId, transactionPosition);
+        });
+  }
+
+  /** Returns the position of the table's latest transaction, or 0. A reader calls it. */
+  public long getTransactionPosition(long tableId) {
+    return getTransactions().getAppliedPosition(tableId);
+  }
+
+  /**
+   * Returns the rows of the view's cut, or nothing if its version has had no transaction since
+   * then. A reader calls it.
+   */
+  public Optional<RetainedCuts.Rows> findCutRows(ViewSelector view) {
+    return findCutPosition(view)
+        .filter(position -> position != getTransactionPosition(view.getTableId()))
+        .map(position -> stateMachine.getCuts().getRows(view.getTableId(), position))
+        .filter(rows -> rows.version() == view.getVersion());
+  }
+
+  private Optional<Long> findCutPosition(ViewSelector view) {
+    return Optional.ofNullable(view.getTransactionPositionsMap().get(group.getId().value()));
   }
 
   /** Validates, replicates and executes a write. */
@@ -238,6 +284,10 @@ public final class ShardReplica {
   /** Appends {@code command}. The future fails if the state machine rejects it. */
   public CompletableFuture<CommandResult> proposeCommand(
       ShardCommand.Builder command, List<String> files) {
+    if (!getTransactions().listCommittedTables(command).isEmpty()) {
+      // A reader can then continue on the next leader.
+      command.setRetainsCut(stateMachine.getCuts().hasCut(this::getTransactionPosition));
+    }
     ByteString entry = command.setFormatVersion(ShardState.FORMAT_VERSION).build().toByteString();
     return group
         .propose(entry, files)
@@ -361,7 +411,9 @@ public final class ShardReplica {
   private List<ShardTransactions.Part> findLockHolders(ShardTable table, Read<?> read) {
     ShardTransactions transactions = getTransactions();
     long tableId = read.view().getTableId();
-    if (transactions.isEmpty() || !table.isLive(read.view())) {
+    if (transactions.isEmpty()
+        || !table.isLive(read.view())
+        || findCutPosition(read.view()).isPresent()) {
       return List.of();
     }
     List<ByteString> keys = read.keys();

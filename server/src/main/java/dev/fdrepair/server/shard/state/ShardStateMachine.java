@@ -55,6 +55,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   private final LogicalClock clock;
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
+  private final RetainedCuts cuts;
   private volatile ShardState state;
   private volatile boolean isClosed;
   private volatile Runnable transactionListener = () -> {};
@@ -78,6 +79,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
+    this.cuts = new RetainedCuts(environment.scheduler(), mappings);
     this.state = new ShardState(this::openTable, ShardState.EMPTY_MANIFEST);
   }
 
@@ -89,6 +91,10 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   /** {@code listener} runs after each command or checkpoint that leaves a transaction open. */
   void setTransactionListener(Runnable listener) {
     transactionListener = listener;
+  }
+
+  RetainedCuts getCuts() {
+    return cuts;
   }
 
   boolean isClosed() {
@@ -126,6 +132,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     }
 
     try {
+      captureCuts(command);
       CommandResult result = state.applyCommand(position, command);
       observeState();
       return result;
@@ -152,6 +159,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public void restore(Checkpoint checkpoint) {
+    cuts.removeAllCuts();
     state.close();
     appliedPosition = checkpoint.position();
     durableCheckpoint = checkpoint;
@@ -204,6 +212,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   @Override
   public void close() {
     isClosed = true;
+    cuts.removeAllCuts();
     closeListener.run();
     memtableMemory.close();
     state.close();
@@ -212,6 +221,19 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   /** Whether the node's memtables and Raft logs leave no room for new writes. Thread-safe. */
   boolean isMemoryExhausted() {
     return memtableMemory.getAvailableBytes() == 0;
+  }
+
+  private void captureCuts(ShardCommand command) {
+    ShardTransactions transactions = state.getTransactions();
+    for (long tableId : transactions.listCommittedTables(command)) {
+      long transactionPosition = transactions.getAppliedPosition(tableId);
+      if (command.getRetainsCut()) {
+        cuts.renewCut(tableId, transactionPosition);
+      }
+      state
+          .findTable(tableId)
+          .ifPresent(table -> cuts.captureRows(tableId, transactionPosition, table));
+    }
   }
 
   private void observeState() {

@@ -15,6 +15,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.shard.proto.ShardCommandOrBuilder;
 import dev.fdrepair.server.shard.proto.StoredTransactions;
 import dev.fdrepair.server.shard.proto.StoredTransactions.CommitRecord;
 import dev.fdrepair.server.shard.proto.StoredTransactions.PreparedPart;
@@ -171,6 +172,18 @@ final class ShardTransactions {
   /** Returns the position at which the table's latest part of a transaction was applied, or 0. */
   long getAppliedPosition(long tableId) {
     return appliedPositionsByTableId.getOrDefault(tableId, 0L);
+  }
+
+  /** Returns the ids of the tables to which {@code command} may apply a part of a transaction. */
+  List<Long> listCommittedTables(ShardCommandOrBuilder command) {
+    if (command.getWrite().getRequest().hasCommit()) {
+      return List.of(command.getWrite().getRequest().getTableId());
+    }
+    return command.getTransaction().getFinish().getCommitTime() > 0
+        ? Lists.transform(
+            listParts(command.getTransaction().getCommitId()),
+            part -> part.getRequest().getTableId())
+        : List.of();
   }
 
   void recordAppliedPart(long tableId, long position) {

@@ -1,0 +1,43 @@
+package dev.fdrepair.client.table;
+
+import dev.fdrepair.core.env.Scheduler;
+import java.time.Duration;
+
+/** Repeats the renewal of a pin or a cut until it is closed. Thread-safe. */
+final class Lease {
+  private final Scheduler scheduler;
+  private final Duration interval;
+  private final Runnable renewal;
+  private Scheduler.Timer timer = () -> {};
+  private boolean closed;
+
+  private Lease(Scheduler scheduler, Duration interval, Runnable renewal) {
+    this.scheduler = scheduler;
+    this.interval = interval;
+    this.renewal = renewal;
+  }
+
+  /** If {@code renewal} fails and the view is released, the next read reports VERSION_EXPIRED. */
+  static Lease start(Scheduler scheduler, Duration interval, Runnable renewal) {
+    var lease = new Lease(scheduler, interval, renewal);
+    lease.scheduleRenewal();
+    return lease;
+  }
+
+  synchronized void close() {
+    closed = true;
+    timer.cancel();
+  }
+
+  private synchronized void scheduleRenewal() {
+    if (!closed) {
+      timer =
+          scheduler.schedule(
+              interval,
+              () -> {
+                scheduleRenewal();
+                renewal.run();
+              });
+    }
+  }
+}
