@@ -3,20 +3,27 @@ package dev.fdrepair.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.PeerRequests;
+import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +46,67 @@ class NetworkExchangeTest {
           .toList()
           .forEach(scheduler::await);
     }
+  }
+
+  /** The workers of a host are adjacent, interleaved, or of unequal number. */
+  @ParameterizedTest
+  @ValueSource(strings = {"00", "001122", "0120210", "2220001"})
+  void logicalWorkersExchangeLikeNodes(String hosts) throws IOException {
+    List<Integer> hostsByWorker = hosts.chars().mapToObj(digit -> digit - '0').toList();
+    int hostCount = Collections.max(hostsByWorker) + 1;
+    try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", hostCount)) {
+      Scheduler scheduler = cluster.environment.scheduler();
+      List<CompletableFuture<List<Integer>>> tasks =
+          openExchanges(cluster).stream()
+              .map(host ->
+                  scheduler.startTask(
+                      "host",
+                      () ->
+                          host.runLogicalWorkers(
+                              hostsByWorker,
+                              exchange -> {
+                                checkRounds(exchange);
+                                checkRequests(exchange);
+                                return hostsByWorker.get(exchange.getWorkerIndex());
+                              })))
+              .toList();
+
+      for (int host = 0; host < hostCount; host++) {
+        assertThat(scheduler.await(tasks.get(host)))
+            .isEqualTo(Collections.nCopies(Collections.frequency(hostsByWorker, host), host));
+      }
+    }
+  }
+
+  @Test
+  void corruptionIsReportedInsteadOfTheFailureThatItCausedInAnotherLogicalWorker()
+      throws IOException {
+    try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 1)) {
+      Function<Exchange, long[]> function =
+          exchange -> {
+            if (exchange.getWorkerIndex() == 0) {
+              throw new IllegalStateException("malformed value");
+            }
+            assertThatThrownBy(() -> exchange.sumLongs(1)).isInstanceOf(FdRepairException.class);
+            throw new FdRepairException(ErrorCode.CORRUPT_DATA, "checksum mismatch");
+          };
+
+      assertThatThrownBy(
+              () -> openExchanges(cluster).getFirst().runLogicalWorkers(List.of(0, 0), function))
+          .hasMessage("checksum mismatch");
+    }
+  }
+
+  private static void checkRequests(Exchange exchange) {
+    byte worker = (byte) exchange.getWorkerIndex();
+    PeerRequests requests = exchange.getRequests();
+    requests.serveRequests(Service.LOOKUPS, request -> new byte[] {request[0], worker});
+    List<Integer> workers = IntStream.range(0, exchange.getWorkerCount()).boxed().toList();
+
+    assertThat(requests.callWorkers(Service.LOOKUPS, Maps.toMap(workers, _ -> new byte[] {worker})))
+        .hasSameSizeAs(workers)
+        .allSatisfy((peer, response) -> assertThat(response).containsExactly(worker, peer));
+    assertThat(exchange.sumLongs(1)).containsExactly(workers.size());
   }
 
   @Test

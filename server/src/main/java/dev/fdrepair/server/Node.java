@@ -37,6 +37,7 @@ import dev.fdrepair.server.operation.Participants;
 import dev.fdrepair.server.operation.RetentionPublisher;
 import dev.fdrepair.server.operation.Stager;
 import dev.fdrepair.server.operation.UndoStager;
+import dev.fdrepair.server.pass.IndexCopier;
 import dev.fdrepair.server.pass.IndexScheduler;
 import dev.fdrepair.server.pass.IndexWorker;
 import dev.fdrepair.server.pass.InspectionService;
@@ -347,7 +348,9 @@ public final class Node implements AutoCloseable {
             environment, shards, options.dataDirectory().resolve("retained-index"), scratchSpace);
     indexes.scheduleExpiry();
     new IndexWorker(snapshots, indexes).registerFunctions(workers);
-    RepairWorker.registerFunction(workers, snapshots, indexes, patches);
+    new IndexCopier(environment, transport, options.getNodeId(), shards, snapshots, indexes)
+        .registerHandlers(dispatcher, workers);
+    new RepairWorker(snapshots, indexes, patches).registerFunction(workers);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);
     new DelegateService(controllerClient.getRouter()).registerHandlers(dispatcher);

@@ -22,6 +22,11 @@ public interface Exchange {
 
   int getWorkerCount();
 
+  /** Whether {@code worker} computes on the same cores as this one. */
+  default boolean sharesNodeWith(int worker) {
+    return worker == getWorkerIndex();
+  }
+
   /** Returns the worker that owns {@code hash}. The shares of the workers can differ. */
   default int getOwner(long hash) {
     return (int) (((hash >>> (Long.SIZE - OWNER_BITS)) * getWorkerCount()) >>> OWNER_BITS);

@@ -58,6 +58,11 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public boolean sharesNodeWith(int worker) {
+    return delegate.sharesNodeWith(worker);
+  }
+
+  @Override
   public byte[][] exchangeAll(byte[][] outgoing) {
     return delegate.exchangeAll(outgoing);
   }

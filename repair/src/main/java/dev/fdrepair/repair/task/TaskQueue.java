@@ -18,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * One worker's tasks of one phase, which are numbered from 0. The worker runs them from the front,
@@ -62,7 +63,7 @@ public final class TaskQueue {
   private final Scheduler scheduler;
   private final Tasks tasks;
 
-  /** Also the number of thieves of each worker. */
+  /** Also about the number of thieves of each worker. */
   private final int victimCount;
 
   // The state as a victim. Only the handler uses the responses.
@@ -86,7 +87,7 @@ public final class TaskQueue {
   /**
    * Every worker creates its queue in the same interval, and offers its tasks from then on.
    *
-   * @param maxVictimCount the successors that each worker asks for tasks; equal on all workers
+   * @param maxVictimCount the successors on other nodes that each worker asks; equal on all workers
    */
   public TaskQueue(
       Exchange exchange, Scheduler scheduler, int taskCount, int maxVictimCount, Tasks tasks) {
@@ -96,9 +97,11 @@ public final class TaskQueue {
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
     victimCount = Math.min(maxVictimCount, workerCount - 1);
-    for (int distance = 1; distance <= victimCount; distance++) {
-      victims.add((exchange.getWorkerIndex() + distance) % workerCount);
-    }
+    IntStream.range(1, workerCount)
+        .map(distance -> (exchange.getWorkerIndex() + distance) % workerCount)
+        .filter(worker -> !exchange.sharesNodeWith(worker))
+        .limit(victimCount)
+        .forEach(victims::add);
     serveRequests();
   }
 

@@ -106,7 +106,7 @@ public final class ExchangeService {
 
   private CompletableFuture<BytesValue> answerRequest(PeerRequest request) {
     return getMailbox(request.getExchangeId())
-        .getRequestServer()
+        .getRequestServer(request.hasLogicalWorker() ? request.getLogicalWorker() : Mailbox.HOST)
         .submitRequest(
             request.getInterval(),
             PeerRequests.Service.valueOf(request.getService()),

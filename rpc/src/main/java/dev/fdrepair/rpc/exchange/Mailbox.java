@@ -9,6 +9,7 @@ import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,21 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reassembles the messages that one worker receives, and discards duplicate chunks. Thread-safe;
- * only the worker's task may call the methods that block.
+ * only the worker's task may call the methods that block, except {@link #awaitConcurrently}.
  */
 final class Mailbox {
+  /** Takes the place of a logical worker's index, for the worker that owns the mailbox. */
+  static final int HOST = -1;
+
   private final Scheduler scheduler;
   private final MemoryAccount memory;
   private final Runnable closeAction;
-  private final RequestServer requestServer;
+  private final Map<Integer, RequestServer> serversByWorker = new HashMap<>();
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
   private int minimumTag;
   private boolean isOpened;
   private @Nullable FdRepairException closeReason;
-  private @Nullable CompletableFuture<?> awaitedFuture;
+  private final Map<Object, CompletableFuture<?>> awaitedFutures = new LinkedHashMap<>();
 
-  /** Owned by the worker's task. */
-  private long waitNanos;
+  /** Only the worker's task writes it. */
+  private volatile long waitNanos;
 
   private record MessageId(int tag, int senderIndex) {}
 
@@ -43,11 +47,16 @@ final class Mailbox {
     this.memory = memory;
     this.scheduler = scheduler;
     this.closeAction = closeAction;
-    requestServer = new RequestServer(scheduler, this::close);
   }
 
-  RequestServer getRequestServer() {
-    return requestServer;
+  /** Returns the server of a logical worker, or of {@link #HOST}. */
+  synchronized RequestServer getRequestServer(int worker) {
+    RequestServer server =
+        serversByWorker.computeIfAbsent(worker, _ -> new RequestServer(scheduler, this::close));
+    if (closeReason != null) {
+      server.close();
+    }
+    return server;
   }
 
   MemoryAccount getMemory() {
@@ -111,14 +120,26 @@ final class Mailbox {
   /** Awaits {@code future}, and fails it if the mailbox closes first. */
   @CanIgnoreReturnValue
   <T> T awaitUnlessClosed(CompletableFuture<T> future) {
+    long startNanos = scheduler.getNanoTime();
+    T result = awaitConcurrently(future);
+    waitNanos = getWaitNanos() + scheduler.getNanoTime() - startNanos;
+    return result;
+  }
+
+  /** Like {@link #awaitUnlessClosed} for any task. It adds nothing to {@link #getWaitNanos}. */
+  <T> T awaitConcurrently(CompletableFuture<T> future) {
+    var key = new Object();
     synchronized (this) {
       checkOpen();
-      awaitedFuture = future;
+      awaitedFutures.put(key, future);
     }
-    long startNanos = scheduler.getNanoTime();
-    T result = scheduler.await(future);
-    waitNanos += scheduler.getNanoTime() - startNanos;
-    return result;
+    try {
+      return scheduler.await(future);
+    } finally {
+      synchronized (this) {
+        awaitedFutures.remove(key);
+      }
+    }
   }
 
   long getWaitNanos() {
@@ -153,12 +174,9 @@ final class Mailbox {
     }
     closeReason = reason;
     messages.clear();
-    requestServer.close();
+    List.copyOf(serversByWorker.values()).forEach(RequestServer::close);
     memory.revoke(reason);
-    if (awaitedFuture != null) {
-      awaitedFuture.completeExceptionally(reason);
-      awaitedFuture = null;
-    }
+    List.copyOf(awaitedFutures.values()).forEach(future -> future.completeExceptionally(reason));
     closeAction.run();
   }
 

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private static final byte[] NO_BYTES = {};
 
   private final Scheduler scheduler;
+  private final Transport transport;
   private final Mailbox mailbox;
   private final PayloadCodec codec;
   private final RoundTimes roundTimes;
@@ -61,7 +63,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     this.mailbox = mailbox;
     this.router = new BundleRouter(workers, sender, mailbox);
     this.hubs = new HubRouter(workers, sender, mailbox, _ -> 0);
-    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, () -> this.sender);
+    this.transport = transport;
+    this.requests = createRequests(null, Mailbox.HOST);
   }
 
   @Override
@@ -101,7 +104,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public long getWaitNanos() {
-    return mailbox.getWaitNanos();
+    return mailbox.getWaitNanos() + requests.getWaitNanos();
   }
 
   /**
@@ -122,6 +125,30 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       router = new BundleRouter(workers, sender, mailbox);
     }
     hubs = new HubRouter(workers, sender, mailbox, index -> speeds[workerIndexes.get(index)]);
+  }
+
+  /**
+   * Calls {@code function} for each logical worker of this host, on a task of its own, and returns
+   * the results in order. The first failure aborts this exchange, and is thrown once all have
+   * ended. Every worker calls it, at most once.
+   *
+   * @param hostsByWorker the worker of this exchange that runs each logical worker. Every one
+   *     occurs.
+   */
+  public <R> List<R> runLogicalWorkers(
+      List<Integer> hostsByWorker, Function<Exchange, R> function) {
+    var placement = new WorkerPlacement(hostsByWorker, getWorkerCount());
+    return new LogicalWorkers(scheduler, this, mailbox, placement).runWorkers(function);
+  }
+
+  NetworkRequests createRequests(@Nullable WorkerPlacement placement, int worker) {
+    return new NetworkRequests(
+        scheduler, transport, mailbox, codec, () -> sender, placement, worker);
+  }
+
+  /** Returns the node of a worker. */
+  public int getNodeId(int worker) {
+    return workers.nodeIds().get(worker);
   }
 
   /** Returns the number and the times of the rounds so far, for a log. */
@@ -295,7 +322,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   private void finishRound(Route route, long sentBytes, HubRouter.Result result) {
-    mailbox.getRequestServer().finishInterval();
+    requests.getServer().finishInterval();
     sender.confirmMessagesBefore(roundTag);
     roundTag = getBundleTag() + router.getHopCount();
     mailbox.discardMessagesBefore(roundTag);

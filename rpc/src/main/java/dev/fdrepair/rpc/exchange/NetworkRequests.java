@@ -33,20 +33,37 @@ final class NetworkRequests implements PeerRequests {
   private final RequestServer server;
   private final PayloadCodec codec;
   private final Supplier<MessageSender> senders;
+  private final @Nullable WorkerPlacement placement;
+  private volatile long waitNanos;
 
-  /** {@code senders} returns the sender of the current workers. */
+  /**
+   * @param senders returns the sender of the current workers
+   * @param placement null if {@code localWorker} is {@link Mailbox#HOST}, and calls other hosts
+   */
   NetworkRequests(
       Scheduler scheduler,
       Transport transport,
       Mailbox mailbox,
       PayloadCodec codec,
-      Supplier<MessageSender> senders) {
+      Supplier<MessageSender> senders,
+      @Nullable WorkerPlacement placement,
+      int localWorker) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.mailbox = mailbox;
     this.codec = codec;
     this.senders = senders;
-    server = mailbox.getRequestServer();
+    this.placement = placement;
+    server = mailbox.getRequestServer(localWorker);
+  }
+
+  RequestServer getServer() {
+    return server;
+  }
+
+  /** Returns the time for which the worker's task has waited for responses. */
+  long getWaitNanos() {
+    return waitNanos;
   }
 
   @Override
@@ -75,10 +92,11 @@ final class NetworkRequests implements PeerRequests {
     for (int index = 0; index < requests.length; index++) {
       calls.add(callWorker(workers.get(index), service, requests[index]));
     }
+    long startNanos = scheduler.getNanoTime();
+    List<ByteString> encoded = mailbox.awaitConcurrently(Futures.collectResults(calls));
+    waitNanos = getWaitNanos() + scheduler.getNanoTime() - startNanos;
     byte[][] responses =
-        codec.decodePayloads(
-            mailbox.awaitUnlessClosed(Futures.collectResults(calls)).toArray(ByteString[]::new),
-            mailbox.getMemory());
+        codec.decodePayloads(encoded.toArray(ByteString[]::new), mailbox.getMemory());
     SortedMap<Integer, byte[]> responsesByWorker = new TreeMap<>();
     for (int index = 0; index < responses.length; index++) {
       responsesByWorker.put(workers.get(index), responses[index]);
@@ -90,10 +108,12 @@ final class NetworkRequests implements PeerRequests {
     MessageSender sender = senders.get();
     WorkerGroup workers = sender.getWorkers();
     var response = new CompletableFuture<ByteString>();
-    if (worker == workers.localIndex()) {
+    int host = placement == null ? worker : placement.getHost(worker);
+    if (host == workers.localIndex()) {
       // A failure of the handler closes the mailbox, which the caller then reports.
       var _ =
-          server
+          mailbox
+              .getRequestServer(placement == null ? Mailbox.HOST : worker)
               .submitRequest(server.getInterval(), service, message)
               .thenAccept(bytes -> response.complete(UnsafeByteOperations.unsafeWrap(bytes)));
     } else {
@@ -103,7 +123,10 @@ final class NetworkRequests implements PeerRequests {
               .setInterval(server.getInterval())
               .setService(service.name())
               .setData(UnsafeByteOperations.unsafeWrap(message));
-      sendRequest(sender, worker, request.build(), response);
+      if (placement != null) {
+        request.setLogicalWorker(worker);
+      }
+      sendRequest(sender, host, request.build(), response);
     }
     return response;
   }

@@ -6,5 +6,7 @@
  * messages. Every round passes through the {@code HubRouter}, which carries the reduction and a
  * worker's payloads if they are small in total. {@code BundleRouter} combines larger ones into few
  * messages, and the largest travel directly. {@code rpc.proto} specifies the messages.
+ *
+ * <p>A worker can host {@code LogicalWorkers}, which share its rounds.
  */
 package dev.fdrepair.rpc.exchange;

@@ -77,8 +77,7 @@ final class ShardSplitter {
   }
 
   private WorkerShare getShare() {
-    return new WorkerShare(
-        share.exchange(), List.copyOf(partsByShard.values()), share.layout(), share.isFixed());
+    return new WorkerShare(share.exchange(), List.copyOf(partsByShard.values()), share.layout());
   }
 
   private Part getPart(int shard) {

@@ -1,26 +1,31 @@
 package dev.fdrepair.server.balance;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
-import dev.fdrepair.server.balance.WorkerReport.FixedShareReport;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.job.JobContext;
+import dev.fdrepair.server.pass.proto.PartCopy;
+import dev.fdrepair.server.pass.proto.PartReports;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Finds out what this node's workers can read, and how fast they are. Thread-safe. */
 public final class WorkBalancer {
@@ -32,50 +37,91 @@ public final class WorkBalancer {
 
   private final Scheduler scheduler;
   private final ShardHost host;
+  private final Supplier<ShardMap> shardMaps;
   private final SpeedEstimator estimator;
 
-  /**
-   * What one worker proposes.
-   *
-   * @param fixedShare its share in an earlier job, if it offers to repeat that
-   * @param isBalanced whether it has enough work to estimate its speed
-   * @param maxFixedTime if present, the job repeats fixed shares up to this {@linkplain
-   *     ShareSelector#estimateFixedTime time}, so that it needs no exact speed
-   */
-  public record Request(
-      @Nullable FixedShare fixedShare, boolean isBalanced, OptionalDouble maxFixedTime) {
-    public Request(@Nullable FixedShare fixedShare, boolean isBalanced) {
-      this(fixedShare, isBalanced, OptionalDouble.empty());
-    }
-  }
-
-  public WorkBalancer(Scheduler scheduler, ShardHost host) {
+  public WorkBalancer(Scheduler scheduler, ShardHost host, Supplier<ShardMap> shardMaps) {
     this.scheduler = scheduler;
     this.host = host;
+    this.shardMaps = shardMaps;
     estimator = new SpeedEstimator(scheduler::measureSpeed);
   }
 
+  /** Opens {@code shards} at {@code view}, whole, for the worker with index {@code worker}. */
+  public List<Part> openShards(
+      JobContext job, List<Integer> shards, ViewSelector view, int worker) {
+    return job.cancellation()
+        .awaitAll(
+            shards.stream()
+                .map(shard -> openPart(shard, view, REQUIRED_MARKER_TIMEOUT, worker))
+                .toList());
+  }
+
   /**
-   * Opens the local replicas at {@code view}, and exchanges the workers' reports. Every worker
-   * calls it.
+   * Exchanges the reports from which the logical workers of an index are placed. Every worker calls
+   * it.
    *
-   * @param requestFactory receives the shards that the coordinator has assigned to this worker
+   * @param isBalanced whether this worker has enough work to estimate its speed
+   */
+  public PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isBalanced) {
+    NetworkExchange exchange = job.exchange();
+    Estimate estimate =
+        isBalanced && exchange.getWorkerCount() > 1
+            ? estimator.confirmSpeed(RelativeSpeeds.MIN_WORKER_SPEED)
+            : Estimate.UNKNOWN;
+    var report =
+        PartReports.Report.newBuilder()
+            .setProbeSpeed((float) estimate.probeSpeed())
+            .setJobSpeed((float) estimate.jobSpeed())
+            .setIsWarm(estimate.isWarm())
+            .addAllAssignedShards(job.shards())
+            .addAllCopies(copies);
+    int node = exchange.getNodeId(exchange.getWorkerIndex());
+    for (int shard : Iterables.concat(job.shards(), host.listActiveShards())) {
+      List<Integer> replicas = shardMaps.get().getReplicas(shard);
+      report.putReplicaRanks(
+          shard, replicas.contains(node) ? replicas.indexOf(node) : replicas.size());
+    }
+    byte[] reports =
+        exchange.reduceAll(
+            PartReports.newBuilder().addReports(report).build().toByteArray(), Bytes::concat);
+    return new PartSurvey(
+        Messages.parseMessage(PartReports.parser(), UnsafeByteOperations.unsafeWrap(reports))
+            .getReportsList());
+  }
+
+  /**
+   * Starts to measure a logical worker of {@code hostIndex}, unless the job is too small for
+   * probes. Its first one stands for the host.
+   */
+  public Optional<SpeedMeter> startMeter(
+      PartPlacement placement, int hostIndex, Exchange exchange, boolean isFirst) {
+    Estimate estimate = isFirst ? placement.getEstimate(hostIndex) : Estimate.UNKNOWN;
+    return placement.hasProbes()
+        ? Optional.of(
+            new SpeedMeter(
+                scheduler, estimator, exchange, estimate, placement.computeLoad(hostIndex)))
+        : Optional.empty();
+  }
+
+  /** Records that this node has no work in a job. */
+  public void recordMissedJob() {
+    estimator.recordMissedJob();
+  }
+
+  /**
+   * Opens the other local replicas at {@code view}, and exchanges the workers' reports. Every
+   * worker calls it.
+   *
+   * @param assignedParts the shards that the coordinator has assigned to this worker
+   * @param hasLargeShare whether this worker has enough work to estimate its speed
    */
   public ShareSelector surveyWorkers(
-      JobContext job, ViewSelector view, Function<List<Part>, Request> requestFactory) {
-    List<Part> assignedParts =
-        job.cancellation()
-            .awaitAll(
-                job.shards().stream()
-                    .map(shard -> openPart(job, shard, view, REQUIRED_MARKER_TIMEOUT))
-                    .toList());
-    assignedParts.forEach(part -> part.shard().updateFollowers());
-    Request request = requestFactory.apply(assignedParts);
-    FixedShare fixedShare = request.fixedShare();
-    boolean isBalanced = job.exchange().getWorkerCount() > 1 && request.isBalanced();
+      JobContext job, ViewSelector view, List<Part> assignedParts, boolean hasLargeShare) {
+    boolean isBalanced = job.exchange().getWorkerCount() > 1 && hasLargeShare;
     List<CompletableFuture<Optional<Part>>> openingParts =
-        openOtherParts(job, view, fixedShare, isBalanced);
-    Estimate estimate = isBalanced ? estimateSpeed(request) : Estimate.UNKNOWN;
+        isBalanced ? openOtherParts(job, view) : List.of();
+    Estimate estimate = isBalanced ? estimator.estimateSpeed() : Estimate.UNKNOWN;
     List<Part> otherParts =
         job.cancellation().awaitAll(openingParts).stream().flatMap(Optional::stream).toList();
     Map<Integer, Part> partsByShard = new LinkedHashMap<>();
@@ -87,21 +133,9 @@ public final class WorkBalancer {
     otherParts.forEach(part -> partsByShard.put(part.shardNumber(), part));
     var report =
         new WorkerReport(
-            estimate,
-            rowCountsByShard,
-            Lists.transform(otherParts, Part::shardNumber),
-            fixedShare != null
-                    && fixedShare.parts().stream()
-                        .allMatch(part -> partsByShard.containsKey(part.shardNumber()))
-                ? describeShare(fixedShare)
-                : FixedShareReport.NONE);
+            estimate, rowCountsByShard, Lists.transform(otherParts, Part::shardNumber));
     return new ShareSelector(
-        scheduler,
-        estimator,
-        job.exchange(),
-        partsByShard,
-        fixedShare,
-        report.gatherReports(job.exchange()));
+        scheduler, estimator, job.exchange(), partsByShard, report.gatherReports(job.exchange()));
   }
 
   /** Probes this node, and starts to measure a job that has equal shares. */
@@ -109,44 +143,20 @@ public final class WorkBalancer {
     return new SpeedMeter(scheduler, estimator, job.exchange(), estimator.estimateSpeed(), 1);
   }
 
-  private Estimate estimateSpeed(Request request) {
-    FixedShare share = request.fixedShare();
-    return share == null || request.maxFixedTime().isEmpty()
-        ? estimator.estimateSpeed()
-        : estimator.confirmSpeed(share.layout().load() / request.maxFixedTime().getAsDouble());
-  }
-
-  private FixedShareReport describeShare(FixedShare share) {
-    return new FixedShareReport(
-        share.jobId(),
-        share.workerCount(),
-        Lists.transform(share.parts(), FixedShare.Part::shardNumber),
-        share.layout().load(),
-        (scheduler.getNanoTime() - share.endNanos()) / 1e9);
-  }
-
   private List<CompletableFuture<Optional<Part>>> openOtherParts(
-      JobContext job, ViewSelector view, @Nullable FixedShare fixedShare, boolean isBalanced) {
-    List<CompletableFuture<Optional<Part>>> parts = new ArrayList<>();
-    for (int shard : host.listActiveShards()) {
-      boolean isRequired = fixedShare != null && fixedShare.hasShard(shard);
-      if (!job.shards().contains(shard) && (isRequired || isBalanced)) {
-        parts.add(
-            openPart(
-                    job,
-                    shard,
-                    view,
-                    isRequired ? REQUIRED_MARKER_TIMEOUT : OPTIONAL_MARKER_TIMEOUT)
-                .handle((part, _) -> Optional.ofNullable(part)));
-      }
-    }
-    return parts;
+      JobContext job, ViewSelector view) {
+    int worker = job.exchange().getWorkerIndex();
+    return host.listActiveShards().stream()
+        .filter(shard -> !job.shards().contains(shard))
+        .map(shard ->
+            openPart(shard, view, OPTIONAL_MARKER_TIMEOUT, worker)
+                .handle((part, _) -> Optional.ofNullable(part)))
+        .toList();
   }
 
   private CompletableFuture<Part> openPart(
-      JobContext job, int shardNumber, ViewSelector view, Duration timeout) {
+      int shardNumber, ViewSelector view, Duration timeout, int worker) {
     LocalShard shard = host.getLocalShard(shardNumber);
-    int worker = job.exchange().getWorkerIndex();
     return shard
         .openLocalSnapshot(view, timeout)
         .thenApply(snapshot -> new Part(shardNumber, shard, snapshot, worker));

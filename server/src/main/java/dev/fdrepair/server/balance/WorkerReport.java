@@ -18,16 +18,7 @@ import java.util.TreeMap;
  * @param otherShards the other shards whose snapshots it can read
  */
 record WorkerReport(
-    Estimate estimate,
-    SortedMap<Integer, Long> rowCountsByShard,
-    List<Integer> otherShards,
-    FixedShareReport fixedShare) {
-  /** The {@link FixedShare} that the worker can repeat. */
-  record FixedShareReport(
-      long jobId, int workerCount, List<Integer> shards, double load, double ageSeconds) {
-    static final FixedShareReport NONE = new FixedShareReport(0, 0, List.of(), 0, 0);
-  }
-
+    Estimate estimate, SortedMap<Integer, Long> rowCountsByShard, List<Integer> otherShards) {
   /** Returns the reports of all workers, in one round. */
   List<WorkerReport> gatherReports(Exchange exchange) {
     var writer = new MessageWriter();
@@ -41,11 +32,6 @@ record WorkerReport(
           writer.writeVarint(shard.getValue());
         });
     writer.writeList(otherShards, shard -> writer.writeVarint(shard));
-    writer.writeFixedLong(fixedShare.jobId());
-    writer.writeVarint(fixedShare.workerCount());
-    writer.writeList(fixedShare.shards(), shard -> writer.writeVarint(shard));
-    writeFloat(writer, fixedShare.load());
-    writeFloat(writer, fixedShare.ageSeconds());
     var reader = new MessageReader(exchange.reduceAll(writer.toByteArray(), Bytes::concat));
     List<WorkerReport> reports = new ArrayList<>();
     while (reader.hasRemaining()) {
@@ -60,16 +46,7 @@ record WorkerReport(
     for (int count = reader.readInt(); count > 0; count--) {
       rowCountsByShard.put(reader.readInt(), reader.readVarint());
     }
-    return new WorkerReport(
-        estimate,
-        rowCountsByShard,
-        reader.readList(reader::readInt),
-        new FixedShareReport(
-            reader.readFixedLong(),
-            reader.readInt(),
-            reader.readList(reader::readInt),
-            readFloat(reader),
-            readFloat(reader)));
+    return new WorkerReport(estimate, rowCountsByShard, reader.readList(reader::readInt));
   }
 
   private static void writeFloat(MessageWriter writer, double number) {

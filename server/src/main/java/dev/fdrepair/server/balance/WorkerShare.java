@@ -1,6 +1,5 @@
 package dev.fdrepair.server.balance;
 
-import com.google.common.primitives.ImmutableDoubleArray;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.server.shard.LocalShard;
@@ -11,30 +10,22 @@ import java.util.List;
  * The rows that one worker reads, and the exchange that says which keys it owns.
  *
  * @param parts the worker is the primary of at least one, if it has any
- * @param isFixed whether all workers have their {@link FixedShare}
  */
-public record WorkerShare(Exchange exchange, List<Part> parts, Layout layout, boolean isFixed) {
-  /** Creates a share of whole shards and an equal range of keys. */
+public record WorkerShare(Exchange exchange, List<Part> parts, Layout layout) {
+  /** Creates a share of whole shards. */
   public WorkerShare(Exchange exchange, List<Part> parts) {
-    this(exchange, parts, Layout.EQUAL, false);
+    this(exchange, parts, Layout.EQUAL);
   }
 
   /**
    * How the work is divided.
    *
-   * @param keyWeights indexed by worker, or empty if the ranges of keys are equal
    * @param hasSecondaries whether any shard of the job may have several readers
    * @param load this worker's {@link WorkPlan#computeLoad}
    * @param isIncreased whether this worker has more rows or keys than with equal shares
    */
-  public record Layout(
-      ImmutableDoubleArray keyWeights, boolean hasSecondaries, double load, boolean isIncreased) {
-    static final Layout EQUAL = new Layout(ImmutableDoubleArray.of(), false, 1, false);
-
-    /** Whether all workers have whole shards and equal ranges of keys. */
-    public boolean isEqual() {
-      return keyWeights.isEmpty() && !hasSecondaries;
-    }
+  public record Layout(boolean hasSecondaries, double load, boolean isIncreased) {
+    static final Layout EQUAL = new Layout(false, 1, false);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,15 +28,19 @@ import java.util.zip.CRC32C;
  */
 final class ChunkReader {
   private final FileContext context;
-  private final FileOwner owner;
+  private final Consumer<String> verifier;
+  private final Consumer<String> missingFileListener;
   private final Executor readExecutor;
   private final Executor urgentReadExecutor;
   private final Map<String, CompletableFuture<int[]>> openFiles = new HashMap<>();
   private final Set<String> recentlyReadNames = new HashSet<>();
 
-  ChunkReader(FileContext context, FileOwner owner) {
+  /** See {@link FileOwner#verifyFile} and {@link FileOwner#reportMissingFile}. */
+  ChunkReader(
+      FileContext context, Consumer<String> verifier, Consumer<String> missingFileListener) {
     this.context = context;
-    this.owner = owner;
+    this.verifier = verifier;
+    this.missingFileListener = missingFileListener;
     this.readExecutor = context.scheduler().createBackgroundExecutor("read-chunks");
     this.urgentReadExecutor = context.scheduler().createSerialExecutor("read-urgent-chunks");
   }
@@ -79,7 +84,7 @@ final class ChunkReader {
   private int[] verifyFile(String name) {
     Path file = context.resolveName(name);
     if (!context.disk().exists(file)) {
-      owner.reportMissingFile(name);
+      missingFileListener.accept(name);
       throw new FdRepairException(
           ErrorCode.NOT_FOUND, "node %d has no file %s".formatted(context.localNode(), file));
     }
@@ -90,7 +95,7 @@ final class ChunkReader {
       byte[] buffer = new byte[(int) Math.min(CHUNK_BYTES, content.byteSize())];
       Arrays.setAll(checksums, index -> copyChunk(content, (long) index * CHUNK_BYTES, buffer));
     } finally {
-      owner.verifyFile(name);
+      verifier.accept(name);
     }
     return checksums;
   }

@@ -5,6 +5,7 @@ import static dev.fdrepair.server.files.FileMethods.CHUNK_BYTES;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.rpc.Method;
 import dev.fdrepair.server.files.proto.Chunk;
 import dev.fdrepair.server.files.proto.ChunkRequest;
 import dev.fdrepair.storage.file.FileKind;
@@ -22,7 +23,7 @@ import java.util.function.Function;
  * @param abortSignal ends the transfer by failing, and never succeeds
  */
 record Download(
-    FileContext context, String name, int sourceNode, CompletableFuture<Chunk> abortSignal) {
+    FileContext context, String name, Source source, CompletableFuture<Chunk> abortSignal) {
   private static final String PARTIAL_SUFFIX = "~partial";
 
   /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
@@ -30,6 +31,25 @@ record Download(
 
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CHUNK_ATTEMPTS = 3;
+
+  /** Requests the chunk of the file at {@code offset}. */
+  @FunctionalInterface
+  interface Source {
+    CompletableFuture<Chunk> requestChunk(long offset, Duration timeout);
+  }
+
+  /** Returns the download of a file of the context's group. */
+  static Download fromReplica(
+      FileContext context, String name, int sourceNode, CompletableFuture<Chunk> abortSignal) {
+    var request = ChunkRequest.newBuilder().setGroup(context.group()).setName(name);
+    Method<ChunkRequest, Chunk> method = FileMethods.getReadMethod(name);
+    Source source =
+        (offset, timeout) ->
+            context
+                .transport()
+                .call(sourceNode, method, request.setOffset(offset).build(), timeout);
+    return new Download(context, name, source, abortSignal);
+  }
 
   void run() {
     Disk disk = context.disk();
@@ -78,11 +98,8 @@ record Download(
   }
 
   private CompletableFuture<Chunk> requestChunk(long offset) {
-    ChunkRequest request =
-        ChunkRequest.newBuilder().setGroup(context.group()).setName(name).setOffset(offset).build();
-    return context
-        .transport()
-        .call(sourceNode, FileMethods.getReadMethod(name), request, CHUNK_TIMEOUT)
+    return source
+        .requestChunk(offset, CHUNK_TIMEOUT)
         .applyToEither(abortSignal, Function.identity());
   }
 

@@ -79,7 +79,7 @@ final class DownloadQueue {
         new FdRepairException(ErrorCode.NOT_FOUND, "no replica has the file " + request.name());
     for (int sourceNode : request.sourceNodes()) {
       try {
-        new Download(context, request.name(), sourceNode, request.abortSignal()).run();
+        Download.fromReplica(context, request.name(), sourceNode, request.abortSignal()).run();
         return;
       } catch (FdRepairException failure) {
         lastFailure = failure;

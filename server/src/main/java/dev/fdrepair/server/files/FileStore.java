@@ -34,7 +34,7 @@ public final class FileStore implements ReplicatedFiles {
     this.owner = owner;
 
     this.garbageCollector = new GarbageCollector(context, deleter);
-    this.chunkReader = new ChunkReader(context, owner);
+    this.chunkReader = new ChunkReader(context, owner::verifyFile, owner::reportMissingFile);
     this.downloads = new DownloadQueue(context);
   }
 

@@ -17,4 +17,9 @@ public record JobContext(
     List<Integer> shards,
     NetworkExchange exchange,
     Consumer<Phase> phaseListener,
-    Cancellation cancellation) {}
+    Cancellation cancellation) {
+  /** Returns the context of a node's further logical workers, whose phases are not timed. */
+  public JobContext withoutPhaseListener() {
+    return new JobContext(shards, exchange, _ -> {}, cancellation);
+  }
+}

@@ -90,9 +90,10 @@ public final class JobCoordinator {
       JobType<P, R> type, P parameters, JobAttempt attempt) {
     SortedMap<Integer, List<Integer>> shardsByNode =
         awaitAssignment(type, attempt, attempt.number());
-    if (type.kind() != JobType.Kind.LEADER && attempt.number() == 1) {
-      // A node that has just lost its elections may still have a share of the retained index.
-      ShardAssignment.listFollowerNodes(attempt.leadership().getLiveness().getStatuses())
+    if (type.kind() != JobType.Kind.LEADER) {
+      // A node that has just lost its elections may still have a part of the retained index.
+      List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();
+      ShardAssignment.listFollowerNodes(fullNodes.removeReplicas(attempt.seriesId(), nodes))
           .forEach(node -> shardsByNode.putIfAbsent(node, List.of()));
     }
     StartJobRequest sharedRequest =

@@ -4,7 +4,6 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
-import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
@@ -32,7 +31,7 @@ final class BaselineChanges {
 
   /** Returns the changed cells, or on every worker nothing if the pass must be a full one. */
   static Optional<TouchedCells> findTouchedCells(
-      RepairParameters parameters, LocalSnapshots.WorkerInput input) {
+      RepairParameters parameters, LocalSnapshots.WorkerInput input, boolean hasIndex) {
     if (parameters.getBaselineOperationId() == 0
         || parameters.getBaselineReferenceFingerprint() != input.referenceFingerprint()) {
       return Optional.empty();
@@ -43,7 +42,7 @@ final class BaselineChanges {
             .toList();
     // A nightly pass would otherwise read every history, only to find that it has too many.
     boolean hasTooManyChanges =
-        input.share().isFixed()
+        hasIndex
             && !parameters.getIsScheduled()
             && estimateChangedRowCount(
                     parameters, input.parts(), input.cancellation(), MAX_ROW_COUNT_BESIDE_INDEX)
@@ -59,7 +58,7 @@ final class BaselineChanges {
         hasTooManyChanges
             ? MAX_ROW_COUNT_BESIDE_INDEX + 1
             : changedRows.stream().mapToLong(BitSet::cardinality).sum();
-    if (!isIncrementalCheaper(input, changedRowCount)) {
+    if (!isIncrementalCheaper(input, changedRowCount, hasIndex)) {
       return Optional.empty();
     }
     if (parameters.getTouchesWholeRows()) {
@@ -92,14 +91,6 @@ final class BaselineChanges {
     return Math.min(rowCount, (long) (changedRowCount / MAX_INCREMENTAL_SHARE));
   }
 
-  /** Whether the changed keys can be broadcast, if all workers have as many as {@code parts}. */
-  static boolean hasFewChanges(
-      RepairParameters parameters, List<WorkerShare.Part> parts, JobContext job) {
-    long maxCount = MAX_ROW_COUNT_BESIDE_INDEX / job.exchange().getWorkerCount();
-    return parameters.getBaselineOperationId() != 0
-        && estimateChangedRowCount(parameters, parts, job.cancellation(), maxCount) <= maxCount;
-  }
-
   /** May stop counting above {@code maxCount}. */
   private static long estimateChangedRowCount(
       RepairParameters parameters,
@@ -127,13 +118,13 @@ final class BaselineChanges {
   }
 
   private static boolean isIncrementalCheaper(
-      LocalSnapshots.WorkerInput input, long localChangedRowCount) {
+      LocalSnapshots.WorkerInput input, long localChangedRowCount, boolean hasIndex) {
     WorkerContext context = input.context();
     long[] totals =
         context.exchange().sumLongs(localChangedRowCount, LocalSnapshots.countRows(context));
     long changedRowCount = totals[0];
     long rowCount = totals[1];
-    if (input.share().isFixed() && changedRowCount > MAX_ROW_COUNT_BESIDE_INDEX) {
+    if (hasIndex && changedRowCount > MAX_ROW_COUNT_BESIDE_INDEX) {
       return false;
     }
     return changedRowCount

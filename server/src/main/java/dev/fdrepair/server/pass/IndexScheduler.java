@@ -1,7 +1,6 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -37,9 +36,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the jobs of {@link IndexWorker} for each large table, one at a time: shortly after the
- * table's last operation, and periodically for the clients' writes. Any other job cancels them. If
- * a table's scheduled passes leave no time for them, it occasionally pauses that schedule.
+ * Runs the jobs of {@link IndexWorker} and {@link IndexCopier} for each large table, one at a time:
+ * shortly after the table's last operation, and periodically for the clients' writes. Any other job
+ * cancels them. If a table's scheduled passes leave no time for them, it occasionally pauses that
+ * schedule.
  */
 public final class IndexScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexScheduler.class);
@@ -53,7 +53,7 @@ public final class IndexScheduler {
 
   private static final Duration CHECK_RETRY_DELAY = Duration.ofSeconds(5);
 
-  /** A worker that restarts within this time costs no build. A machine reboots in less. */
+  /** A part that is absent for this time costs no build. A machine reboots in less. */
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(3);
 
   /** A build costs less than a full pass, which has this timeout by default. */
@@ -250,11 +250,13 @@ public final class IndexScheduler {
       if (table.getRulesCount() == 0 || rowCount < minShardRowCount) {
         state.setState(State.UNNEEDED);
       } else {
-        List<IndexCheck.State> results =
-            Lists.transform(
-                runJob(IndexWorker.CHECK_JOB, leadership, table, state), IndexCheck::getState);
-        if (!results.contains(IndexCheck.State.CURRENT)) {
-          if (mayMissOnlyAbsentWorkers(results, leadership)
+        List<IndexCheck> results = runJob(IndexWorker.CHECK_JOB, leadership, table, state);
+        if (results.getFirst().getState() == IndexCheck.State.MISPLACED) {
+          var _ = runJob(IndexCopier.JOB, leadership, table, state);
+          results = runJob(IndexWorker.CHECK_JOB, leadership, table, state);
+        }
+        if (results.getFirst().getState() != IndexCheck.State.CURRENT) {
+          if (mayMissOnlyAbsentNodes(results, leadership)
               && state.awaitsAbsentWorker(getNanoTime())) {
             state.setState(State.PENDING);
             state.retryNanos = getNanoTime() + CHECK_RETRY_DELAY.toNanos();
@@ -262,7 +264,9 @@ public final class IndexScheduler {
           }
           isBuilding = true;
           buildIndex(leadership, table, state);
+          isBuilding = false;
         }
+        var _ = runJob(IndexCopier.JOB, leadership, table, state);
         state.incompleteNanos = OptionalLong.empty();
         state.setState(State.CURRENT);
       }
@@ -284,12 +288,12 @@ public final class IndexScheduler {
     }
   }
 
-  /** If every node has answered, one without a part has lost it. */
-  private static boolean mayMissOnlyAbsentWorkers(
-      List<IndexCheck.State> results, Leadership leadership) {
-    return results.contains(IndexCheck.State.INCOMPLETE)
-        && (!results.contains(IndexCheck.State.STALE)
-            || results.size() < leadership.getLiveness().getStatuses().size());
+  /** A part is lost if every node has answered without it. A replica may still be starting. */
+  private static boolean mayMissOnlyAbsentNodes(List<IndexCheck> results, Leadership leadership) {
+    IndexCheck.State state = results.getFirst().getState();
+    return state == IndexCheck.State.MISPLACED
+        || (state == IndexCheck.State.INCOMPLETE
+            && results.size() < leadership.getLiveness().getStatuses().size());
   }
 
   private void buildIndex(Leadership leadership, TableRecord table, TableState state) {

@@ -4,9 +4,8 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountOptions;
-import dev.fdrepair.server.balance.ShareSelector;
-import dev.fdrepair.server.balance.WorkBalancer;
-import dev.fdrepair.server.balance.WorkerShare;
+import dev.fdrepair.server.balance.PartPlacement;
+import dev.fdrepair.server.balance.PartSurvey;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
@@ -15,8 +14,8 @@ import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.IndexParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class IndexWorker {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexWorker.class);
 
-  /** The index is current if any worker says so. */
+  /** All nodes that return a result return the same one. */
   static final JobType<IndexParameters, IndexCheck> CHECK_JOB =
       new JobType<>(
           "index-check", IndexParameters.parser(), IndexCheck.parser(), JobType.Kind.BACKGROUND);
@@ -44,101 +43,72 @@ public final class IndexWorker {
     workers.registerFunction(
         CHECK_JOB,
         (job, parameters) ->
-            indexes.borrowIndex(
-                parameters.getInput(),
-                lease ->
-                    Optional.of(
-                        IndexCheck.newBuilder()
-                            .setState(checkIndex(job, parameters, lease))
-                            .build())));
+            indexes
+                .borrowIndex(
+                    parameters.getInput(), lease -> checkIndex(job, parameters.getInput(), lease))
+                .map(state -> IndexCheck.newBuilder().setState(state).build()));
     workers.registerFunction(
         BUILD_JOB,
         (job, parameters) ->
             indexes.borrowIndex(
-                parameters.getInput(),
-                lease -> {
-                  buildIndex(job, parameters, lease);
-                  return Optional.of(Empty.getDefaultInstance());
-                }));
+                parameters.getInput(), lease -> buildIndex(job, parameters, lease)));
   }
 
-  private IndexCheck.State checkIndex(
-      JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
-    TableInput input = parameters.getInput();
-    Optional<IndexEntry> entry = lease.findEntry();
-    var isIncomplete = new AtomicBoolean();
-    boolean isCurrent =
-        snapshots
-            .readBalancedShare(
-                job,
-                input,
-                _ ->
-                    new WorkBalancer.Request(
-                        entry.map(IndexEntry::getShare).orElse(null),
-                        !parameters.getHasEqualShares()),
-                selector -> {
-                  isIncomplete.set(entry.isPresent() && !selector.hasFixedShares());
-                  return selectCurrentShare(selector, lease);
-                },
-                local -> {
-                  WorkerContext context = local.context();
-                  boolean hasFewChanges =
-                      context.isIndexCurrent(
-                          entry.orElseThrow().getIndex(context),
-                          CountOptions.createDefault(input.getSeed()));
-                  if (hasFewChanges) {
-                    saveIndex(entry.orElseThrow(), local);
-                  }
-                  return hasFewChanges;
-                })
-            .orElse(false);
-    if (isCurrent) {
-      lease.recordUse();
-      return IndexCheck.State.CURRENT;
+  private Optional<IndexCheck.State> checkIndex(
+      JobContext job, TableInput input, RetainedIndexStore.Lease lease) {
+    PartSurvey survey = snapshots.surveyParts(job, lease.describeCopies(), false);
+    Optional<PartPlacement> placement = survey.placeIndex();
+    if (placement.isEmpty()) {
+      return Optional.of(survey.getIndexState());
     }
-    return isIncomplete.get() ? IndexCheck.State.INCOMPLETE : IndexCheck.State.STALE;
-  }
-
-  private static Optional<WorkerShare> selectCurrentShare(
-      ShareSelector selector, RetainedIndexStore.Lease lease) {
-    if (!selector.hasFixedShares() || selector.areFixedSharesOutdated()) {
-      return Optional.empty();
-    }
-    Optional<WorkerShare> share = selector.selectFixedShare();
-    if (share.isEmpty()) {
-      // The other workers have built a newer index without this one.
-      lease.deleteEntry();
-    }
-    return share;
-  }
-
-  private void buildIndex(
-      JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
-    TableInput input = parameters.getInput();
-    var _ =
-        snapshots.readBalancedShare(
+    List<IndexCheck.State> states =
+        snapshots.readParts(
             job,
             input,
-            _ -> new WorkBalancer.Request(null, !parameters.getHasEqualShares()),
-            ShareSelector::selectNewShare,
-            local -> {
+            placement.get(),
+            (part, local) -> checkPart(lease.getPart(part), input, local));
+    return states.stream().findFirst();
+  }
+
+  private static IndexCheck.State checkPart(IndexPart part, TableInput input, WorkerInput local) {
+    WorkerContext context = local.context();
+    if (!context.isIndexCurrent(
+        part.getIndex(context), CountOptions.createDefault(input.getSeed()))) {
+      return IndexCheck.State.STALE;
+    }
+    saveIndex(part, local);
+    return IndexCheck.State.CURRENT;
+  }
+
+  private Optional<Empty> buildIndex(
+      JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
+    TableInput input = parameters.getInput();
+    PartPlacement placement =
+        snapshots
+            .surveyParts(job, List.of(), !parameters.getHasEqualShares())
+            .placeBuild(input.getSeed());
+    var _ =
+        snapshots.readParts(
+            job,
+            input,
+            placement,
+            (part, local) -> {
               local.prepareFullExchange();
-              IndexEntry built = lease.buildEntry(input, local);
+              IndexPart built = lease.buildPart(input, part, local);
               local.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
               saveIndex(built, local);
               return built;
             });
+    return Optional.of(Empty.getDefaultInstance());
   }
 
-  /**
-   * An index that a full disk or a cancellation keeps in scratch files is saved by a later check.
-   */
-  private static void saveIndex(IndexEntry entry, WorkerInput local) {
+  /** A part that a full disk or a cancellation keeps in scratch files is saved by a later check. */
+  private static void saveIndex(IndexPart part, WorkerInput local) {
     try {
-      entry.saveIndex(local.cancellation());
+      part.saveIndex(local.cancellation());
     } catch (DiskReserve.DiskFullException | UncheckedIOException failure) {
       LOGGER.warn("The retained index will not survive a restart: {}", failure.getMessage());
     }
-    var _ = entry.getIndex(local.context());
+    var _ = part.getIndex(local.context());
   }
 }

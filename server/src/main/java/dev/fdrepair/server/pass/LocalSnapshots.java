@@ -5,10 +5,10 @@ import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.RuleSet;
@@ -16,6 +16,8 @@ import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
+import dev.fdrepair.server.balance.PartPlacement;
+import dev.fdrepair.server.balance.PartSurvey;
 import dev.fdrepair.server.balance.ShareSelector;
 import dev.fdrepair.server.balance.SpeedMeter;
 import dev.fdrepair.server.balance.WorkBalancer;
@@ -23,6 +25,8 @@ import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.JobContext;
+import dev.fdrepair.server.pass.proto.PartCopy;
+import dev.fdrepair.server.pass.proto.PartDescriptor;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
@@ -30,6 +34,7 @@ import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -85,7 +90,7 @@ public final class LocalSnapshots {
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.scratchDirectory = scratchDirectory;
-    balancer = new WorkBalancer(scheduler, host);
+    balancer = new WorkBalancer(scheduler, host, client.getControllerClient()::getShardMap);
     tupleCache =
         new SegmentTupleCache(
             client.getEnvironment().memory().openAccount(MemoryPool.JOBS), memoryBudgetBytes);
@@ -118,6 +123,8 @@ public final class LocalSnapshots {
           job,
           input,
           new WorkerShare(job.exchange(), parts),
+          readRules(input, job.exchange()),
+          memoryBudgetBytes,
           () -> isLarge ? Optional.of(balancer.startMeter(job)) : Optional.empty(),
           reader);
     });
@@ -128,31 +135,103 @@ public final class LocalSnapshots {
   }
 
   /**
-   * Calls {@code reader} on the share that {@code selection} returns after {@link
-   * WorkBalancer#surveyWorkers}, if any. A worker that runs out of memory with an increased share
-   * throws OVERLOADED, because equal shares may fit.
+   * Calls {@code reader} with the job's assigned shards, which need not be led by this node. Their
+   * followers learn at once that the view exists.
+   */
+  <R> R openAssignedShards(JobContext job, TableInput input, Function<List<Part>, R> reader) {
+    return readUnderLease(() -> {
+      List<Part> parts =
+          balancer.openShards(job, job.shards(), input.getView(), job.exchange().getWorkerIndex());
+      parts.forEach(part -> part.shard().updateFollowers());
+      return reader.apply(parts);
+    });
+  }
+
+  /** See {@link WorkBalancer#surveyParts}. */
+  PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isBalanced) {
+    return balancer.surveyParts(job, copies, isBalanced);
+  }
+
+  /**
+   * Calls {@code reader} on a logical worker for each part that {@code placement} gives this node.
+   * They divide its memory budget. Every worker calls it.
+   */
+  <R> List<R> readParts(
+      JobContext job,
+      TableInput input,
+      PartPlacement placement,
+      BiFunction<PartDescriptor, WorkerInput, R> reader) {
+    int hostIndex = job.exchange().getWorkerIndex();
+    List<PartDescriptor> localParts = placement.listParts(hostIndex);
+    JobRules rules = readRules(input, job.exchange());
+    if (localParts.isEmpty()) {
+      balancer.recordMissedJob();
+      return List.of();
+    }
+    Function<Exchange, R> worker =
+        exchange -> {
+          PartDescriptor part = placement.getPart(exchange.getWorkerIndex());
+          boolean isFirst = part.equals(localParts.getFirst());
+          List<Part> shards =
+              balancer.openShards(job, part.getShardsList(), input.getView(), part.getNumber());
+          return readShare(
+              isFirst ? job : job.withoutPhaseListener(),
+              input,
+              new WorkerShare(exchange, shards),
+              rules,
+              memoryBudgetBytes / localParts.size(),
+              () -> balancer.startMeter(placement, hostIndex, exchange, isFirst),
+              local -> reader.apply(part, local));
+        };
+    return reportOverload(
+        placement.hasIncreasedShare(hostIndex),
+        () ->
+            placement.runWorkers(
+                job.exchange(), exchange -> readUnderLease(() -> worker.apply(exchange))));
+  }
+
+  /**
+   * Calls {@code reader} on this worker's share after {@link WorkBalancer#surveyWorkers}, if it has
+   * one. {@code assignedParts} are those of an enclosing {@link #openAssignedShards}.
    */
   <R> Optional<R> readBalancedShare(
       JobContext job,
       TableInput input,
-      Function<List<Part>, WorkBalancer.Request> requestFactory,
-      Function<ShareSelector, Optional<WorkerShare>> selection,
+      List<Part> assignedParts,
+      boolean isBalanced,
       Function<WorkerInput, R> reader) {
-    return readUnderLease(() -> {
-      ShareSelector selector = balancer.surveyWorkers(job, input.getView(), requestFactory);
-      return selection
-          .apply(selector)
-          .map(share -> {
-            try {
-              return readShare(job, input, share, () -> selector.startMeter(share), reader);
-            } catch (FdRepairException failure) {
-              if (MemoryBudget.isJobFailure(failure) && share.layout().isIncreased()) {
-                throw new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure);
-              }
-              throw failure;
-            }
-          });
-    });
+    ShareSelector selector =
+        balancer.surveyWorkers(job, input.getView(), assignedParts, isBalanced);
+    return selector
+        .selectShare()
+        .map(share ->
+            reportOverload(
+                share.layout().isIncreased(),
+                () ->
+                    readShare(
+                        job,
+                        input,
+                        share,
+                        readRules(input, share.exchange()),
+                        memoryBudgetBytes,
+                        () -> selector.startMeter(share),
+                        reader)));
+  }
+
+  /** Throws OVERLOADED if an increased share exceeds the memory, because equal shares may fit. */
+  private static <R> R reportOverload(boolean hasIncreasedShare, Supplier<R> reader) {
+    try {
+      return reader.get();
+    } catch (FdRepairException failure) {
+      if (MemoryBudget.isJobFailure(failure) && hasIncreasedShare) {
+        throw new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure);
+      }
+      throw failure;
+    }
+  }
+
+  private JobRules readRules(TableInput input, Exchange exchange) {
+    return JobRules.readRules(client, input, Schemas.fromMessage(input.getSchema()), exchange);
   }
 
   /** A damaged block or scratch file replaces the result or the exception of {@code reader}. */
@@ -160,11 +239,15 @@ public final class LocalSnapshots {
       JobContext job,
       TableInput input,
       WorkerShare share,
+      JobRules rules,
+      long budgetBytes,
       Supplier<Optional<SpeedMeter>> meterFactory,
       Function<WorkerInput, R> reader) {
     ScratchDirectory.Space scratchSpace = scratchDirectory.openSpace();
     try {
-      return reader.apply(openInput(job, input, share, meterFactory, scratchSpace));
+      WorkerContext context = openContext(job, input, share, rules, budgetBytes, scratchSpace);
+      return reader.apply(
+          new WorkerInput(context, share, job, rules.referenceFingerprint(), meterFactory.get()));
     } finally {
       try {
         verifyReads(share.parts());
@@ -214,31 +297,28 @@ public final class LocalSnapshots {
         .thenApply(snapshot -> new Part(shardNumber, shard, snapshot, worker));
   }
 
-  private WorkerInput openInput(
+  private WorkerContext openContext(
       JobContext job,
       TableInput input,
       WorkerShare share,
-      Supplier<Optional<SpeedMeter>> meterFactory,
+      JobRules rules,
+      long budgetBytes,
       ScratchSpace scratchSpace) {
-    Schema schema = Schemas.fromMessage(input.getSchema());
-    JobRules rules = JobRules.readRules(client, input, schema, share.exchange());
     share.mergeOverlays(scheduler);
     Determinants determinants = RuleSet.listDeterminants(rules.rules().rules());
     List<RowBatch> batches =
         share.parts().stream()
             .flatMap(part -> part.snapshot().getBatches(determinants).stream())
             .toList();
-    var context =
-        new WorkerContext(
-            schema,
-            rules.rules(),
-            batches,
-            share.exchange(),
-            scheduler,
-            memoryBudgetBytes,
-            scratchSpace,
-            tupleCache,
-            job.phaseListener());
-    return new WorkerInput(context, share, job, rules.referenceFingerprint(), meterFactory.get());
+    return new WorkerContext(
+        Schemas.fromMessage(input.getSchema()),
+        rules.rules(),
+        batches,
+        share.exchange(),
+        scheduler,
+        budgetBytes,
+        scratchSpace,
+        tupleCache,
+        job.phaseListener());
   }
 }

@@ -23,10 +23,13 @@ import dev.fdrepair.server.operation.Stager;
 import dev.fdrepair.server.operation.StagingAttempt;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
+import dev.fdrepair.server.pass.proto.WorkerStatistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's side of a repair attempt: runs the job and sums its workers' statistics. */
@@ -62,9 +65,14 @@ public final class RepairJobRunner implements Stager {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
     EngineOptions.checkPolicy(options, history);
-    JobResult<PassStatistics> result = runJob(attempt, history, options);
+    JobResult<WorkerStatistics> result = runJob(attempt, history, options);
+    // Only the first worker reports the results of the guards.
+    SortedMap<Integer, PassStatistics> statisticsByWorker = new TreeMap<>();
+    result
+        .workerResults()
+        .forEach(node -> statisticsByWorker.putAll(node.getStatisticsByWorkerMap()));
     PassStatistics statistics =
-        RewriteStatistics.sumWorkerStatistics(result.workerResults())
+        RewriteStatistics.sumWorkerStatistics(List.copyOf(statisticsByWorker.values()))
             .mergeFrom(result.statistics())
             .setDataVersion(ClusterVersion.LATEST.getNumber())
             .build();
@@ -82,7 +90,7 @@ public final class RepairJobRunner implements Stager {
     return Stager.Result.forCommit(statistics);
   }
 
-  private JobResult<PassStatistics> runJob(
+  private JobResult<WorkerStatistics> runJob(
       StagingAttempt attempt, PassHistory history, PassOptions options) {
     JobAttempt job = describeJobAttempt(attempt, options);
     long operationId = attempt.operation().getId();

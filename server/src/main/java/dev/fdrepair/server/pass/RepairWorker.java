@@ -1,7 +1,6 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.base.Ascii;
-import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -12,18 +11,18 @@ import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.table.TouchedCells;
-import dev.fdrepair.server.balance.FixedShare;
-import dev.fdrepair.server.balance.ShareSelector;
-import dev.fdrepair.server.balance.WorkBalancer;
+import dev.fdrepair.server.balance.PartPlacement;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
+import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.RepairParameters;
+import dev.fdrepair.server.pass.proto.TableInput;
+import dev.fdrepair.server.pass.proto.WorkerStatistics;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,76 +31,68 @@ import org.slf4j.LoggerFactory;
 public final class RepairWorker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairWorker.class);
 
-  static final JobType<RepairParameters, PassStatistics> JOB =
+  static final JobType<RepairParameters, WorkerStatistics> JOB =
       new JobType<>(
-          "repair", RepairParameters.parser(), PassStatistics.parser(), JobType.Kind.ANY_REPLICA);
+          "repair", RepairParameters.parser(), WorkerStatistics.parser(), JobType.Kind.ANY_REPLICA);
 
-  /**
-   * If the slowest fixed share takes longer than this many equal shares at the median speed, it
-   * costs more time than the retained index saves.
-   */
-  private static final double MAX_FIXED_TIME = 3;
+  private final LocalSnapshots snapshots;
+  private final RetainedIndexStore indexes;
+  private final PatchStager stager;
 
-  private RepairWorker() {}
+  public RepairWorker(LocalSnapshots snapshots, RetainedIndexStore indexes, PatchStager stager) {
+    this.snapshots = snapshots;
+    this.indexes = indexes;
+    this.stager = stager;
+  }
 
-  public static void registerFunction(
-      WorkerService workers,
-      LocalSnapshots snapshots,
-      RetainedIndexStore indexes,
-      PatchStager stager) {
+  public void registerFunction(WorkerService workers) {
     workers.registerFunction(
         JOB,
-        (job, parameters) ->
-            indexes.borrowIndex(
-                parameters.getInput(),
-                lease -> {
-                  Optional<IndexEntry> index =
-                      lease
-                          .findEntry()
-                          .filter(entry -> allowsIndex(parameters.getOptions(), entry));
-                  return snapshots.readBalancedShare(
-                      job,
-                      parameters.getInput(),
-                      parts -> createRequest(parameters, job, parts, index),
-                      RepairWorker::selectShare,
-                      input ->
-                          repairShards(
-                              parameters,
-                              input,
-                              index.filter(_ -> input.share().isFixed()),
-                              stager));
-                }));
+        (job, parameters) -> {
+          TableInput input = parameters.getInput();
+          List<WorkerStatistics> results =
+              indexes.borrowIndex(
+                  input,
+                  lease ->
+                      snapshots.openAssignedShards(
+                          job, input, parts -> repairShards(job, parameters, parts, lease)));
+          return results.stream()
+              .reduce((left, right) -> left.toBuilder().mergeFrom(right).build());
+        });
   }
 
-  private static boolean allowsIndex(PassOptions options, IndexEntry entry) {
-    return !options.getFull()
-        && (entry.getShare().layout().isEqual()
-            || EngineOptions.findBalanceChoice(options).orElse(true));
-  }
-
-  /** Opening the followers' rows would be most of the cost of a small scheduled pass. */
-  private static WorkBalancer.Request createRequest(
-      RepairParameters parameters,
+  /** Runs the logical workers of the retained index, or else one worker. Returns their results. */
+  private List<WorkerStatistics> repairShards(
       JobContext job,
-      List<WorkerShare.Part> parts,
-      Optional<IndexEntry> index) {
-    Optional<FixedShare> share =
-        index
-            .map(IndexEntry::getShare)
-            .filter(fixed ->
-                fixed.layout().isEqual()
-                    || !parameters.getIsScheduled()
-                    || !BaselineChanges.hasFewChanges(parameters, parts, job));
-    return new WorkBalancer.Request(
-        share.orElse(null),
-        isWorthBalancing(parameters, parts, job.cancellation()),
-        OptionalDouble.of(MAX_FIXED_TIME));
-  }
-
-  private static Optional<WorkerShare> selectShare(ShareSelector selector) {
-    return selector.hasFixedShares() && selector.estimateFixedTime() <= MAX_FIXED_TIME
-        ? selector.selectFixedShare()
-        : selector.selectNewShare();
+      RepairParameters parameters,
+      List<WorkerShare.Part> assignedParts,
+      RetainedIndexStore.Lease lease) {
+    TableInput input = parameters.getInput();
+    boolean isBalanced = isWorthBalancing(parameters, assignedParts, job.cancellation());
+    List<PartCopy> copies = lease.describeCopies();
+    Optional<PartPlacement> placement =
+        parameters.getOptions().getFull()
+            ? Optional.empty()
+            : snapshots.surveyParts(job, copies, isBalanced && !copies.isEmpty()).placeIndex();
+    if (placement.isEmpty()) {
+      return snapshots
+          .readBalancedShare(
+              job, input, assignedParts, isBalanced, local -> repairShare(parameters, local, null))
+          .stream()
+          .toList();
+    }
+    try {
+      return snapshots.readParts(
+          job,
+          input,
+          placement.get(),
+          (part, local) -> repairShare(parameters, local, lease.getPart(part)));
+    } catch (RecheckException failure) {
+      // Every node then deletes its parts, so that the next attempt runs without them.
+      String message = "a pass with a retained index failed its recheck";
+      LOGGER.error(message);
+      throw new FdRepairException(ErrorCode.CORRUPT_DATA, message, failure);
+    }
   }
 
   private static boolean isWorthBalancing(
@@ -112,11 +103,8 @@ public final class RepairWorker {
                 >= LocalSnapshots.MIN_BALANCED_ROW_COUNT);
   }
 
-  private static PassStatistics repairShards(
-      RepairParameters parameters,
-      LocalSnapshots.WorkerInput input,
-      Optional<IndexEntry> index,
-      PatchStager stager) {
+  private WorkerStatistics repairShare(
+      RepairParameters parameters, LocalSnapshots.WorkerInput input, @Nullable IndexPart index) {
     WorkerContext context = input.context();
     RepairOptions options =
         EngineOptions.createOptions(
@@ -124,37 +112,36 @@ public final class RepairWorker {
                 parameters.getInput().getSeed(),
                 context.memoryBudgetBytes())
             .withGuardedRules(parameters.getInput().getGuardedRulesList());
-    TouchedCells touchedCells = BaselineChanges.findTouchedCells(parameters, input).orElse(null);
+    TouchedCells touchedCells =
+        BaselineChanges.findTouchedCells(parameters, input, index != null).orElse(null);
     if (touchedCells == null) {
       input.prepareFullExchange();
     }
     PatchStager.Staging staging = stager.createStaging(parameters, input);
     RepairResult result =
-        index
-            .map(entry -> runIndexedPass(context, options, touchedCells, entry, staging))
-            .orElseGet(() ->
-                RepairPass.runPass(context, options, touchedCells, null, staging::stageResult));
+        index == null
+            ? RepairPass.runPass(context, options, touchedCells, null, staging::stageResult)
+            : runIndexedPass(context, options, touchedCells, index, staging);
     input.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ true));
     PassStatistics.Builder statistics = staging.awaitStatistics();
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllSuspectedFalseRules(result.suspectedRules());
     }
-    return statistics
+    statistics
         .setIncremental(result.plan() != CountPlan.FULL)
         .setPlan(Ascii.toLowerCase(result.plan().name()))
-        .setReferenceFingerprint(input.referenceFingerprint())
+        .setReferenceFingerprint(input.referenceFingerprint());
+    return WorkerStatistics.newBuilder()
+        .putStatisticsByWorker(context.exchange().getWorkerIndex(), statistics.build())
         .build();
   }
 
-  /**
-   * Throws CORRUPT_DATA if the index is damaged or the recheck fails, so that the index is released
-   * and the next attempt runs without it.
-   */
+  /** Throws CORRUPT_DATA if the part is damaged. */
   private static RepairResult runIndexedPass(
       WorkerContext context,
       RepairOptions options,
       @Nullable TouchedCells touchedCells,
-      IndexEntry index,
+      IndexPart index,
       PatchStager.Staging staging) {
     boolean isIndexRead = true;
     try {
@@ -163,10 +150,6 @@ public final class RepairWorker {
               context, options, touchedCells, index.getIndex(context), staging::stageResult);
       isIndexRead = result.plan() == CountPlan.INDEXED;
       return result;
-    } catch (RecheckException failure) {
-      String message = "a pass with a retained index failed its recheck";
-      LOGGER.error(message);
-      throw new FdRepairException(ErrorCode.CORRUPT_DATA, message, failure);
     } finally {
       if (isIndexRead) {
         index.verifyReads();

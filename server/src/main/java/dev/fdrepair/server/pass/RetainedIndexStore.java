@@ -1,5 +1,7 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.ErrorCode;
@@ -10,28 +12,35 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.server.pass.LocalSnapshots.WorkerInput;
+import dev.fdrepair.server.pass.proto.PartCopy;
+import dev.fdrepair.server.pass.proto.PartDescriptor;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.ShardHost;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's part of each table's retained index, in the subdirectories {@code TABLE_ID.JOB_ID}.
- * It survives a restart, but is soft state: without it, a pass screens all rows. A job borrows an
- * entry, so that nothing deletes it meanwhile. Thread-safe.
+ * This node's copies of the parts of each table's retained index, in the subdirectories {@code
+ * TABLE_ID.DIRECTORY_ID}. They survive a restart, but are soft state: without them, a pass screens
+ * all rows. A job borrows a table's parts, so that nothing deletes them meanwhile. Thread-safe.
  */
 public final class RetainedIndexStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(RetainedIndexStore.class);
-
+  private static final Pattern DIRECTORY_NAME = Pattern.compile("(.+)\\.[0-9a-f]{16}");
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(30);
 
   /** An index keeps its snapshot's files, so one that no job has found useful is deleted. */
@@ -42,123 +51,167 @@ public final class RetainedIndexStore {
 
   private final Environment environment;
   private final Scheduler scheduler;
-  private final Disk disk;
   private final ShardHost host;
   private final Path directory;
   private final ScratchDirectory scratchDirectory;
 
   @GuardedBy("this")
-  private final Map<Long, StoredEntry> entriesByTable = new TreeMap<>();
+  private final Map<Long, StoredParts> partsByTable = new TreeMap<>();
 
-  /** {@code entry} is null until a job opens the directory that an earlier process has left. */
-  private record StoredEntry(Path directory, @Nullable IndexEntry entry, long useNanos) {}
+  /** {@code isInherited} until a job borrows the parts that an earlier process has left. */
+  private record StoredParts(List<IndexPart> parts, long useNanos, boolean isInherited) {}
 
-  /** A job's exclusive use of a table's index. It belongs to the job's task. */
+  /** A job's exclusive use of a table's parts. Each of its logical workers uses another one. */
   final class Lease {
-    private @Nullable StoredEntry stored;
+    private final long tableId;
 
-    private Lease(@Nullable StoredEntry stored) {
-      this.stored = stored;
-    }
+    @GuardedBy("this")
+    private final List<IndexPart> parts = new ArrayList<>();
 
-    Optional<IndexEntry> findEntry() {
-      return Optional.ofNullable(stored).map(StoredEntry::entry);
-    }
+    private volatile long useNanos = scheduler.getNanoTime();
 
-    /** Postpones the expiry of the entry. */
-    void recordUse() {
+    private Lease(long tableId, @Nullable StoredParts stored) {
+      this.tableId = tableId;
       if (stored != null) {
-        stored = new StoredEntry(stored.directory, stored.entry, scheduler.getNanoTime());
+        parts.addAll(stored.parts);
+        useNanos = stored.useNanos;
       }
+    }
+
+    synchronized List<IndexPart> listParts() {
+      return List.copyOf(parts);
+    }
+
+    List<PartCopy> describeCopies() {
+      return listParts().stream()
+          .map(part ->
+              PartCopy.newBuilder()
+                  .setPart(part.getDescriptor())
+                  .setDirectoryId(parseDirectoryId(part.getDirectory()))
+                  .setIsSaved(part.isSaved())
+                  .build())
+          .toList();
+    }
+
+    IndexPart getPart(PartDescriptor descriptor) {
+      return listParts().stream()
+          .filter(part -> part.getDescriptor().equals(descriptor))
+          .findFirst()
+          .orElseThrow();
+    }
+
+    /** Postpones the expiry of the parts. */
+    void recordUse() {
+      useNanos = scheduler.getNanoTime();
     }
 
     /** Indexes the rows of {@code local}. The old index stays if that fails. Collective. */
-    IndexEntry buildEntry(TableInput input, WorkerInput local) {
-      Path entryDirectory =
-          directory.resolve(
-              input.getView().getTableId() + "." + HexFormat.of().toHexDigits(input.getSeed()));
-      IndexEntry entry = IndexEntry.saveRows(environment, entryDirectory, input, local.share());
-      var built = new StoredEntry(entryDirectory, entry, scheduler.getNanoTime());
+    IndexPart buildPart(TableInput input, PartDescriptor descriptor, WorkerInput local) {
+      IndexPart part =
+          IndexPart.saveRows(environment, createPath(), input, descriptor, local.share());
       try {
-        entry.buildIndex(local.context(), scratchDirectory.openSpace());
+        part.buildIndex(local.context(), scratchDirectory.openSpace());
       } catch (RuntimeException | Error failure) {
-        releaseEntry(built);
+        releasePart(part);
         throw failure;
       }
-      deleteEntry();
-      stored = built;
-      return entry;
+      addPart(part);
+      deleteParts(other -> other.getDescriptor().getBuildId() != descriptor.getBuildId());
+      recordUse();
+      return part;
     }
 
-    void deleteEntry() {
-      if (stored != null) {
-        releaseEntry(stored);
-        stored = null;
-      }
-    }
-
-    private void openEntry() {
-      if (stored == null || stored.entry != null) {
-        return;
-      }
-      Path entryDirectory = stored.directory;
+    /** Adds the saved part whose files {@code writer} puts into a new, empty directory. */
+    void importPart(Consumer<Path> writer) {
+      Path partDirectory = createPath();
       try {
-        IndexEntry entry = IndexEntry.openEntry(environment, entryDirectory);
-        stored = new StoredEntry(entryDirectory, entry, scheduler.getNanoTime());
-      } catch (RuntimeException | InternalError failure) {
-        LOGGER.warn("The retained index in {} is unusable", entryDirectory, failure);
+        environment.disk().createDirectories(partDirectory);
+        writer.accept(partDirectory);
+        addPart(IndexPart.openPart(environment, partDirectory));
+      } catch (RuntimeException | Error failure) {
+        environment.disk().deleteRecursively(partDirectory);
+        throw failure;
       }
+    }
+
+    synchronized void deleteParts(Predicate<IndexPart> filter) {
+      List<IndexPart> deletedParts = parts.stream().filter(filter).toList();
+      parts.removeAll(deletedParts);
+      deletedParts.forEach(RetainedIndexStore.this::releasePart);
+    }
+
+    /** Returns the name of a copy's directory, on whichever node it is. */
+    String getDirectoryName(long directoryId) {
+      return tableId + "." + HexFormat.of().toHexDigits(directoryId);
+    }
+
+    private Path createPath() {
+      return directory.resolve(getDirectoryName(environment.random().nextLong()));
+    }
+
+    private synchronized void addPart(IndexPart part) {
+      parts.add(part);
     }
   }
 
-  /** Takes ownership of {@code directory}, and deletes the indexes that were never saved. */
+  /** Takes ownership of {@code directory}, and deletes the parts that were never saved. */
   public RetainedIndexStore(
       Environment environment, ShardHost host, Path directory, ScratchDirectory scratchDirectory) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
-    this.disk = environment.disk();
     this.host = host;
     this.directory = directory;
     this.scratchDirectory = scratchDirectory;
+    Disk disk = environment.disk();
+    ListMultimap<Long, IndexPart> savedParts = MultimapBuilder.treeKeys().arrayListValues().build();
     for (String name : disk.listDirectory(directory)) {
-      Path entryDirectory = directory.resolve(name);
-      Long tableId = Longs.tryParse(name.split("\\.", 2)[0]);
-      if (tableId == null
-          || entriesByTable.containsKey(tableId)
-          || !IndexEntry.hasIndexFile(disk, entryDirectory)) {
-        disk.deleteRecursively(entryDirectory);
-      } else {
-        entriesByTable.put(tableId, new StoredEntry(entryDirectory, null, scheduler.getNanoTime()));
+      Path partDirectory = directory.resolve(name);
+      Matcher match = DIRECTORY_NAME.matcher(name);
+      Long tableId = match.matches() ? Longs.tryParse(match.group(1)) : null;
+      try {
+        if (tableId != null && disk.exists(partDirectory.resolve(IndexPart.MANIFEST_FILE_NAME))) {
+          savedParts.put(tableId, IndexPart.openPart(environment, partDirectory));
+          continue;
+        }
+      } catch (FdRepairException | UncheckedIOException failure) {
+        LOGGER.warn(
+            "The retained index in {} is unusable: {}", partDirectory, failure.getMessage());
       }
+      disk.deleteRecursively(partDirectory);
     }
+    for (long tableId : savedParts.keySet()) {
+      partsByTable.put(
+          tableId, new StoredParts(savedParts.get(tableId), scheduler.getNanoTime(), true));
+    }
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   /**
-   * Calls {@code job} with the index of the table of {@code input}. It deletes an index of other
-   * rules or columns, and one whose job has read damaged data.
+   * Calls {@code job} with the parts of the table of {@code input}. It deletes those of other rules
+   * or columns, and all of them if the job reads damaged data.
    */
   <R> R borrowIndex(TableInput input, Function<Lease, R> job) {
     long tableId = input.getView().getTableId();
-    var lease = new Lease(removeEntry(tableId));
+    var lease = new Lease(tableId, removeParts(tableId));
     try {
-      lease.openEntry();
-      if (lease.findEntry().filter(entry -> entry.matchesInput(input)).isEmpty()) {
-        lease.deleteEntry();
-      }
+      lease.deleteParts(part -> !part.matchesInput(input));
       return job.apply(lease);
     } catch (RuntimeException | InternalError failure) {
       if (FdRepairException.from(failure).getCode() == ErrorCode.CORRUPT_DATA) {
-        lease.deleteEntry();
+        lease.deleteParts(_ -> true);
       }
       throw failure;
     } finally {
-      if (lease.stored != null) {
-        storeEntry(tableId, lease.stored);
+      if (!lease.listParts().isEmpty()) {
+        storeParts(tableId, new StoredParts(lease.listParts(), lease.useNanos, false));
       }
     }
   }
 
-  /** From now on deletes the indexes that are idle, or whose table has been dropped. */
+  /** From now on deletes the parts that are idle, or whose table has been dropped. */
   public void scheduleExpiry() {
     scheduler.schedule(
         EXPIRY_CHECK_INTERVAL,
@@ -166,44 +219,46 @@ public final class RetainedIndexStore {
           for (long tableId : listTableIds()) {
             Futures.onCompletion(
                 host.estimateShardRowCount(tableId),
-                (rowCount, failure) -> expireEntry(tableId, failure == null && rowCount == 0));
+                (rowCount, failure) -> expireParts(tableId, failure == null && rowCount == 0));
           }
           scheduleExpiry();
         });
   }
 
-  private synchronized List<Long> listTableIds() {
-    return List.copyOf(entriesByTable.keySet());
+  private static long parseDirectoryId(Path partDirectory) {
+    String name = partDirectory.toString();
+    return HexFormat.fromHexDigitsToLong(name, name.lastIndexOf('.') + 1, name.length());
   }
 
-  private synchronized void expireEntry(long tableId, boolean isTableGone) {
-    StoredEntry stored = entriesByTable.get(tableId);
+  private synchronized List<Long> listTableIds() {
+    return List.copyOf(partsByTable.keySet());
+  }
+
+  private synchronized void expireParts(long tableId, boolean isTableGone) {
+    StoredParts stored = partsByTable.get(tableId);
     if (stored == null) {
       return;
     }
-    Duration goneTimeout = stored.entry == null ? REPLICA_START_TIMEOUT : Duration.ZERO;
+    Duration goneTimeout = stored.isInherited ? REPLICA_START_TIMEOUT : Duration.ZERO;
     Duration timeout = isTableGone ? goneTimeout : MAX_IDLE_TIME;
     if (scheduler.getNanoTime() - stored.useNanos >= timeout.toNanos()) {
-      entriesByTable.remove(tableId);
-      releaseEntry(stored);
+      partsByTable.remove(tableId);
+      stored.parts.forEach(this::releasePart);
     }
   }
 
-  private synchronized @Nullable StoredEntry removeEntry(long tableId) {
-    return entriesByTable.remove(tableId);
+  private synchronized @Nullable StoredParts removeParts(long tableId) {
+    return partsByTable.remove(tableId);
   }
 
-  private synchronized void storeEntry(long tableId, StoredEntry stored) {
-    StoredEntry replaced = entriesByTable.put(tableId, stored);
+  private synchronized void storeParts(long tableId, StoredParts stored) {
+    StoredParts replaced = partsByTable.put(tableId, stored);
     if (replaced != null) {
-      releaseEntry(replaced);
+      replaced.parts.forEach(this::releasePart);
     }
   }
 
-  private void releaseEntry(StoredEntry stored) {
-    IndexEntry entry = stored.entry;
-    scheduler.startDetachedTask(
-        "free-index",
-        entry != null ? entry::deleteIndex : () -> disk.deleteRecursively(stored.directory));
+  private void releasePart(IndexPart part) {
+    scheduler.startDetachedTask("free-index", part::deletePart);
   }
 }

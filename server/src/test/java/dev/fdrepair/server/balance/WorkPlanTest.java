@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
-import dev.fdrepair.server.balance.WorkerReport.FixedShareReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -93,8 +92,7 @@ class WorkPlanTest {
           new WorkerReport(
               new Estimate(speeds[worker], 0, false),
               new TreeMap<>(Map.of(shard, 1_000L, shard + 1, 1_000L)),
-              areFollowersReadable ? otherShards : List.of(),
-              FixedShareReport.NONE));
+              areFollowersReadable ? otherShards : List.of()));
     }
     return reports;
   }

@@ -34,8 +34,13 @@ final class ClusterFixture implements AutoCloseable {
   }
 
   ClusterFixture(Simulation simulation, int nodeCount, int snapshotInterval, int recentPassCount) {
+    this(
+        simulation, new SimulatedCluster(simulation, nodeCount, snapshotInterval, recentPassCount));
+  }
+
+  private ClusterFixture(Simulation simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
-    cluster = new SimulatedCluster(simulation, nodeCount, snapshotInterval, recentPassCount);
+    this.cluster = cluster;
     cluster.awaitReady();
     client = cluster.connectClient(cluster.startClientProcess());
     admin = client.getAdminClient();
@@ -43,6 +48,14 @@ final class ClusterFixture implements AutoCloseable {
     while (!admin.getClusterStatus().getReady()) {
       simulation.runFor(Duration.ofMillis(100));
     }
+  }
+
+  /** Returns a cluster to which nodes can be added, up to {@code maxNodeCount}. */
+  static ClusterFixture createResizable(long seed, int nodeCount, int maxNodeCount) {
+    var simulation = new Simulation(seed);
+    var cluster = new SimulatedCluster(simulation, nodeCount, SNAPSHOT_INTERVAL);
+    cluster.reserveNodeIds(maxNodeCount);
+    return new ClusterFixture(simulation, cluster);
   }
 
   /** Upserts {@code rows}. The first column is the key. */

@@ -58,14 +58,14 @@ class WorkBalanceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5, indexed, 6", "0.25, full, 5"})
-  void onlyAVerySlowNodePreventsTheUseOfTheIndex(double speed, String plan, int workerCount) {
+  @CsvSource({"0.5, 6", "0.25, 5"})
+  void partsLeaveANodeThatHasBecomeSlow(double speed, int workerCount) {
     fixture.simulation.runFor(Duration.ofSeconds(10));
     setSpeed(SLOW_NODE, speed);
 
     Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
 
-    assertThat(pass.getStatistics().getPlan()).isEqualTo(plan);
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(workerCount);
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
   }
@@ -97,12 +97,12 @@ class WorkBalanceTest {
   }
 
   @Test
-  void indexIsRebuiltOnceForANodeThatHasBecomeSlow() {
+  void indexIsNotRebuiltForANodeThatHasBecomeSlow() {
     fixture.awaitRetainedIndex();
     setSpeed(SLOW_NODE, 0.25);
     fixture.simulation.runFor(Duration.ofSeconds(200));
 
-    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isOne();
     Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
     assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);

@@ -1,0 +1,113 @@
+package dev.fdrepair.server.balance;
+
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.WeightedExchange;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
+import dev.fdrepair.server.pass.proto.PartDescriptor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The host that runs the logical worker of each part in one job. A part runs on its first
+ * candidate, unless that host would delay the job. Immutable.
+ */
+public final class PartPlacement {
+  /** Another host may have to read a part from its disk, so a move must gain this factor. */
+  private static final double MIN_MOVE_GAIN = 1.25;
+
+  private final List<PartDescriptor> parts;
+  private final List<List<Integer>> candidatesByPart;
+  private final List<Estimate> estimates;
+  private final double[] speeds;
+  private final List<Integer> hostsByPart = new ArrayList<>();
+  private final int[] shardCountsByHost;
+  private final int[] initialShardCountsByHost;
+
+  /** {@code estimates} are indexed by host. */
+  PartPlacement(
+      List<PartDescriptor> parts, List<List<Integer>> candidatesByPart, List<Estimate> estimates) {
+    this.parts = parts;
+    this.candidatesByPart = List.copyOf(candidatesByPart);
+    this.estimates = estimates;
+    speeds = RelativeSpeeds.computeSpeeds(estimates);
+    shardCountsByHost = new int[speeds.length];
+    for (PartDescriptor part : parts) {
+      hostsByPart.add(this.candidatesByPart.get(part.getNumber()).getFirst());
+      shardCountsByHost[hostsByPart.getLast()] += part.getShardsCount();
+    }
+    initialShardCountsByHost = shardCountsByHost.clone();
+    while (tryMoveFromSlowestHost()) {}
+  }
+
+  public PartDescriptor getPart(int number) {
+    return parts.get(number);
+  }
+
+  public List<PartDescriptor> listParts(int host) {
+    return parts.stream().filter(part -> hostsByPart.get(part.getNumber()) == host).toList();
+  }
+
+  /** Whether {@code host} has more shards because of the measured speeds. */
+  public boolean hasIncreasedShare(int host) {
+    return hasProbes() && shardCountsByHost[host] > initialShardCountsByHost[host];
+  }
+
+  /**
+   * Returns the result of {@code function} for each part of this host, in order. The hosts without
+   * a part leave {@code exchange} instead of calling it. A worker owns keys in proportion to its
+   * shards.
+   */
+  public <R> List<R> runWorkers(NetworkExchange exchange, Function<Exchange, R> function) {
+    List<Integer> hosts = hostsByPart.stream().distinct().sorted().toList();
+    exchange.retainWorkers(hosts, speeds);
+    double[] weights = parts.stream().mapToDouble(PartDescriptor::getShardsCount).toArray();
+    boolean areWeightsEqual = Arrays.stream(weights).distinct().count() == 1;
+    return exchange.runLogicalWorkers(
+        hostsByPart.stream().map(hosts::indexOf).toList(),
+        worker -> function.apply(areWeightsEqual ? worker : new WeightedExchange(worker, weights)));
+  }
+
+  boolean hasProbes() {
+    return estimates.stream().anyMatch(estimate -> estimate.probeSpeed() > 0);
+  }
+
+  Estimate getEstimate(int host) {
+    return estimates.get(host);
+  }
+
+  /** Returns the shards of {@code host}, relative to the mean. */
+  double computeLoad(int host) {
+    return shardCountsByHost[host] / Arrays.stream(shardCountsByHost).average().orElseThrow();
+  }
+
+  private boolean tryMoveFromSlowestHost() {
+    int source =
+        IntStream.range(0, speeds.length)
+            .boxed()
+            .max(Comparator.comparingDouble(host -> estimateTime(host, 0)))
+            .orElseThrow();
+    for (PartDescriptor part : listParts(source)) {
+      int shardCount = part.getShardsCount();
+      int target =
+          candidatesByPart.get(part.getNumber()).stream()
+              .min(Comparator.comparingDouble(host -> estimateTime(host, shardCount)))
+              .orElseThrow();
+      if (MIN_MOVE_GAIN * estimateTime(target, shardCount) < estimateTime(source, 0)) {
+        hostsByPart.set(part.getNumber(), target);
+        shardCountsByHost[source] -= shardCount;
+        shardCountsByHost[target] += shardCount;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private double estimateTime(int host, int addedShardCount) {
+    return (shardCountsByHost[host] + addedShardCount) / speeds[host];
+  }
+}

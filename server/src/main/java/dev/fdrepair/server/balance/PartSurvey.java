@@ -1,0 +1,197 @@
+package dev.fdrepair.server.balance;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
+import dev.fdrepair.server.pass.proto.IndexCheck;
+import dev.fdrepair.server.pass.proto.PartCopy;
+import dev.fdrepair.server.pass.proto.PartDescriptor;
+import dev.fdrepair.server.pass.proto.PartReports.Report;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Which nodes of a job have which replicas, and which parts of a retained index. A node is
+ * identified by its worker index in the job, and called a <em>host</em>. Every result is a function
+ * of the reports, and so is equal on all hosts. Immutable.
+ */
+public final class PartSurvey {
+  /** One copy serves the pass, and one survives a loss. */
+  private static final int COPY_COUNT = 2;
+
+  private final List<Report> reports;
+  private final SortedMap<Integer, Integer> assignedHostsByShard = new TreeMap<>();
+  private final ListMultimap<Integer, Integer> replicaHostsByShard =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+  private final SetMultimap<PartDescriptor, Integer> holdersByPart = LinkedHashMultimap.create();
+
+  /** The parts of the build of which the fewest are missing, in order. */
+  private final List<PartDescriptor> parts;
+
+  PartSurvey(List<Report> reports) {
+    this.reports = reports;
+    for (int host = 0; host < reports.size(); host++) {
+      Report report = reports.get(host);
+      for (int shard : report.getAssignedShardsList()) {
+        assignedHostsByShard.put(shard, host);
+      }
+      for (int shard : report.getReplicaRanksMap().keySet()) {
+        replicaHostsByShard.put(shard, host);
+      }
+      for (PartCopy copy : report.getCopiesList()) {
+        holdersByPart.put(copy.getPart(), host);
+      }
+    }
+    parts =
+        Multimaps.index(holdersByPart.keySet(), PartDescriptor::getBuildId)
+            .asMap()
+            .values()
+            .stream()
+            .min(Comparator.comparingInt(PartSurvey::countMissingParts))
+            .orElse(List.of())
+            .stream()
+            .sorted(Comparator.comparingInt(PartDescriptor::getNumber))
+            .toList();
+  }
+
+  /** Returns CURRENT if the job can use the index, whatever has changed since its build. */
+  public IndexCheck.State getIndexState() {
+    if (parts.isEmpty()) {
+      return IndexCheck.State.STALE;
+    }
+    if (countMissingParts(parts) > 0) {
+      return IndexCheck.State.INCOMPLETE;
+    }
+    List<Integer> indexedShards =
+        parts.stream().flatMap(part -> part.getShardsList().stream()).sorted().toList();
+    if (!indexedShards.equals(List.copyOf(assignedHostsByShard.keySet()))) {
+      return IndexCheck.State.STALE;
+    }
+    return parts.stream().anyMatch(part -> listReadingHolders(part).isEmpty())
+        ? IndexCheck.State.MISPLACED
+        : IndexCheck.State.CURRENT;
+  }
+
+  /** Returns the parts of the index, in order, or none unless the hosts have all of them. */
+  public List<PartDescriptor> listParts() {
+    return parts.isEmpty() || countMissingParts(parts) > 0 ? List.of() : parts;
+  }
+
+  /** Places each part of the index on a host that has it, if the job can use the index. */
+  public Optional<PartPlacement> placeIndex() {
+    return getIndexState() == IndexCheck.State.CURRENT
+        ? Optional.of(placeParts(parts, Lists.transform(parts, this::listReadingHolders)))
+        : Optional.empty();
+  }
+
+  /**
+   * Divides the shards into the parts of a new index, and places those. The shards of a part have
+   * the same replicas in the same order, so a host's parts have different successors. The parts of
+   * one host are adjacent.
+   */
+  public PartPlacement placeBuild(long buildId) {
+    ListMultimap<List<Integer>, Integer> shardsByHosts =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    reports.stream()
+        .flatMap(report -> report.getAssignedShardsList().stream())
+        .forEach(shard -> shardsByHosts.put(listReaders(List.of(shard)), shard));
+    List<PartDescriptor> newParts = new ArrayList<>();
+    for (Collection<Integer> shards : shardsByHosts.asMap().values()) {
+      newParts.add(
+          PartDescriptor.newBuilder()
+              .setBuildId(buildId)
+              .setPartCount(shardsByHosts.keySet().size())
+              .setNumber(newParts.size())
+              .addAllShards(shards)
+              .build());
+    }
+    return placeParts(newParts, List.copyOf(shardsByHosts.keySet()));
+  }
+
+  /**
+   * Returns the hosts that should have a copy of {@code part}: the one to which its shards are
+   * assigned, and then preferably one that has a copy already.
+   */
+  public List<Integer> listTargetHosts(PartDescriptor part) {
+    List<Integer> readers = listReaders(part.getShardsList());
+    return readers.stream()
+        .sorted(
+            Comparator.comparing(host ->
+                !host.equals(readers.getFirst()) && !holdersByPart.containsEntry(part, host)))
+        .limit(COPY_COUNT)
+        .toList();
+  }
+
+  /** Returns the copies of {@code part} that can be fetched, by host. */
+  public Map<Integer, PartCopy> listSavedCopies(PartDescriptor part) {
+    Map<Integer, PartCopy> copiesByHost = new TreeMap<>();
+    for (int host : holdersByPart.get(part)) {
+      reports.get(host).getCopiesList().stream()
+          .filter(copy -> copy.getIsSaved() && copy.getPart().equals(part))
+          .forEach(copy -> copiesByHost.put(host, copy));
+    }
+    return copiesByHost;
+  }
+
+  /** Whether {@code host} can delete its copy of {@code part} without leaving too few. */
+  public boolean isRedundant(PartDescriptor part, int host) {
+    if (listParts().isEmpty()) {
+      return false;
+    }
+    List<Integer> targets = listTargetHosts(part);
+    return part.getBuildId() != parts.getFirst().getBuildId()
+        || (targets.size() == COPY_COUNT
+            && !targets.contains(host)
+            && listSavedCopies(part).keySet().containsAll(targets));
+  }
+
+  private Estimate getEstimate(int host) {
+    Report report = reports.get(host);
+    return new Estimate(report.getProbeSpeed(), report.getJobSpeed(), report.getIsWarm());
+  }
+
+  private PartPlacement placeParts(List<PartDescriptor> placedParts, List<List<Integer>> hosts) {
+    return new PartPlacement(
+        placedParts,
+        hosts,
+        IntStream.range(0, reports.size()).mapToObj(this::getEstimate).toList());
+  }
+
+  private List<Integer> listReadingHolders(PartDescriptor part) {
+    return listReaders(part.getShardsList()).stream()
+        .filter(host -> holdersByPart.containsEntry(part, host))
+        .toList();
+  }
+
+  /**
+   * Returns the hosts that can read all {@code shards}: the assigned one of the first shard, and
+   * then the others in the order in which they would lead it.
+   */
+  private List<Integer> listReaders(List<Integer> shards) {
+    int firstShard = shards.getFirst();
+    Integer assignedHost = assignedHostsByShard.get(firstShard);
+    return replicaHostsByShard.get(firstShard).stream()
+        .filter(host -> reports.get(host).getReplicaRanksMap().keySet().containsAll(shards))
+        .sorted(
+            Comparator.comparingInt(host ->
+                host.equals(assignedHost)
+                    ? -1
+                    : reports.get(host).getReplicaRanksOrThrow(firstShard)))
+        .toList();
+  }
+
+  private static int countMissingParts(Collection<PartDescriptor> buildParts) {
+    return buildParts.iterator().next().getPartCount() - buildParts.size();
+  }
+}
