@@ -1,4 +1,5 @@
 package dev.fdrepair.server;
+import dev.fdrepair.server.operation.TableRecoverer;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -304,6 +305,7 @@ public final class Node implements AutoCloseable {
     indexes.registerHandlers(dispatcher);
     controller.addLeaderTask("indexes", indexes::maintainIndexes);
     controller.addLeaderTask("operations", operations::driveOperations);
+controller.addLeaderTask("recovery", new TableRecoverer(controller)::recoverTables);
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);
     controller.addLeaderTask(
@@ -316,7 +318,7 @@ public final class Node implements AutoCloseable {
     return kind ->
         switch (kind) {
           case RESTORE -> new RestoreStager(controller);
-          case CREATE, DROP, APPLY, BACKUP -> Stager.NOTHING;
+          case CREATE, DROP, APPLY, BACKUP, RECOVER -> Stager.NOTHING;
           case LOAD -> new LoadStager(controller);
           case REPAIR -> repairStager;
           case UNDO -> new UndoStager(participants);

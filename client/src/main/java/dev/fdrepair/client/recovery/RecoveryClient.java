@@ -1,4 +1,5 @@
 package dev.fdrepair.client.recovery;
+import com.google.protobuf.BoolValue;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -35,7 +36,10 @@ public final class RecoveryClient {
   public static final Method<DeclareLostRequest, Empty> DECLARE_LOST =
       Method.of("recovery.declareLost", Role.ADMIN, DeclareLostRequest.parser(), Empty.parser());
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  /** Whether the controller has given every table one version again, after the last promotion. */
+public static final Method<Empty, BoolValue> ARE_TABLES_RECOVERED = Method.of("recovery.areTablesRecovered", Role.ADMIN, Empty.parser(), BoolValue.parser());
+
+private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Longer than an election, so that a group which recovers by itself is left alone. */
@@ -89,7 +93,7 @@ public final class RecoveryClient {
       scheduler.sleep(POLL_INTERVAL);
       SortedMap<Integer, NodeLogs> logsByNode = readLogs();
       List<Integer> leaderlessGroups = listLeaderlessGroups(logsByNode);
-      if ((plan.listGroupsLeftWaiting().containsAll(leaderlessGroups) && isRecorded(plan))
+      if ((plan.listGroupsLeftWaiting().containsAll(leaderlessGroups) && (!leaderlessGroups.isEmpty() || (isRecorded(plan) && areTablesRecovered())))
           || scheduler.getNanoTime() - deadlineNanos > 0) {
         return leaderlessGroups;
       }
@@ -112,8 +116,11 @@ public final class RecoveryClient {
                 .toList()));
   }
 
-  /**
-   * Whether the shard map, by which clients find the leaders, has every promotion of {@code plan}.
+  private boolean areTablesRecovered() {
+return awaitAnswer(controller.callLeader(ARE_TABLES_RECOVERED, Empty.getDefaultInstance(), CALL_TIMEOUT)).filter(BoolValue::getValue).isPresent();
+}
+
+/** Whether the shard map, by which clients find the leaders, has every promotion of {@code plan}.
    */
   private boolean isRecorded(RecoveryPlan plan) {
     return plan.groups().stream()
@@ -165,7 +172,7 @@ public final class RecoveryClient {
   }
 
   /** A node that refuses the request is running, so that failure is thrown. */
-  private Optional<NodeLogs> awaitAnswer(CompletableFuture<NodeLogs> call) {
+  private <T> Optional<T> awaitAnswer(CompletableFuture<T> call) {
     try {
       return Optional.of(scheduler.await(call));
     } catch (FdRepairException failure) {

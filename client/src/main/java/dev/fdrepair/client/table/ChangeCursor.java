@@ -42,16 +42,17 @@ public record ChangeCursor(ChangePositions positions) {
     return new ChangeCursor(
         ChangePositions.newBuilder()
             .setTableId(table.getTableId())
+.setRecoveryOperationId(table.descriptor().getRecoveryOperationId())
             .addAllPositions(Lists.transform(cut, CutState::getPosition))
             .build());
   }
 
   void checkTable(TableContext table) {
-    if (positions.getTableId() != table.getTableId()
+    if (positions.getTableId() != table.getTableId() || positions.getRecoveryOperationId() != table.descriptor().getRecoveryOperationId()
         || positions.getPositionsCount() != table.partitioner().getShardCount()) {
       throw new FdRepairException(
           ErrorCode.VERSION_EXPIRED,
-          "the cursor is of another table, or precedes a drop or a restore of \"%s\"; start again from an export"
+          "the cursor is of another table, or precedes a drop, a restore or a recovery of \"%s\"; start again from an export"
               .formatted(table.descriptor().getName()));
     }
   }

@@ -108,7 +108,8 @@ public record Catalog(CatalogState state) {
       case CHANGE_SHARD_MAP -> ShardMapTransitions.applyCommand(base, command.getChangeShardMap());
       case SET_PLACEMENT, SET_ADDRESS -> ShardMapTransitions.applyLegacyCommand(base, command);
       case RESUME_AFTER_PROMOTION ->
-          ShardMapTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
+          RecoveryTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
+case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
       case BACKUP -> BackupTransitions.applyCommand(base, command.getBackup());
       case ACTION_NOT_SET ->
           throw new IllegalStateException("unknown controller command at position " + position);

@@ -36,6 +36,9 @@ final class OperationTransitions {
   static Catalog openOperation(
       Catalog catalog, TableRecord table, OperationRecord.Builder operation) {
     catalog.checkUnlocked(table);
+if (table.getRecoveryVersion() > 0 && !OperationHandler.of(operation.build()).acceptsLaggingShards()) {
+throw new FdRepairException(ErrorCode.TABLE_LOCKED, "table \"%s\" is being recovered from the loss of replicas".formatted(table.getTable().getName()));
+}
     long operationId = catalog.state().getPosition();
     return catalog
         .withTable(table.toBuilder().setLockOperationId(operationId).build())
@@ -139,7 +142,10 @@ final class OperationTransitions {
       if (operation.getKind() == OperationKind.LOAD) {
         table.getTableBuilder().setSchema(operation.getTable().getSchema());
       }
-      if (operation.getReview().hasLoadUndo()) {
+      if (operation.getKind() == OperationKind.RECOVER) {
+table.clearRecoveryVersion().getTableBuilder().setRecoveryOperationId(operation.getId());
+}
+if (operation.getReview().hasLoadUndo()) {
         LoadTransitions.recordUndo(table.getLoadHistoryBuilder(), operation);
       }
       if (operation.hasLoad()) {

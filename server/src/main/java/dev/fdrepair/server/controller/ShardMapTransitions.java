@@ -24,9 +24,6 @@ import java.util.stream.Stream;
 
 /** The commands that change the shard map. */
 public final class ShardMapTransitions {
-  /** Exceeds the number of commands that a promoted replica can have missed. */
-  private static final long POSITION_GAP = 1L << 24;
-
   private ShardMapTransitions() {}
 
   static Catalog applyCommand(Catalog catalog, ShardMapCommand command) {
@@ -42,24 +39,8 @@ public final class ShardMapTransitions {
           case CHANGE_NODES -> changeNodes(current, command.getChangeNodes());
           case ACTION_NOT_SET -> current;
         };
-    return new Catalog(
-        catalog.state().toBuilder()
-            .setShardMap(Timelines.advanceEpoch(changed, command.getTimelineId()))
-            .build());
-  }
-
-  /**
-   * The shards may know operation ids, and the nodes a map, that only the lost replicas had.
-   * Reusing such an id would apply a decision to the wrong operation, and a node with such a map
-   * would count as abandoned.
-   */
-  static Catalog resumeAfterPromotion(Catalog catalog, ShardMapChanges newestMap) {
-    CatalogState.Builder next = catalog.state().toBuilder();
-    next.setPositionOffset(next.getPositionOffset() + POSITION_GAP);
-    if (!Timelines.includesHistory(next.getShardMap(), newestMap)) {
-      next.setShardMap(newestMap);
-    }
-    return new Catalog(next.build());
+    var result = new Catalog(catalog.state().toBuilder().setShardMap(Timelines.advanceEpoch(changed, command.getTimelineId())).build());
+return command.hasRecordPromotion() && !changed.equals(current) ? RecoveryTransitions.requireRecovery(result, 1) : result;
   }
 
   /** Replays a command of a release without timelines. */

@@ -46,6 +46,7 @@ public interface OperationHandler {
       case UNDO -> hasReview ? new ReviewHandler() : new UndoHandler();
       case BACKUP -> new BackupHandler();
       case RESTORE -> new RestoreHandler();
+case RECOVER -> new RecoverHandler();
       case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("no handler has the operation kind " + kind);
     };
@@ -91,7 +92,12 @@ public interface OperationHandler {
     return operation.getTable().getVersion() + 1;
   }
 
-  /** Whether the commit removes the table. */
+  /** Whether it begins on a shard that has missed an operation, and aborts any that is open there. */
+default boolean acceptsLaggingShards() {
+return false;
+}
+
+/** Whether the commit removes the table. */
   default boolean removesTable() {
     return false;
   }

@@ -1,4 +1,5 @@
 package dev.fdrepair.server.membership;
+import com.google.protobuf.BoolValue;
 
 import static java.util.Objects.requireNonNull;
 
@@ -42,7 +43,9 @@ record RecoveryService(
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RecoveryClient.READ_LOGS, _ -> readLogs());
     dispatcher.register(RecoveryClient.DECLARE_LOST, this::declareLost);
-    dispatcher.register(RECORD_PROMOTION, this::writePromotion);
+    dispatcher.register(RecoveryClient.ARE_TABLES_RECOVERED, _ -> controller.readCatalog().thenApply(catalog ->
+BoolValue.of(catalog.listTables().stream().noneMatch(table -> table.getRecoveryVersion() > 0))));
+dispatcher.register(RECORD_PROMOTION, this::writePromotion);
   }
 
   /**

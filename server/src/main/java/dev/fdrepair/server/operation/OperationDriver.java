@@ -111,7 +111,7 @@ final class OperationDriver {
                 dependencies
                     .participants()
                     .finishAll(
-                        operation, computeRetention(operation), leadership.getCancellation())));
+                        operation, computeRetention(operation), precedesRecovery(operation), leadership.getCancellation())));
     executeCommand(
         CatalogCommand.newBuilder()
             .setClose(
@@ -257,7 +257,11 @@ final class OperationDriver {
     return retention;
   }
 
-  private OperationRecord getOperation() {
+  private boolean precedesRecovery(OperationRecord operation) {
+return dependencies.controller().getLocalCatalog().findTable(operation.getTable().getName()).filter(table -> table.getRecoveryVersion() > 0).isPresent();
+}
+
+private OperationRecord getOperation() {
     return dependencies.controller().getLocalCatalog().getOperation(operationId);
   }
 

@@ -89,7 +89,7 @@ final class ParticipantService {
     CompletableFuture<CommandResult> applied =
         replica.proposeCommand(request.getCommand().toBuilder(), List.of());
     OperationCommand step = request.getCommand().getOperation();
-    if (!hasCounts(step)) {
+    if (!hasCounts(step) || step.getFinish().getPrecedesRecovery()) {
       return applied.thenApply(_ -> OperationCounts.getDefaultInstance());
     }
     OperationAttempt operation = step.getOperation();

@@ -125,13 +125,13 @@ public final class OperationParticipant {
       latest = latest.toBuilder().setOperation(operation).build();
       return CommandResult.ACCEPTED;
     }
-    if (isOperationOpen()) {
-      return reject(
-          ErrorCode.FAILED_PRECONDITION,
-          operation,
-          "cannot begin while operation " + getLatestId() + " is open");
+    boolean acceptsLag = OperationHandler.of(operation).acceptsLaggingShards();
+if (isOperationOpen() && acceptsLag) {
+applyDecision(latest.getOperation(), OperationDecision.newBuilder().setOutcome(Outcome.ABORTED).build(), position);
+}
+if (isOperationOpen()) { return reject( ErrorCode.FAILED_PRECONDITION, operation, "cannot begin while operation " + getLatestId() + " is open");
     }
-    if (store.getVersion() < operation.getBaseVersion()) {
+    if (store.getVersion() < operation.getBaseVersion() && !acceptsLag) {
       return reject(
           ErrorCode.FAILED_PRECONDITION,
           operation,

@@ -1,4 +1,5 @@
 package dev.fdrepair.server.shard.state;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
@@ -102,7 +103,10 @@ final class ShardState implements AutoCloseable {
     return switch (command.getCommandCase()) {
       case WRITE -> writes.applyWrite(position, command.getWrite(), version);
       case TRANSACTION -> writes.applyTransactionStep(position, command.getTransaction(), version);
-      case OPERATION -> applyOperationStep(position, command.getOperation());
+      case OPERATION -> {
+CommandResult result = applyOperationStep(position, command.getOperation());
+yield command.getOperation().getFinish().getPrecedesRecovery() ? CommandResult.ACCEPTED : result;
+}
       case COMPACTION -> applyCompaction(position, command.getCompaction());
       case RETAIN -> applyRetention(command.getRetain());
       case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
@@ -212,8 +216,7 @@ final class ShardState implements AutoCloseable {
       return CommandResult.ACCEPTED;
     }
     if (droppedTableIds.contains(tableId)) {
-      return command.hasFinish()
-          ? CommandResult.ACCEPTED
+      return command.hasFinish() || command.getOperation().getKind() == OperationKind.DROP ? CommandResult.ACCEPTED
           : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
     }
     if (command.hasBegin() && !tables.containsKey(tableId)) {
@@ -277,10 +280,10 @@ final class ShardState implements AutoCloseable {
       return OperationHandler.of(command.getOperation()).removesTable();
     }
     ShardTable table = tables.get(command.getOperation().getTableId());
-    return outcome == Outcome.ABORTED
-        && (table == null
-            || table.store().getVersion() == 0
-            || command.getOperation().getKind() == OperationKind.RESTORE);
+    OperationAttempt operation = command.getOperation();
+// A survivor can lack a table that exists on the other shards.
+boolean isNewTable = operation.getBaseVersion() == 0 && !command.getFinish().getPrecedesRecovery();
+return outcome == Outcome.ABORTED && isNewTable && (table == null || table.store().getVersion() == 0 || operation.getKind() == OperationKind.RESTORE);
   }
 
   private void dropTable(long tableId) {
