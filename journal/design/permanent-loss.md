@@ -5,23 +5,54 @@
 Several waits end only when a certain node reports. The remedies were to start an empty node at its address, or `--trust-disk` on every waiting node. A shard
 that had lost two disks had no remedy but a restore of the whole cluster, and nothing said which shards were at risk.
 
-## Design
+## The plan
 
-The command reads every node's logs directly and plans per group, because the controller may be one of the waiting groups.
+The command reads every node's logs directly and plans per group, because the controller may be one of the waiting groups. The survivors provably have every write
+if no possibly current member list has a majority of lost voters, and no report or fence has shown a greater log. That includes one survivor of two voters.
 
 | Decision | Alternative | Reason |
 |---|---|---|
 | A lost node counts as an empty report | Leave it out of the required reports | An empty report also counts as a lost disk, so the guard still refuses a lost majority that the plan has not seen |
 | The assertion is in memory, and lasts for one start | Store it | A stored one would outlive the node's replacement, and return with an old copy of the disk |
-| The survivor appends a member list of itself alone, in a new term | Start empty stand-ins for the lost voters | Needs no free node and no controller. The reconciler then adds replicas as usual |
-| The controller raises the start numbers of the lost voters | Refuse them for ever | A returning majority may have snapshots beyond the survivor's log. As an old copy it discards them |
+| The survivor appends a member list of itself alone | Start empty stand-ins for the lost voters | Needs no free node and no controller |
 
-The survivors provably have every write if no possibly current member list has a majority of lost voters, and no report or fence has shown a greater log.
-That includes one survivor of two voters, which is promoted without the flag.
+## Keeping the lost majority out
+
+| Option | Result |
+|---|---|
+| Keep the replica ids, and have the controller raise the lost nodes' start numbers (`aa9a5d37`) | Failed 4 of 10 tests. Replicas that returned or were empty stayed in `catching up`, and the planner did not rebuild a group with most of its placement down. It also reused the ids of removed members, and left seconds in which a returning majority was not yet known to be old |
+| A large gap in the survivor's term | Not built. A majority that was only cut off campaigns above any term that it hears, and then overwrites the survivor |
+| **Each promotion starts a range of 2^20 replica generations, with the survivor alone as its placement** | Chosen |
+
+Placements already spread through every probe, and the higher generation wins. So no new message is needed: a replica closes as soon as it learns of a later range, reports an
+empty log, and is deleted like any replaced one. Replicas of different ranges drop each other's Raft messages. The group grows as a one-node cluster does.
+
+The survivor needs a new id, which is the name of its directory. A rename would race with tasks that still write there, so a file in the directory overrides the name.
+That file is also the commit point. Appending the member list first would, after a crash, leave a replica that has the greatest log but is no member.
+
+## Survivors that have missed an operation
+
+The first version left such a table refusing loads and passes, to be exported in part, dropped and restored. That discards a day of edits on 799 healthy shards for the sake of one. It
+also could not always be dropped: a shard that was not prepared for a committed decision rejected it for ever, and the operation kept the lock.
+
+Recording a promotion now aborts the undecided operations and marks every table. Shards skip a decision that they are not ready for, and a `RECOVER` operation starts a version on all of them.
+A new table id, as in a restore, would have invalidated everything derived from the old state at once, but also every client's handle. Instead:
+
+| Derived state | Treatment |
+|---|---|
+| The baseline of an incremental pass | Ignored if it precedes the recovery |
+| Change cursors | Expire, because the shard reuses the lost positions |
+| The retained index | Stays valid, because a pass compares its saved rows with the snapshot |
+| A promoted controller's operation ids and table versions | Skip ten million, because the shards may have later ones |
+| A promoted controller's shard map | Replaced by the newest of any node, which would otherwise count as from an abandoned history |
+
+## Tests
+
+`PermanentLossTest` interrupts writes, loads and passes on 3, 5 or 7 nodes, loses two or three nodes, in half of the runs with a survivor that was down for up to 4 s, and lets
+the lost nodes return. Only shards that the plan called at risk may lack an acknowledged write. `-Dfdrepair.recoverySeeds` sets the number of seeds.
 
 ## Open
 
-- A survivor that has missed a whole operation is not aligned with the table's version. The table fails closed, and can be exported in part and dropped.
-- A promoted controller that has missed an operation is behind its shards. Nothing repairs that but a restore into a new cluster.
-- The start numbers are raised after the promotion, once the controller has a leader. A lost majority that returns within those seconds is not yet known to be old.
-- The loss is not recorded in the catalog, so a pass over a shard that has lost its last writes runs as usual.
+- A survivor that was prepared for an operation which has since closed may discard it, although it could commit it.
+- A survivor that has missed a drop keeps that table's files.
+- A promoted controller that has missed a drop lists the table until it is dropped again. One that has missed the addition of a column is untested.

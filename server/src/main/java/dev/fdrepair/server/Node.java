@@ -1,5 +1,4 @@
 package dev.fdrepair.server;
-import dev.fdrepair.server.operation.TableRecoverer;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -37,6 +36,7 @@ import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
 import dev.fdrepair.server.operation.RetentionPublisher;
 import dev.fdrepair.server.operation.Stager;
+import dev.fdrepair.server.operation.TableRecoverer;
 import dev.fdrepair.server.operation.UndoStager;
 import dev.fdrepair.server.pass.IndexCopier;
 import dev.fdrepair.server.pass.IndexScheduler;
@@ -305,7 +305,7 @@ public final class Node implements AutoCloseable {
     indexes.registerHandlers(dispatcher);
     controller.addLeaderTask("indexes", indexes::maintainIndexes);
     controller.addLeaderTask("operations", operations::driveOperations);
-controller.addLeaderTask("recovery", new TableRecoverer(controller)::recoverTables);
+    controller.addLeaderTask("recovery", new TableRecoverer(controller)::recoverTables);
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);
     controller.addLeaderTask(

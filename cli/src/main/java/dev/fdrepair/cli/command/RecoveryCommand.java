@@ -29,7 +29,7 @@ abstract class RecoveryCommand extends ClientCommand {
   final int runCommand(FdRepairClient client) {
     RecoveryClient recovery = client.getRecoveryClient();
     RecoveryPlan plan = createPlan(recovery);
-    boolean isExecuted = acceptsDataLoss || !plan.mayLoseData();
+    boolean isExecuted = !plan.isControllerLost() && (acceptsDataLoss || !plan.mayLoseData());
     List<Integer> leaderlessGroups =
         isExecuted
             ? recovery.executePlan(plan, ELECTION_TIMEOUT)

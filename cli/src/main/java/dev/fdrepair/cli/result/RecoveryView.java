@@ -53,7 +53,13 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
 
   public String toText() {
     var table = new TextTable("SHARD", "LOST NODES", "SURVIVING LOGS", "OUTCOME");
-    for (GroupRecovery group : plan.groups()) {
+    // The other shards only wait for the controller.
+    List<GroupRecovery> affectedGroups =
+        plan.groups().stream()
+            .filter(group ->
+                group.action() != GroupRecovery.Action.RESUME || !group.lostVoters().isEmpty())
+            .toList();
+    for (GroupRecovery group : affectedGroups) {
       table.addRow(
           formatGroup(group.group()),
           Joiner.on(", ").join(group.lostVoters()),
@@ -62,10 +68,13 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
               .collect(Collectors.joining(", ")),
           describeOutcome(group));
     }
-    return (plan.groups().isEmpty() ? "" : table + "\n") + describeResult();
+    return (affectedGroups.isEmpty() ? "" : table + "\n") + describeResult();
   }
 
   private String describeResult() {
+    if (plan.isControllerLost()) {
+      return "Nothing was changed, because no replica of the controller has survived. Start one of its nodes with its disk, or restore a backup into a new cluster.";
+    }
     if (!isExecuted) {
       return "Nothing was changed, because the shards at risk may have acknowledged writes that only their lost nodes had."
           + " Start one of those nodes with its disk, restore a backup, or pass --accept-data-loss.";
@@ -89,7 +98,7 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
       case RESUME -> "no loss";
       case PROMOTE -> "no loss; continues from node " + group.survivor();
       case PROMOTE_WITH_LOSS -> "AT RISK; continues from node " + group.survivor();
-      case RECREATE -> "ALL ROWS LOST; continues empty";
+      case RECREATE -> "AT RISK; all rows lost, continues empty";
       case RESTORE -> "LOST; restore a backup into a new cluster";
       case WAIT ->
           "waits for the nodes %s; start them, or declare them lost too"

@@ -1,9 +1,9 @@
 package dev.fdrepair.client.recovery;
-import com.google.protobuf.BoolValue;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
@@ -37,9 +37,10 @@ public final class RecoveryClient {
       Method.of("recovery.declareLost", Role.ADMIN, DeclareLostRequest.parser(), Empty.parser());
 
   /** Whether the controller has given every table one version again, after the last promotion. */
-public static final Method<Empty, BoolValue> ARE_TABLES_RECOVERED = Method.of("recovery.areTablesRecovered", Role.ADMIN, Empty.parser(), BoolValue.parser());
+  public static final Method<Empty, BoolValue> ARE_TABLES_RECOVERED =
+      Method.of("recovery.areTablesRecovered", Role.ADMIN, Empty.parser(), BoolValue.parser());
 
-private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Longer than an election, so that a group which recovers by itself is left alone. */
@@ -87,13 +88,18 @@ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
    * leaders. Returns the groups that still have none.
    */
   public List<Integer> executePlan(RecoveryPlan plan, Duration timeout) {
+    if (plan.isControllerLost()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION, "no replica of the controller has survived");
+    }
     long deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     sendRequests(plan.answeringNodes(), plan::createRequest);
     while (true) {
       scheduler.sleep(POLL_INTERVAL);
       SortedMap<Integer, NodeLogs> logsByNode = readLogs();
       List<Integer> leaderlessGroups = listLeaderlessGroups(logsByNode);
-      if ((plan.listGroupsLeftWaiting().containsAll(leaderlessGroups) && (!leaderlessGroups.isEmpty() || (isRecorded(plan) && areTablesRecovered())))
+      if ((plan.listGroups(GroupRecovery.Action.WAIT).containsAll(leaderlessGroups)
+              && (!leaderlessGroups.isEmpty() || (isRecorded(plan) && areTablesRecovered())))
           || scheduler.getNanoTime() - deadlineNanos > 0) {
         return leaderlessGroups;
       }
@@ -117,10 +123,14 @@ private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   }
 
   private boolean areTablesRecovered() {
-return awaitAnswer(controller.callLeader(ARE_TABLES_RECOVERED, Empty.getDefaultInstance(), CALL_TIMEOUT)).filter(BoolValue::getValue).isPresent();
-}
+    return awaitAnswer(
+            controller.callLeader(ARE_TABLES_RECOVERED, Empty.getDefaultInstance(), CALL_TIMEOUT))
+        .filter(BoolValue::getValue)
+        .isPresent();
+  }
 
-/** Whether the shard map, by which clients find the leaders, has every promotion of {@code plan}.
+  /**
+   * Whether the shard map, by which clients find the leaders, has every promotion of {@code plan}.
    */
   private boolean isRecorded(RecoveryPlan plan) {
     return plan.groups().stream()

@@ -76,13 +76,9 @@ public record RecoveryPlan(
     return groups.stream().filter(GroupRecovery::mayLoseData).map(GroupRecovery::group).toList();
   }
 
-  List<Integer> listGroupsLeftWaiting() {
-    return groups.stream()
-        .filter(group ->
-            group.action() == GroupRecovery.Action.WAIT
-                || group.action() == GroupRecovery.Action.RESTORE)
-        .map(GroupRecovery::group)
-        .toList();
+  /** Whether only the restore of a backup helps. */
+  public boolean isControllerLost() {
+    return !listGroups(GroupRecovery.Action.RESTORE).isEmpty();
   }
 
   DeclareLostRequest createRequest(int nodeId) {

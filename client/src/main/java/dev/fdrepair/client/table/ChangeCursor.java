@@ -42,13 +42,14 @@ public record ChangeCursor(ChangePositions positions) {
     return new ChangeCursor(
         ChangePositions.newBuilder()
             .setTableId(table.getTableId())
-.setRecoveryOperationId(table.descriptor().getRecoveryOperationId())
+            .setRecoveryOperationId(table.descriptor().getRecoveryOperationId())
             .addAllPositions(Lists.transform(cut, CutState::getPosition))
             .build());
   }
 
   void checkTable(TableContext table) {
-    if (positions.getTableId() != table.getTableId() || positions.getRecoveryOperationId() != table.descriptor().getRecoveryOperationId()
+    if (positions.getTableId() != table.getTableId()
+        || positions.getRecoveryOperationId() != table.descriptor().getRecoveryOperationId()
         || positions.getPositionsCount() != table.partitioner().getShardCount()) {
       throw new FdRepairException(
           ErrorCode.VERSION_EXPIRED,

@@ -31,7 +31,6 @@ class BackupProcessTest {
     ORIGINAL.runJson("repair contacts --max-rewrite-share 1");
   }
 
-  /** Follows "The whole cluster is lost" in docs/backup.md. */
   @Test
   void restoresFromS3IntoANewCluster(@TempDir Path directory) throws Exception {
     String uri = SeaweedServer.BUCKET_URI + "/nightly";
@@ -70,7 +69,6 @@ class BackupProcessTest {
     }
   }
 
-  /** Follows "A table was damaged or dropped" in docs/backup.md. */
   @Test
   void restoresATableBesideTheLiveOne() throws IOException {
     String id = ORIGINAL.runJson("backup --output DIR/beside").get("id").asText();

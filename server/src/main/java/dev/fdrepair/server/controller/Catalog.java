@@ -109,7 +109,7 @@ public record Catalog(CatalogState state) {
       case SET_PLACEMENT, SET_ADDRESS -> ShardMapTransitions.applyLegacyCommand(base, command);
       case RESUME_AFTER_PROMOTION ->
           RecoveryTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
-case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
+      case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
       case BACKUP -> BackupTransitions.applyCommand(base, command.getBackup());
       case ACTION_NOT_SET ->
           throw new IllegalStateException("unknown controller command at position " + position);

@@ -36,9 +36,13 @@ final class OperationTransitions {
   static Catalog openOperation(
       Catalog catalog, TableRecord table, OperationRecord.Builder operation) {
     catalog.checkUnlocked(table);
-if (table.getRecoveryVersion() > 0 && !OperationHandler.of(operation.build()).acceptsLaggingShards()) {
-throw new FdRepairException(ErrorCode.TABLE_LOCKED, "table \"%s\" is being recovered from the loss of replicas".formatted(table.getTable().getName()));
-}
+    if (table.getRecoveryVersion() > 0
+        && !OperationHandler.of(operation.build()).acceptsLaggingShards()) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_LOCKED,
+          "table \"%s\" is being recovered from the loss of replicas"
+              .formatted(table.getTable().getName()));
+    }
     long operationId = catalog.state().getPosition();
     return catalog
         .withTable(table.toBuilder().setLockOperationId(operationId).build())
@@ -143,9 +147,9 @@ throw new FdRepairException(ErrorCode.TABLE_LOCKED, "table \"%s\" is being recov
         table.getTableBuilder().setSchema(operation.getTable().getSchema());
       }
       if (operation.getKind() == OperationKind.RECOVER) {
-table.clearRecoveryVersion().getTableBuilder().setRecoveryOperationId(operation.getId());
-}
-if (operation.getReview().hasLoadUndo()) {
+        table.clearRecoveryVersion().getTableBuilder().setRecoveryOperationId(operation.getId());
+      }
+      if (operation.getReview().hasLoadUndo()) {
         LoadTransitions.recordUndo(table.getLoadHistoryBuilder(), operation);
       }
       if (operation.hasLoad()) {

@@ -66,7 +66,8 @@ public record PassHistory(TableRecord table) {
    */
   public Optional<Pass> findBaseline() {
     return findPass(table.getLastCommittedRepair())
-        .filter(pass -> pass.getOperationId() > table.getTable().getRecoveryOperationId()).filter(pass -> pass.getRulesVersion() == table.getTable().getRulesVersion())
+        .filter(pass -> pass.getOperationId() > table.getTable().getRecoveryOperationId())
+        .filter(pass -> pass.getRulesVersion() == table.getTable().getRulesVersion())
         .filter(pass -> pass.getStatistics().getDataVersion() == ClusterVersion.LATEST.getNumber())
         .filter(Pass::getSnapshotRetained);
   }

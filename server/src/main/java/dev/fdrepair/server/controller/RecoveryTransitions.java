@@ -10,8 +10,8 @@ import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 
 /**
- * What follows the promotion of a survivor, which may have missed any suffix of its group's log. Each
- * table then accepts only a drop until a RECOVER has committed.
+ * What follows the promotion of a survivor, which may have missed any suffix of its group's log.
+ * Each table then accepts only a drop until a RECOVER has committed.
  */
 final class RecoveryTransitions {
   /** Exceeds the number of commands, and so of table versions, that a survivor can have missed. */
@@ -43,12 +43,14 @@ final class RecoveryTransitions {
               DecideOperation.newBuilder()
                   .setOperationId(operation.getId())
                   .setOutcome(Outcome.ABORTED)
-                  .setAbortReason("a group has lost most of its replicas, and continues from a survivor")
+                  .setAbortReason(
+                      "a group has lost most of its replicas, and continues from a survivor")
                   .setRetryable(true)
                   .build());
     }
     for (TableRecord table : result.listTables()) {
-      long version = Math.max(table.getRecoveryVersion(), table.getTable().getVersion() + versionIncrease);
+      long version =
+          Math.max(table.getRecoveryVersion(), table.getTable().getVersion() + versionIncrease);
       result = result.withTable(table.toBuilder().setRecoveryVersion(version).build());
     }
     return result;
@@ -62,7 +64,10 @@ final class RecoveryTransitions {
             OperationTransitions.openOperation(
                 catalog,
                 table,
-                OperationRecord.newBuilder().setKind(OperationKind.RECOVER).setRestoredVersion(table.getRecoveryVersion()).setScheduled(true)))
+                OperationRecord.newBuilder()
+                    .setKind(OperationKind.RECOVER)
+                    .setRestoredVersion(table.getRecoveryVersion())
+                    .setScheduled(true)))
         .orElse(catalog);
   }
 }

@@ -10,7 +10,6 @@ import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
-import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.NewGroups;
 import dev.fdrepair.server.controller.proto.NodeStart;
 import dev.fdrepair.server.controller.proto.NodesChange;
@@ -39,8 +38,14 @@ public final class ShardMapTransitions {
           case CHANGE_NODES -> changeNodes(current, command.getChangeNodes());
           case ACTION_NOT_SET -> current;
         };
-    var result = new Catalog(catalog.state().toBuilder().setShardMap(Timelines.advanceEpoch(changed, command.getTimelineId())).build());
-return command.hasRecordPromotion() && !changed.equals(current) ? RecoveryTransitions.requireRecovery(result, 1) : result;
+    var result =
+        new Catalog(
+            catalog.state().toBuilder()
+                .setShardMap(Timelines.advanceEpoch(changed, command.getTimelineId()))
+                .build());
+    return command.hasRecordPromotion() && !changed.equals(current)
+        ? RecoveryTransitions.requireRecovery(result, 1)
+        : result;
   }
 
   /** Replays a command of a release without timelines. */

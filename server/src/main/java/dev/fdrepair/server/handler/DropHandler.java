@@ -3,11 +3,11 @@ package dev.fdrepair.server.handler;
 /** Removes a table. */
 final class DropHandler implements OperationHandler {
   @Override
-public boolean acceptsLaggingShards() {
-return true;
-}
+  public boolean acceptsLaggingShards() {
+    return true;
+  }
 
-@Override
+  @Override
   public boolean removesTable() {
     return true;
   }

@@ -46,7 +46,7 @@ public interface OperationHandler {
       case UNDO -> hasReview ? new ReviewHandler() : new UndoHandler();
       case BACKUP -> new BackupHandler();
       case RESTORE -> new RestoreHandler();
-case RECOVER -> new RecoverHandler();
+      case RECOVER -> new RecoverHandler();
       case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("no handler has the operation kind " + kind);
     };
@@ -92,12 +92,14 @@ case RECOVER -> new RecoverHandler();
     return operation.getTable().getVersion() + 1;
   }
 
-  /** Whether it begins on a shard that has missed an operation, and aborts any that is open there. */
-default boolean acceptsLaggingShards() {
-return false;
-}
+  /**
+   * Whether it begins on a shard that has missed an operation, and aborts any that is open there.
+   */
+  default boolean acceptsLaggingShards() {
+    return false;
+  }
 
-/** Whether the commit removes the table. */
+  /** Whether the commit removes the table. */
   default boolean removesTable() {
     return false;
   }

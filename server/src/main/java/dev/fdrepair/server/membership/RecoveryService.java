@@ -1,8 +1,8 @@
 package dev.fdrepair.server.membership;
-import com.google.protobuf.BoolValue;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -43,9 +43,16 @@ record RecoveryService(
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RecoveryClient.READ_LOGS, _ -> readLogs());
     dispatcher.register(RecoveryClient.DECLARE_LOST, this::declareLost);
-    dispatcher.register(RecoveryClient.ARE_TABLES_RECOVERED, _ -> controller.readCatalog().thenApply(catalog ->
-BoolValue.of(catalog.listTables().stream().noneMatch(table -> table.getRecoveryVersion() > 0))));
-dispatcher.register(RECORD_PROMOTION, this::writePromotion);
+    dispatcher.register(
+        RecoveryClient.ARE_TABLES_RECOVERED,
+        _ ->
+            controller
+                .readCatalog()
+                .thenApply(catalog ->
+                    BoolValue.of(
+                        catalog.listTables().stream()
+                            .noneMatch(table -> table.getRecoveryVersion() > 0))));
+    dispatcher.register(RECORD_PROMOTION, this::writePromotion);
   }
 
   /**

@@ -111,7 +111,10 @@ final class OperationDriver {
                 dependencies
                     .participants()
                     .finishAll(
-                        operation, computeRetention(operation), precedesRecovery(operation), leadership.getCancellation())));
+                        operation,
+                        computeRetention(operation),
+                        precedesRecovery(operation),
+                        leadership.getCancellation())));
     executeCommand(
         CatalogCommand.newBuilder()
             .setClose(
@@ -258,10 +261,15 @@ final class OperationDriver {
   }
 
   private boolean precedesRecovery(OperationRecord operation) {
-return dependencies.controller().getLocalCatalog().findTable(operation.getTable().getName()).filter(table -> table.getRecoveryVersion() > 0).isPresent();
-}
+    return dependencies
+        .controller()
+        .getLocalCatalog()
+        .findTable(operation.getTable().getName())
+        .filter(table -> table.getRecoveryVersion() > 0)
+        .isPresent();
+  }
 
-private OperationRecord getOperation() {
+  private OperationRecord getOperation() {
     return dependencies.controller().getLocalCatalog().getOperation(operationId);
   }
 

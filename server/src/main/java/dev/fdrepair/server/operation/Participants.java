@@ -90,8 +90,15 @@ public final class Participants {
    * the statistics that are known only then.
    */
   PassStatistics finishAll(
-      OperationRecord operation, Retention retention, boolean precedesRecovery, Cancellation cancellation) {
-var finish = FinishStep.newBuilder().setPrecedesRecovery(precedesRecovery).setDecision(operation.getDecision()).setRetention(retention);
+      OperationRecord operation,
+      Retention retention,
+      boolean precedesRecovery,
+      Cancellation cancellation) {
+    var finish =
+        FinishStep.newBuilder()
+            .setPrecedesRecovery(precedesRecovery)
+            .setDecision(operation.getDecision())
+            .setRetention(retention);
     OperationCounts counts = appendStep(createStep(operation).setFinish(finish), cancellation);
     PassStatistics.Builder statistics = PassStatistics.newBuilder();
     if (counts.hasLoadUndo()) {

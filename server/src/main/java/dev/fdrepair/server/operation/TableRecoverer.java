@@ -17,10 +17,16 @@ public record TableRecoverer(Controller controller) {
   /** The leader task. */
   public void recoverTables(Leadership leadership) {
     while (true) {
-      leadership.getCancellation().await(controller.awaitCatalog(catalog -> !listDueTables(catalog).isEmpty(), CATALOG_WAIT_TIMEOUT));
+      leadership
+          .getCancellation()
+          .await(
+              controller.awaitCatalog(
+                  catalog -> !listDueTables(catalog).isEmpty(), CATALOG_WAIT_TIMEOUT));
       leadership.getCancellation().sleep(START_DELAY);
       for (String table : listDueTables(controller.getLocalCatalog())) {
-        leadership.getCancellation().await(controller.executeCommand(CatalogCommand.newBuilder().setBeginRecovery(table)));
+        leadership
+            .getCancellation()
+            .await(controller.executeCommand(CatalogCommand.newBuilder().setBeginRecovery(table)));
       }
     }
   }

@@ -126,10 +126,17 @@ public final class OperationParticipant {
       return CommandResult.ACCEPTED;
     }
     boolean acceptsLag = OperationHandler.of(operation).acceptsLaggingShards();
-if (isOperationOpen() && acceptsLag) {
-applyDecision(latest.getOperation(), OperationDecision.newBuilder().setOutcome(Outcome.ABORTED).build(), position);
-}
-if (isOperationOpen()) { return reject( ErrorCode.FAILED_PRECONDITION, operation, "cannot begin while operation " + getLatestId() + " is open");
+    if (isOperationOpen() && acceptsLag) {
+      applyDecision(
+          latest.getOperation(),
+          OperationDecision.newBuilder().setOutcome(Outcome.ABORTED).build(),
+          position);
+    }
+    if (isOperationOpen()) {
+      return reject(
+          ErrorCode.FAILED_PRECONDITION,
+          operation,
+          "cannot begin while operation " + getLatestId() + " is open");
     }
     if (store.getVersion() < operation.getBaseVersion() && !acceptsLag) {
       return reject(

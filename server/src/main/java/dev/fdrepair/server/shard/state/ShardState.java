@@ -1,5 +1,4 @@
 package dev.fdrepair.server.shard.state;
-import dev.fdrepair.server.shard.proto.OperationAttempt;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
@@ -13,6 +12,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.handler.OperationHandler;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
@@ -104,9 +104,11 @@ final class ShardState implements AutoCloseable {
       case WRITE -> writes.applyWrite(position, command.getWrite(), version);
       case TRANSACTION -> writes.applyTransactionStep(position, command.getTransaction(), version);
       case OPERATION -> {
-CommandResult result = applyOperationStep(position, command.getOperation());
-yield command.getOperation().getFinish().getPrecedesRecovery() ? CommandResult.ACCEPTED : result;
-}
+        CommandResult result = applyOperationStep(position, command.getOperation());
+        yield command.getOperation().getFinish().getPrecedesRecovery()
+            ? CommandResult.ACCEPTED
+            : result;
+      }
       case COMPACTION -> applyCompaction(position, command.getCompaction());
       case RETAIN -> applyRetention(command.getRetain());
       case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
@@ -216,7 +218,8 @@ yield command.getOperation().getFinish().getPrecedesRecovery() ? CommandResult.A
       return CommandResult.ACCEPTED;
     }
     if (droppedTableIds.contains(tableId)) {
-      return command.hasFinish() || command.getOperation().getKind() == OperationKind.DROP ? CommandResult.ACCEPTED
+      return command.hasFinish() || command.getOperation().getKind() == OperationKind.DROP
+          ? CommandResult.ACCEPTED
           : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
     }
     if (command.hasBegin() && !tables.containsKey(tableId)) {
@@ -281,9 +284,14 @@ yield command.getOperation().getFinish().getPrecedesRecovery() ? CommandResult.A
     }
     ShardTable table = tables.get(command.getOperation().getTableId());
     OperationAttempt operation = command.getOperation();
-// A survivor can lack a table that exists on the other shards.
-boolean isNewTable = operation.getBaseVersion() == 0 && !command.getFinish().getPrecedesRecovery();
-return outcome == Outcome.ABORTED && isNewTable && (table == null || table.store().getVersion() == 0 || operation.getKind() == OperationKind.RESTORE);
+    // A survivor can lack a table that exists on the other shards.
+    boolean isNewTable =
+        operation.getBaseVersion() == 0 && !command.getFinish().getPrecedesRecovery();
+    return outcome == Outcome.ABORTED
+        && isNewTable
+        && (table == null
+            || table.store().getVersion() == 0
+            || operation.getKind() == OperationKind.RESTORE);
   }
 
   private void dropTable(long tableId) {
