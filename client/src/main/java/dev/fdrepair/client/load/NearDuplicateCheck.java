@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -65,7 +67,12 @@ final class NearDuplicateCheck {
     this.calls = calls;
     this.controller = controller;
     this.plan = plan;
-    sample = shards.stream().flatMap(shard -> shard.getSampleList().stream()).toList();
+    Set<String> commonFormats = new HashSet<>(shards.iterator().next().getKeyFormatsList());
+    shards.forEach(shard -> commonFormats.retainAll(shard.getKeyFormatsList()));
+    sample =
+        commonFormats.isEmpty()
+            ? shards.stream().flatMap(shard -> shard.getSampleList().stream()).toList()
+            : List.of();
   }
 
   static int getSampleSizePerShard(int shardCount) {

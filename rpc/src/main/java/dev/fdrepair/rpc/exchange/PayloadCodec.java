@@ -3,17 +3,14 @@ package dev.fdrepair.rpc.exchange;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
-import io.airlift.compress.zstd.ZstdDecompressor;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Compresses a round's larger payloads on all cores. Tuples shrink to about half, which between
@@ -23,18 +20,16 @@ import org.slf4j.LoggerFactory;
  * by {@link #COMPRESSED}.
  */
 final class PayloadCodec {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PayloadCodec.class);
   private static final byte RAW = 0;
   private static final byte COMPRESSED = 1;
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
-  private static final int COMPRESSION_LEVEL = 1;
 
   private final Scheduler scheduler;
   private final boolean usesNativeLibrary;
 
   PayloadCodec(Scheduler scheduler, boolean compresses) {
     this.scheduler = scheduler;
-    usesNativeLibrary = compresses && tryLoadNativeLibrary();
+    usesNativeLibrary = compresses && ZstdFrames.hasNativeLibrary();
   }
 
   /**
@@ -55,7 +50,7 @@ final class PayloadCodec {
     visitInParallel(
         largeIndexes.build().toArray(),
         indexes -> {
-          try (var context = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
+          try (var context = new ZstdCompressCtx().setLevel(ZstdFrames.COMPRESSION_LEVEL)) {
             byte[] buffer = {};
             for (int index : indexes) {
               byte[] payload = payloads[index];
@@ -90,26 +85,11 @@ final class PayloadCodec {
     try (ZstdDecompressCtx context = usesNativeLibrary ? new ZstdDecompressCtx() : null) {
       for (int index : indexes) {
         byte[] frame = payloads[index];
-        int length = Math.toIntExact(ZstdDecompressor.getDecompressedSize(frame, 0, frame.length));
+        int length = ZstdFrames.getDecompressedLength(frame);
         reservation.reserveBytes(Math.max(0, length - frame.length));
-        payloads[index] = new byte[length];
-        if (context != null) {
-          context.decompress(payloads[index], frame);
-        } else {
-          new ZstdDecompressor().decompress(frame, 0, frame.length, payloads[index], 0, length);
-        }
+        payloads[index] =
+            context == null ? ZstdFrames.decompressFrame(frame) : context.decompress(frame, length);
       }
-    }
-  }
-
-  /** Fails, for example, if the temporary directory is mounted with {@code noexec}. */
-  private static boolean tryLoadNativeLibrary() {
-    try {
-      Native.load();
-      return true;
-    } catch (LinkageError failure) {
-      LOGGER.warn("Cannot load libzstd, so this node sends uncompressed payloads", failure);
-      return false;
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -110,9 +111,8 @@ final class LoadAttempt {
             request.getPlan(),
             request.getPlan().getShardCount(),
             request.getNodeByShardMap());
-    return new RunningPart(
-        sender,
-        context.readSource(
+    Callable<SendPartResponse> task =
+        context.createSourceTask(
             request.getSource(),
             source -> {
               long[] rowCounts =
@@ -127,7 +127,8 @@ final class LoadAttempt {
                   .addAllBadRows(sender.listBadRows())
                   .addAllShardRowCounts(Arrays.stream(rowCounts).boxed().toList())
                   .build();
-            }));
+            });
+    return new RunningPart(sender, context.sourceQueue().submitTask(task));
   }
 
   private SendPartResponse.Builder createProgress() {

@@ -11,7 +11,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.shard.ShardHost;
 import java.util.ServiceLoader;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -26,7 +26,8 @@ record LoadContext(
     ControllerClient controller,
     ShardHost shards,
     MemoryBudget memory,
-    AtomicInteger workerCount) {
+    AtomicInteger workerCount,
+    SourceQueue sourceQueue) {
   Scheduler getScheduler() {
     return calls.scheduler();
   }
@@ -44,18 +45,15 @@ record LoadContext(
         ErrorCode.UNSUPPORTED, "no row source is named " + part.getProvider());
   }
 
-  /** Runs {@code action} on this node's files in a task. A failure's message names the node. */
-  <T> CompletableFuture<T> readSource(SourcePart part, Function<RowSource, T> action) {
-    return getScheduler()
-        .startBackgroundTask(
-            "load-source",
-            () -> {
-              try {
-                return action.apply(openSource(part));
-              } catch (FdRepairException failure) {
-                throw new FdRepairException(
-                    failure.getCode(), "node " + nodeId + ": " + failure.getMessage(), failure);
-              }
-            });
+  /** Returns a task that runs {@code action} on this node's files, and names it in a failure. */
+  <T> Callable<T> createSourceTask(SourcePart part, Function<RowSource, T> action) {
+    return () -> {
+      try {
+        return action.apply(openSource(part));
+      } catch (FdRepairException failure) {
+        throw new FdRepairException(
+            failure.getCode(), "node " + nodeId + ": " + failure.getMessage(), failure);
+      }
+    };
   }
 }

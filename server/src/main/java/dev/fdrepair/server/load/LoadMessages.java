@@ -72,7 +72,8 @@ final class LoadMessages {
     FinishShardResponse.Builder response =
         FinishShardResponse.newBuilder()
             .setRowCount(rowCount)
-            .setCounts(encodeCounts(effect, rowCount));
+            .setCounts(encodeCounts(effect, rowCount))
+            .addAllKeyFormats(effect.keyFormats());
     for (LoadEffect.CellCount count : effect.cellCounts()) {
       response
           .addCellCountsBuilder()

@@ -59,14 +59,20 @@ public final class LoadService {
             controller,
             shards,
             environment.memory(),
-            new AtomicInteger());
+            new AtomicInteger(),
+            new SourceQueue(environment.scheduler()));
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(
         LoadMethods.DESCRIBE_SOURCE,
         request ->
-            context.readSource(request.getSource(), source -> describeSource(source, request)));
+            context
+                .getScheduler()
+                .startBackgroundTask(
+                    "load-header",
+                    context.createSourceTask(
+                        request.getSource(), source -> describeSource(source, request))));
     dispatcher.register(LoadMethods.OPEN_SHARD, this::openShard);
     dispatcher.register(
         LoadMethods.APPEND_BLOCK,

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.archive;
 
 import com.google.common.collect.Iterators;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.storage.archive.proto.ArchiveBlock;
 import dev.fdrepair.storage.archive.proto.ArchiveFileMetadata;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
@@ -9,6 +10,7 @@ import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
@@ -26,10 +28,13 @@ final class ArchiveFile {
   private final FramedFile file;
   private final List<Long> lastIdsByBlock;
   private final int bucketCount;
+  private final boolean isZstd;
 
   ArchiveFile(FramedFile file) {
     this.file = file;
-    this.lastIdsByBlock = file.parseMetadata(ArchiveFileMetadata.parser()).getLastIdsList();
+    ArchiveFileMetadata metadata = file.parseMetadata(ArchiveFileMetadata.parser());
+    this.lastIdsByBlock = metadata.getLastIdsList();
+    this.isZstd = metadata.getIsZstd();
     this.bucketCount = file.getDataSectionCount() - lastIdsByBlock.size();
     file.checkFormat(bucketCount > 0, "it has no key index");
   }
@@ -82,10 +87,13 @@ final class ArchiveFile {
 
   private List<ArchiveRecord> readBlock(int block) {
     SectionReader section = file.openSection(block);
-    try (var input =
-        new InflaterInputStream(new ByteArrayInputStream(section.readRemainingBytes()))) {
+    byte[] compressed = section.readRemainingBytes();
+    try (InputStream input =
+        isZstd
+            ? new ByteArrayInputStream(ZstdFrames.decompressFrame(compressed))
+            : new InflaterInputStream(new ByteArrayInputStream(compressed))) {
       return ArchiveBlock.parseFrom(input).getRecordsList();
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       throw section.createException("malformed block " + block + ": " + failure.getMessage());
     }
   }

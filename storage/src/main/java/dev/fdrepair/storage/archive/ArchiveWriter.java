@@ -1,6 +1,8 @@
 package dev.fdrepair.storage.archive;
 
+import com.github.luben.zstd.Zstd;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.storage.archive.proto.ArchiveBlock;
 import dev.fdrepair.storage.archive.proto.ArchiveFileMetadata;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
@@ -29,7 +31,8 @@ final class ArchiveWriter {
 
   private final FramedFile.Writer file;
   private final StoredArchiveFile.Builder description = StoredArchiveFile.newBuilder();
-  private final ArchiveFileMetadata.Builder metadata = ArchiveFileMetadata.newBuilder();
+  private final ArchiveFileMetadata.Builder metadata =
+      ArchiveFileMetadata.newBuilder().setIsZstd(ZstdFrames.hasNativeLibrary());
   private final ArchiveBlock.Builder block = ArchiveBlock.newBuilder();
   private final LongList keyHashes = new LongArrayList();
   private final IntList addresses = new IntArrayList();
@@ -70,17 +73,24 @@ final class ArchiveWriter {
   }
 
   private void writeBlock() {
-    var compressed = new ByteArrayOutputStream();
-    try (var deflater = new Deflater(Deflater.BEST_SPEED);
-        var output = new DeflaterOutputStream(compressed, deflater)) {
-      block.build().writeTo(output);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    appendSection(MemorySegment.ofArray(compressed.toByteArray()));
+    appendSection(MemorySegment.ofArray(compressBlock(block.build())));
     metadata.addLastIds(description.getLastId());
     block.clear();
     blockByteCount = 0;
+  }
+
+  private byte[] compressBlock(ArchiveBlock records) {
+    if (metadata.getIsZstd()) {
+      return Zstd.compress(records.toByteArray(), ZstdFrames.COMPRESSION_LEVEL);
+    }
+    var compressed = new ByteArrayOutputStream();
+    try (var deflater = new Deflater(Deflater.BEST_SPEED);
+        var output = new DeflaterOutputStream(compressed, deflater)) {
+      records.writeTo(output);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return compressed.toByteArray();
   }
 
   private void writeBuckets() {

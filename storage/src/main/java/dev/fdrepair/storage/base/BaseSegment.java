@@ -3,6 +3,7 @@ package dev.fdrepair.storage.base;
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.ColumnCache;
@@ -11,10 +12,12 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,8 @@ public final class BaseSegment implements RowBatch {
   private final int columnCount;
   private final boolean isSmall;
   private final Supplier<HistoryColumn> histories;
+  private final Supplier<List<KeyFormats>> keyFormats =
+      Suppliers.memoize(() -> ReadScope.readVerified(this::readKeyFormats));
   private final WholeRowReader wholeRows;
 
   private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
@@ -147,6 +152,21 @@ public final class BaseSegment implements RowBatch {
 
   public int getColumnCount() {
     return columnCount;
+  }
+
+  /** Returns shared objects, one for each key column, which the caller must not modify. */
+  public List<KeyFormats> getKeyFormats() {
+    return keyFormats.get();
+  }
+
+  private List<KeyFormats> readKeyFormats() {
+    List<KeyFormats> columns = new ArrayList<>();
+    for (ColumnVector column : segment.getKeyColumns()) {
+      var formats = new KeyFormats();
+      column.visitDictionary((_, bytes, offset, length) -> formats.addCell(bytes, offset, length));
+      columns.add(formats);
+    }
+    return columns;
   }
 
   public HistoryColumn getHistories() {

@@ -272,7 +272,7 @@ public record TableSegment(
     for (SegmentDelta delta : deltas) {
       BitSet matchingCells = delta.getHistories().findRows(feature);
       if (!rows.isEmpty() || !matchingCells.isEmpty()) {
-        delta.getHistoryCells().assignRows(rows, matchingCells::get);
+        delta.getHistoryCells().assignSparseRows(rows, matchingCells);
       }
     }
     return rows;

@@ -21,6 +21,9 @@ public final class ChangedCells {
   /** The rows in one cache line. */
   private static final int FIRST_SEARCH_STEP = 16;
 
+  /** Searching one row takes about as long as visiting this many cells. */
+  private static final int CELLS_PER_SEARCH = 8;
+
   /** The objects other than {@link #values}. */
   private static final int FIXED_HEAP_BYTES = 140;
 
@@ -68,6 +71,20 @@ public final class ChangedCells {
     for (int cell = count - 1; cell >= 0; cell--) {
       segmentRows.set(getRow(cell, reads), isSet.test(cell));
     }
+  }
+
+  /** Like {@link #assignRows}, in less time if both sets have few elements. */
+  public void assignSparseRows(BitSet segmentRows, BitSet setCells) {
+    if (segmentRows.cardinality() > count / CELLS_PER_SEARCH) {
+      assignRows(segmentRows, setCells::get);
+      return;
+    }
+    for (int row = segmentRows.nextSetBit(0); row >= 0; row = segmentRows.nextSetBit(row + 1)) {
+      if (findCell(row) >= 0) {
+        segmentRows.clear(row);
+      }
+    }
+    setCells.stream().forEach(cell -> segmentRows.set(getRow(cell)));
   }
 
   /**

@@ -93,6 +93,7 @@ final class EffectCounter {
                     cell.getValue().writtenCount,
                     cell.getValue().changedCount))
             .toList(),
+        List.of(),
         List.of());
   }
 

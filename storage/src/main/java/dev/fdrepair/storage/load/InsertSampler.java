@@ -1,14 +1,16 @@
 package dev.fdrepair.storage.load;
 
+import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.base.TableSegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Selects the inserted rows with the lowest key hashes, so that the sample does not depend on the
@@ -27,7 +29,7 @@ final class InsertSampler {
   private final PriorityQueue<Candidate> highestFirst =
       new PriorityQueue<>(Comparator.comparingLong(Candidate::keyHash).reversed());
 
-  private record Candidate(long keyHash, TaggedSegment segment, int row) {}
+  private record Candidate(long keyHash, int segmentIndex, int row) {}
 
   InsertSampler(
       List<TaggedSegment> segments, Schema schema, List<Integer> columns, int sampleSize) {
@@ -46,7 +48,7 @@ final class InsertSampler {
     long[] keyHashes = segment.rows().segment().hashKeys(rows);
     for (int index = 0; index < rows.length; index++) {
       if (highestFirst.size() < sampleSize || keyHashes[index] < highestFirst.element().keyHash()) {
-        highestFirst.add(new Candidate(keyHashes[index], segment, rows[index]));
+        highestFirst.add(new Candidate(keyHashes[index], segmentIndex, rows[index]));
         if (highestFirst.size() > sampleSize) {
           highestFirst.remove();
         }
@@ -56,25 +58,42 @@ final class InsertSampler {
 
   List<LoadEffect.InsertedRow> readRows() {
     List<LoadEffect.InsertedRow> sample = new ArrayList<>();
-    while (!highestFirst.isEmpty()) {
-      Candidate candidate = highestFirst.remove();
-      TableSegment rows = candidate.segment().rows();
-      List<Value> key = rows.segment().getKey(candidate.row()).values();
-      if (key.stream().mapToLong(Value::getLength).sum() <= MAX_KEY_BYTES) {
-        @Nullable Value[] cells = rows.readRow(candidate.row(), columns);
-        List<Long> hashes = new ArrayList<>();
-        for (int index = 0; index < cells.length; index++) {
-          Value cell = cells[index];
-          hashes.add(
-              cell == null || schema.isKeyColumn(columns[index])
-                  ? NearDuplicateScan.NO_HASH
-                  : NearDuplicateScan.hashCell(cell.getBytes(), 0, cell.getLength()));
+    for (int segmentIndex : IntStream.range(0, segments.size()).toArray()) {
+      TaggedSegment segment = segments.get(segmentIndex);
+      int[] rows =
+          highestFirst.stream()
+              .filter(candidate -> candidate.segmentIndex() == segmentIndex)
+              .mapToInt(Candidate::row)
+              .sorted()
+              .toArray();
+      long[][] cellHashes = hashCells(segment.rows(), rows);
+      for (int index = 0; index < rows.length; index++) {
+        List<Value> key = segment.rows().segment().getKey(rows[index]).values();
+        if (key.stream().mapToLong(Value::getLength).sum() <= MAX_KEY_BYTES) {
+          sample.add(
+              new LoadEffect.InsertedRow(
+                  segment.getSourceTag(rows[index]), key, Longs.asList(cellHashes[index])));
         }
-        sample.add(
-            new LoadEffect.InsertedRow(
-                candidate.segment().getSourceTag(candidate.row()), key, hashes));
       }
     }
-    return sample.reversed();
+    return sample;
+  }
+
+  private long[][] hashCells(TableSegment segment, int[] rows) {
+    long[][] hashesByRow = new long[rows.length][columns.length];
+    int[] codes = new int[rows.length];
+    for (int cell = 0; rows.length > 0 && cell < columns.length; cell++) {
+      if (!schema.isKeyColumn(columns[cell])) {
+        int cellIndex = cell;
+        ColumnVector column = segment.getColumn(columns[cell]);
+        column.gatherCodes(rows, rows.length, codes);
+        column.visitValues(
+            codes,
+            rows.length,
+            (index, bytes, offset, length) ->
+                hashesByRow[index][cellIndex] = NearDuplicateScan.hashCell(bytes, offset, length));
+      }
+    }
+    return hashesByRow;
   }
 }

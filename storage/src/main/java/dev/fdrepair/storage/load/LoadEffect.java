@@ -11,6 +11,7 @@ import java.util.List;
  * @param overwrittenEditCount the changed cells whose value was a client's edit
  * @param cellCounts empty unless the cells have been compared
  * @param sample a uniform sample of the inserted rows
+ * @param keyFormats see {@link NearDuplicateScan#listKeyFormats}
  */
 public record LoadEffect(
     long insertedCount,
@@ -19,7 +20,8 @@ public record LoadEffect(
     long skippedCount,
     long overwrittenEditCount,
     List<CellCount> cellCounts,
-    List<InsertedRow> sample) {
+    List<InsertedRow> sample,
+    List<String> keyFormats) {
   /** The cells that one file writes in one column, and those that replace another value. */
   public record CellCount(int file, int column, long writtenCount, long changedCount) {}
 
@@ -30,7 +32,7 @@ public record LoadEffect(
    */
   public record InsertedRow(long sourceTag, List<Value> key, List<Long> cellHashes) {}
 
-  LoadEffect withSample(List<InsertedRow> rows) {
+  LoadEffect withSample(List<InsertedRow> rows, List<String> formats) {
     return new LoadEffect(
         insertedCount,
         updatedCount,
@@ -38,6 +40,7 @@ public record LoadEffect(
         skippedCount,
         overwrittenEditCount,
         cellCounts,
-        rows);
+        rows,
+        formats);
   }
 }

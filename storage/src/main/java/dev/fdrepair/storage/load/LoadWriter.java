@@ -204,7 +204,12 @@ public final class LoadWriter implements AutoCloseable {
       var sampler = new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
       return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
           .countEffect(store.openLive().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
-          .withSample(sampler.readRows());
+          .withSample(
+              sampler.readRows(),
+              sampleSize == 0
+                  ? List.of()
+                  : NearDuplicateScan.listKeyFormats(
+                      keyCellIndexes.length, store.copyLiveLayers(), load.rows()));
     });
   }
 

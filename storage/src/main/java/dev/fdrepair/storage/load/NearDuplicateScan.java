@@ -10,13 +10,18 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.base.KeyFormats;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.merge.Overlay;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Searches one shard for the stored rows that a sample of a load's inserted rows may repeat under
@@ -38,6 +44,9 @@ public final class NearDuplicateScan {
 
   /** A stride never reduces a shard's scan below this, which takes a few milliseconds. */
   private static final int MIN_SCANNED_ROW_COUNT = 1 << 15;
+
+  /** Each column can double the number of combinations. */
+  private static final int MAX_FORMATTED_COLUMN_COUNT = 6;
 
   private static final int CHUNK_ROW_COUNT = 4096;
   private static final int MAX_KEY_BYTES = 4096;
@@ -79,6 +88,39 @@ public final class NearDuplicateScan {
       samplesByHash.remove(NO_HASH);
       samplesByHashByColumn.put(column, samplesByHash);
     });
+  }
+
+  /**
+   * Returns the {@link KeyFormats} that all keys of {@code layers} and {@code loaded} have. If one
+   * is common to all shards, no key is a near duplicate, and the scan is unnecessary.
+   */
+  static List<String> listKeyFormats(int keyColumnCount, LayerStack layers, SegmentList loaded) {
+    if (keyColumnCount > MAX_FORMATTED_COLUMN_COUNT) {
+      return List.of();
+    }
+    List<KeyFormats> columns = Stream.generate(KeyFormats::new).limit(keyColumnCount).toList();
+    List<TableSegment> segments = new ArrayList<>(loaded.segments());
+    segments.addAll(layers.base().segments());
+    for (Overlay overlay : layers.overlays()) {
+      if (overlay instanceof Load load) {
+        segments.addAll(load.rows().segments());
+      } else {
+        overlay.forEachKey(key -> {
+          for (int index = 0; index < keyColumnCount; index++) {
+            columns.get(index).addCell(key.values().get(index));
+          }
+        });
+      }
+    }
+    for (TableSegment segment : segments) {
+      if (columns.stream().anyMatch(KeyFormats::isMixed)) {
+        break;
+      }
+      for (int index = 0; index < keyColumnCount; index++) {
+        columns.get(index).addCells(segment.base().getKeyFormats().get(index));
+      }
+    }
+    return KeyFormats.listCombinations(columns);
   }
 
   static long hashCell(byte[] bytes, int offset, int length) {

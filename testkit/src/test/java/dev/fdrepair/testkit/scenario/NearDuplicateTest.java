@@ -17,6 +17,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -237,6 +238,18 @@ class NearDuplicateTest {
         .hasMessageContaining("'03'");
     loadRows(REQUEST, List.of(List.of("02", "x"), List.of("1", "x"), List.of("01", "x")));
     assertThat(countRows(TABLE)).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%d, false", "POL-%06d, false", "%d.5, true", "A%1$d-%1$d, true"})
+  void scansOnlyIfTheKeysHaveSeveralFormats(String keyFormat, boolean expectsScan) {
+    loadRows(REQUEST, createRows(1, 200, keyFormat, "x"));
+    var hasScanned = new AtomicBoolean();
+    fixture.runOnNextRequest(LoadMethods.FIND_NEAR_DUPLICATES.name(), () -> hasScanned.set(true));
+
+    loadRows(REQUEST, createRows(150, 2000, keyFormat, "x"));
+
+    assertThat(hasScanned.get()).isEqualTo(expectsScan);
   }
 
   @Test

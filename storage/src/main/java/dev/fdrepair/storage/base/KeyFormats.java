@@ -1,0 +1,117 @@
+package dev.fdrepair.storage.base;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.Sets;
+import dev.fdrepair.core.Value;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The formats that all of some cells of one key column have. A format fixes everything but the
+ * digits, so that two different cells of one format never mean the same value. Confined to one
+ * thread while cells are added.
+ */
+public final class KeyFormats {
+  /** A spreadsheet rounds a longer number. */
+  private static final int MAX_DIGIT_COUNT = 15;
+
+  /** An identifier with one group of digits, or an ISO date or time without an offset. */
+  private static final Pattern FIXED_MASK =
+      Pattern.compile(
+          "\\D*0{1," + MAX_DIGIT_COUNT + "}\\D*|0000-00(-00([T ]00:00(:00(\\.0+)?)?Z?)?)?");
+
+  private static final int MAX_CELL_BYTES = 64;
+
+  /** The first cell with a zero for each digit, or null if a cell has another mask. */
+  private byte @Nullable [] mask;
+
+  /** The text before a number without leading zeros, or null if a cell has another form. */
+  private byte @Nullable [] prefix;
+
+  private boolean isEmpty = true;
+
+  public void addCell(Value cell) {
+    addCell(cell.getBytes(), 0, cell.getLength());
+  }
+
+  public void addCell(byte[] bytes, int offset, int length) {
+    if (isEmpty && length <= MAX_CELL_BYTES) {
+      mask = new byte[length];
+      int prefixLength = length;
+      for (int index = length - 1; index >= 0; index--) {
+        mask[index] = maskDigit(bytes[offset + index]);
+        prefixLength = mask[index] == '0' ? index : prefixLength;
+      }
+      prefix = Arrays.copyOf(mask, prefixLength);
+    }
+    isEmpty = false;
+    if (mask != null && !matchesMask(mask, bytes, offset, length)) {
+      mask = null;
+    }
+    if (prefix != null && !isCounter(prefix, bytes, offset, length)) {
+      prefix = null;
+    }
+  }
+
+  /** Adds the cells of {@code other}. */
+  public void addCells(KeyFormats other) {
+    if (!other.isEmpty) {
+      mask = isEmpty || Arrays.equals(mask, other.mask) ? other.mask : null;
+      prefix = isEmpty || Arrays.equals(prefix, other.prefix) ? other.prefix : null;
+      isEmpty = false;
+    }
+  }
+
+  /** Whether a cell has been added, and no format is left. */
+  public boolean isMixed() {
+    return !isEmpty && mask == null && prefix == null;
+  }
+
+  /** Returns a name for each combination of one format per column. */
+  public static List<String> listCombinations(List<KeyFormats> columns) {
+    return Sets.cartesianProduct(columns.stream().map(KeyFormats::getNames).toList()).stream()
+        .map(names -> String.join("0,", names))
+        .toList();
+  }
+
+  private Set<String> getNames() {
+    Set<String> names = new HashSet<>();
+    if (mask != null && FIXED_MASK.matcher(new String(mask, ISO_8859_1)).matches()) {
+      names.add(new String(mask, ISO_8859_1));
+    }
+    if (prefix != null) {
+      names.add(new String(prefix, ISO_8859_1) + "1");
+    }
+    return names;
+  }
+
+  private static boolean matchesMask(byte[] mask, byte[] bytes, int offset, int length) {
+    boolean isEqual = length == mask.length;
+    for (int index = 0; isEqual && index < length; index++) {
+      isEqual = maskDigit(bytes[offset + index]) == mask[index];
+    }
+    return isEqual;
+  }
+
+  private static boolean isCounter(byte[] prefix, byte[] bytes, int offset, int length) {
+    int digitCount = length - prefix.length;
+    boolean isCounter =
+        digitCount > 0
+            && digitCount <= MAX_DIGIT_COUNT
+            && Arrays.equals(prefix, 0, prefix.length, bytes, offset, offset + prefix.length)
+            && (digitCount == 1 || bytes[offset + prefix.length] != '0');
+    for (int index = prefix.length; isCounter && index < length; index++) {
+      isCounter = maskDigit(bytes[offset + index]) == '0';
+    }
+    return isCounter;
+  }
+
+  private static byte maskDigit(byte character) {
+    return character >= '0' && character <= '9' ? (byte) '0' : character;
+  }
+}
