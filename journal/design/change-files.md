@@ -27,3 +27,23 @@ row's last values. A deletion without that value is a bad row: as the oldest val
 | **A scan of the rows that the record names** | Chosen. One bit per row removes repeats, and paging, failover and memory limits are those of any scan |
 
 The cursor is fetched before the version is pinned, so a change can repeat but is never missed.
+
+## Changes in SQL
+
+| Option | Why not, or why |
+|---|---|
+| A view with `table_name`, `since` and the row as JSON | A filter would be mandatory, and every consumer would parse JSON |
+| **`fdrepair.changes(table, cursor)` in `FROM`** | Chosen. It has the table's columns, like the command's output |
+| The next cursor as a column | An empty result has none, and at 800 shards it is longer than a row |
+
+An expired cursor first had the SQLSTATE of an expired version, `40001`, which drivers retry. A cursor that follows a pinned version would skip changes, so it is refused.
+
+## Added columns in SQL sessions
+
+A session caches its tables, and the shards only refused a dropped table's id. After `load --add-columns`, `SELECT *` on a pooled connection lacked the column indefinitely.
+
+| Option | Why not, or why |
+|---|---|
+| Expire the cache after a second | Still stale directly after a migration, and puts the controller on the path of row reads |
+| The shards refuse an old column count | A transaction and a Java handle must keep reading their columns |
+| **Responses carry the column count** | Chosen: two bytes. The statement is repeated once, as after a replaced table |

@@ -29,5 +29,4 @@ These were decided by their semantics, not by measurement.
 - Nothing has been timed, including point reads, which are now bound on each execution.
 - Transactions over several shards. Statements already produce conditional row changes; only `ChangeSet` refuses a second partition
   key. The commit needs prepared writes in the shards' logs, ordered against a pass's markers, a backup's cut and a change cursor.
-- `ALTER TABLE ADD COLUMN`, which must also invalidate the sessions' table caches, and the view `fdrepair.changes`.
 - Lookups by a non-key column still ask every shard.

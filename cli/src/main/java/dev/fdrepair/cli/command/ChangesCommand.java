@@ -36,8 +36,9 @@ final class ChangesCommand extends TableCommand {
     long startNanos = System.nanoTime();
     var selection =
         RowSelection.newBuilder().setChangesSince(ChangeCursor.parseText(since).positions());
+    ChangeCursor next = client.openTable(table).fetchCursor();
+    // This handle has every column that was written before the cursor.
     Table rows = client.openTable(table);
-    ChangeCursor next = rows.fetchCursor();
     try (TableView view = rows.pinVersion()) {
       long rowCount = output.writeRows(client, rows, view, selection.build(), List.of(), terminal);
       var json =

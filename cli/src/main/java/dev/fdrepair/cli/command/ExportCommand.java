@@ -33,6 +33,12 @@ final class ExportCommand extends TableCommand {
   @Nullable String columns;
 
   @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description = "Export only the rows that match this SQL condition, such as \"state = 'MA'\".")
+  @Nullable String condition;
+
+  @Option(
       names = "--before-pass",
       paramLabel = "N",
       converter = PassNumberConverter.class,
@@ -62,13 +68,16 @@ final class ExportCommand extends TableCommand {
           ErrorCode.INVALID_INPUT, "pass only one of --skip-unavailable and --on-nodes");
     }
     long startNanos = System.nanoTime();
-    Table rows = client.openTable(table);
     var selection = RowSelection.newBuilder().addAllColumns(CsvRecords.parseColumnNames(columns));
-    // A cursor that precedes the pin misses no change.
+    if (condition != null) {
+      selection.setCondition(condition);
+    }
+    // A cursor that precedes the handle and the pin misses no column and no change.
     String cursor =
         beforePass == null && afterPass == null && !skipsUnavailable
-            ? rows.fetchCursor().toString()
+            ? client.openTable(table).fetchCursor().toString()
             : null;
+    Table rows = client.openTable(table);
     try (TableView view = openView(rows)) {
       List<Integer> skippedShards =
           skipsUnavailable

@@ -5,20 +5,19 @@ import dev.fdrepair.cli.export.proto.RowSelection;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.ChangeScan;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
-import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Value;
-import java.util.ArrayList;
+import dev.fdrepair.sql.parse.SqlParser;
+import dev.fdrepair.sql.type.SqlException;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RowSelection} to a view, on the client or on a node. */
 public final class SelectedRows {
-  private static final String OPERATION_COLUMN = "operation";
 
   private SelectedRows() {}
 
@@ -31,26 +30,28 @@ public final class SelectedRows {
   private static Scan createScan(Schema schema, RowSelection selection) {
     List<Integer> columns =
         ColumnNames.resolveColumns(schema.columnNames(), selection.getColumnsList(), "--select");
-    return Scan.ALL.withColumns(Lists.transform(columns, schema::getColumnName));
+    return new Scan(
+        Lists.transform(columns, schema::getColumnName),
+        selection.hasCondition() ? parseCondition(selection.getCondition(), schema) : Filter.ALL,
+        Long.MAX_VALUE);
+  }
+
+  private static Filter parseCondition(String condition, Schema schema) {
+    try {
+      return SqlParser.parseFilter(condition, schema);
+    } catch (SqlException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "--where: " + failure.getMessage(), failure);
+    }
   }
 
   private static ShardedRows selectChanges(Table table, TableView view, ChangeCursor since) {
-    List<String> tableColumns = table.getSchema().columnNames();
-    String operationColumn = OPERATION_COLUMN;
-    while (!new ColumnMatcher(tableColumns).findMatches(operationColumn).isEmpty()) {
-      operationColumn = "_" + operationColumn;
-    }
     return new ShardedRows(
-        Stream.concat(Stream.of(operationColumn), tableColumns.stream()).toList(),
+        ChangeScan.listColumnNames(table.getSchema()),
         table.getShardCount(),
         (shard, consumer) -> {
           try (ChangeScan changes = view.scanShardChanges(shard, since)) {
-            changes.forEachRemaining(change -> {
-              List<@Nullable Value> cells = new ArrayList<>(tableColumns.size() + 1);
-              cells.add(Value.of(change.getOperation()));
-              cells.addAll(change.row().values());
-              consumer.accept(cells);
-            });
+            changes.forEachRemaining(change -> consumer.accept(change.toCells()));
           }
         });
   }

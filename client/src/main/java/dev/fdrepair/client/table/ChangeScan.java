@@ -3,6 +3,8 @@ package dev.fdrepair.client.table;
 import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.client.table.proto.ChangedKeys;
 import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +12,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,26 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
     public String getOperation() {
       return isDeleted ? "delete" : "upsert";
     }
+
+    /** Returns the operation and the row, as {@link #listColumnNames} names them. */
+    public List<@Nullable Value> toCells() {
+      List<@Nullable Value> cells = new ArrayList<>(row.values().size() + 1);
+      cells.add(Value.of(getOperation()));
+      cells.addAll(row.values());
+      return cells;
+    }
+  }
+
+  /**
+   * Returns {@code operation}, with a prefix if the table has that name, and the table's columns.
+   */
+  public static List<String> listColumnNames(Schema schema) {
+    var matcher = new ColumnMatcher(schema.columnNames());
+    String operationColumn = "operation";
+    while (!matcher.findMatches(operationColumn).isEmpty()) {
+      operationColumn = "_" + operationColumn;
+    }
+    return Stream.concat(Stream.of(operationColumn), schema.columnNames().stream()).toList();
   }
 
   /** Takes ownership of {@code view}. */

@@ -66,6 +66,7 @@ final class IndexLookup {
                   .flatMap(result -> result.getShardsList().stream())
                   .sorted(Comparator.comparingInt(ShardRows::getShard))
                   .toList();
+          shardRows.forEach(rows -> table.recordColumnCount(rows.getTableColumnCount()));
           if (shardRows.size() != shards.size() || !hasOneVersion(shardRows)) {
             return CompletableFuture.completedFuture(Optional.empty());
           }

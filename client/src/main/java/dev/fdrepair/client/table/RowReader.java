@@ -103,6 +103,7 @@ final class RowReader {
         .getRouter()
         .callLeader(shard, RowMethods.GET_ROWS, request.build(), table.timeout())
         .thenApply(response -> {
+          table.recordColumnCount(response.getTableColumnCount());
           memory.reserveBytes(
               estimateHeapBytes(
                   response.getCells().size(),

@@ -51,6 +51,14 @@ public final class Table {
     return table.schema();
   }
 
+  /**
+   * Whether a read has shown that the table has more columns than this handle. Open it again for
+   * those.
+   */
+  public boolean hasAddedColumns() {
+    return table.hasAddedColumns().get();
+  }
+
   public int getShardCount() {
     return table.partitioner().getShardCount();
   }
@@ -73,7 +81,8 @@ public final class Table {
             table.partitioner(),
             LeaderRouter.clampTimeout(timeout),
             /* hasExplicitTimeout= */ true,
-            table.resultMemory()));
+            table.resultMemory(),
+            table.hasAddedColumns()));
   }
 
   /** Returns a handle whose reads reserve their rows from the account supplied at their start. */
@@ -252,6 +261,7 @@ public final class Table {
 
   private TableView openPinnedView(TableDescriptor pinned) {
     checkSameTable(pinned.getTableId());
+    table.recordColumnCount(pinned.getSchema().getColumnNamesCount());
     long version = pinned.getVersion();
     return new TableView(
         table,

@@ -16,6 +16,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** What all table handles of one client share. Thread-safe. */
@@ -55,7 +56,8 @@ public final class TableClient {
             partitioner,
             DEFAULT_TIMEOUT,
             /* hasExplicitTimeout= */ false,
-            MemoryAccount::createUnlimited));
+            MemoryAccount::createUnlimited,
+            new AtomicBoolean()));
   }
 
   TransactionCuts getCuts(long tableId) {

@@ -18,6 +18,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -34,7 +35,8 @@ record TableContext(
     Partitioner partitioner,
     Duration timeout,
     boolean hasExplicitTimeout,
-    Supplier<MemoryAccount> resultMemory) {
+    Supplier<MemoryAccount> resultMemory,
+    AtomicBoolean hasAddedColumns) {
   /** A page of a selective scan reads a whole shard, so it gets a multiple of the timeout. */
   private static final int PAGE_TIMEOUT_FACTOR = 4;
 
@@ -49,7 +51,21 @@ record TableContext(
 
   TableContext withResultMemory(Supplier<MemoryAccount> newResultMemory) {
     return new TableContext(
-        client, descriptor, schema, partitioner, timeout, hasExplicitTimeout, newResultMemory);
+        client,
+        descriptor,
+        schema,
+        partitioner,
+        timeout,
+        hasExplicitTimeout,
+        newResultMemory,
+        hasAddedColumns);
+  }
+
+  /** Records the column count that a shard or the controller has reported for the table. */
+  void recordColumnCount(int columnCount) {
+    if (columnCount > schema.getColumnCount()) {
+      hasAddedColumns.set(true);
+    }
   }
 
   /**

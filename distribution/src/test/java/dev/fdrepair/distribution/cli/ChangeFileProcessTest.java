@@ -221,6 +221,24 @@ class ChangeFileProcessTest {
         .containsExactlyInAnyOrder("one,Boston", "two,Salem", "three,Lynn");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void exportsTheRowsThatMatchACondition(String option) throws IOException {
+    Path output = CLUSTER.resolvePath(table + "/part");
+    String export = "export " + table + " --select note --output " + output + option + " --where ";
+
+    assertThat(CLUSTER.runCommand(2, export + "town='Lynn'").stderr()).contains("--where", "town");
+    assertThat(CLUSTER.runJson(export + "(id>1)AND(city<>'Lynn')").get("rows").asInt()).isOne();
+
+    try (Stream<Path> files = Files.list(output)) {
+      List<String> lines = new ArrayList<>();
+      for (Path file : files.toList()) {
+        lines.addAll(Files.readAllLines(file));
+      }
+      assertThat(lines).containsOnly("note", "two");
+    }
+  }
+
   @Test
   void errorListsTheFirstTwentyBadRows() throws IOException {
     writeFile("short.csv", "id,city\n" + "1\n".repeat(1000));

@@ -116,7 +116,8 @@ final class RowService {
         cutRows != null || table.isLive(request.getView())
             ? cutRows
             : table.openSnapshot(request.getView());
-    GetResponse.Builder response = GetResponse.newBuilder();
+    GetResponse.Builder response =
+        GetResponse.newBuilder().setTableColumnCount(schema.getColumnCount());
     var cells = new CellWriter();
     Function<RowCells, CellWriter> reader =
         row -> {

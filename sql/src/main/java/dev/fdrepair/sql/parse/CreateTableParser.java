@@ -60,11 +60,7 @@ final class CreateTableParser {
       throw new SqlException(
           SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
     }
-    boolean isText = reader.skipAnyOf("text", "varchar") || reader.skip("character", "varying");
-    if (!isText || reader.isAt("(")) {
-      throw SqlException.ofUnsupported(
-          "the type of column \"" + name + "\"", "every column has the type text");
-    }
+    readTextType(reader, name);
     while (!reader.isAt(",") && !reader.isAt(")")) {
       if (reader.skip("primary", "key")) {
         setKey(List.of(name));
@@ -73,6 +69,15 @@ final class CreateTableParser {
       } else {
         reader.expect("null");
       }
+    }
+  }
+
+  /** Reads the type of the column {@code name}. */
+  static void readTextType(TokenReader reader, String name) {
+    boolean isText = reader.skipAnyOf("text", "varchar") || reader.skip("character", "varying");
+    if (!isText || reader.isAt("(")) {
+      throw SqlException.ofUnsupported(
+          "the type of column \"" + name + "\"", "every column has the type text");
     }
   }
 

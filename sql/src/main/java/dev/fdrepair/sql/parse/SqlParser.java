@@ -26,7 +26,7 @@ public final class SqlParser {
   private static final Set<String> UNSUPPORTED_COMMANDS =
       Token.splitWords(
           """
-          alter analyze call checkpoint cluster comment do execute explain grant import listen \
+          analyze call checkpoint cluster comment do execute explain grant import listen \
           load lock merge move notify prepare reassign refresh reindex revoke security truncate \
           unlisten vacuum\
           """);
@@ -67,6 +67,7 @@ public final class SqlParser {
       case "insert" -> new WriteParser(reader, queries).parseInsert();
       case "update" -> new WriteParser(reader, queries).parseUpdate();
       case "delete" -> new WriteParser(reader, queries).parseDelete();
+      case "alter" -> AlterTableParser.parseAlter(reader);
       case "copy" -> parseCopy(reader, queries);
       case "declare" -> parseDeclare(reader, queries);
       case "create" ->

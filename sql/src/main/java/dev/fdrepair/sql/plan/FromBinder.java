@@ -116,6 +116,9 @@ record FromBinder(Planner planner) {
               columns, () -> Identifiers.RESERVED_WORDS.stream().map(SqlType::formatRow).toList()),
           function.alias());
     }
+    if (call.name().equals("fdrepair.changes")) {
+      return bindRelation(openChanges(expressions.bindAll(call.arguments())), function.alias());
+    }
     Term value;
     String rows;
     if (call.name().equals("generate_series")) {
@@ -141,6 +144,23 @@ record FromBinder(Planner planner) {
             List.of(name, "ordinality"),
             List.of(value, new Term.Constant(null, SqlType.BIGINT)))
         : wrapSql("(" + rows + ")", function.alias(), List.of(name), List.of(value));
+  }
+
+  /**
+   * The table determines the columns, so a description needs its name before any parameter's value.
+   */
+  private Relation openChanges(List<Term> arguments) {
+    List<Term> texts =
+        arguments.stream().map(term -> planner.getCasts().cast(term, SqlType.TEXT)).toList();
+    if (texts.size() == 2
+        && texts.getFirst() instanceof Term.Constant table
+        && table.text() != null
+        && texts.getLast() instanceof Term.Constant cursor) {
+      return planner.openChanges(table.text(), cursor.text());
+    }
+    throw new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "fdrepair.changes takes a table name, which is a literal, and a cursor, which is a literal or a parameter");
   }
 
   private FromClause bindJoin(QueryTree.Join join, FromClause left, FromClause right, Scope scope) {

@@ -3,6 +3,7 @@ package dev.fdrepair.sql.plan;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.relation.Relation;
+import dev.fdrepair.sql.type.SqlException;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface PlanContext {
   /** A null {@code schema} selects the search path. */
   Relation openRelation(@Nullable String schema, String name);
+
+  /** Opens {@code fdrepair.changes(table, cursor)}. */
+  default Relation openChanges(String table, @Nullable String cursor) {
+    throw SqlException.ofUnsupported("fdrepair.changes outside a session");
+  }
 
   ZoneId getTimeZone();
 

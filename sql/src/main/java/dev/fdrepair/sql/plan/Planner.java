@@ -172,6 +172,12 @@ public final class Planner implements AutoCloseable {
         _ -> context.openRelation(schema, name));
   }
 
+  Relation openChanges(String table, @Nullable String cursor) {
+    return relationsByName.computeIfAbsent(
+        Arrays.asList(RelationName.VIEW_SCHEMA, table, cursor),
+        _ -> context.openChanges(table, cursor));
+  }
+
   ScanSource createScan(Relation relation) {
     RowLimits.checkLimit(
         "the number of references to tables and views", scans.size() + 1L, MAX_SCANS);

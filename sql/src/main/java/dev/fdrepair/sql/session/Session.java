@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.ErrorCode;
@@ -77,6 +78,9 @@ public final class Session implements AutoCloseable {
   private final SequencedMap<String, OpenTable> tablesByName = new LinkedHashMap<>();
 
   private long tableCacheHitCount;
+
+  /** Whether the running statement has taken a table from the cache, and can still be repeated. */
+  private boolean usesCachedTable;
 
   /** The tables that the running statement has opened. */
   private final List<OpenTable> statementTables = new ArrayList<>();
@@ -211,6 +215,7 @@ public final class Session implements AutoCloseable {
   private OpenTable openCachedTable(RelationName name) {
     if (tablesByName.containsKey(name.getTableName())) {
       tableCacheHitCount++;
+      usesCachedTable = true;
     }
     return tablesByName.computeIfAbsent(
         name.getTableName(),
@@ -223,7 +228,17 @@ public final class Session implements AutoCloseable {
   }
 
   public Relation openReader(OpenTable table) {
-    return new TableReader(transaction, table);
+    return new TableReader(transaction, table, () -> checkCachedColumns(table));
+  }
+
+  /** Has the statement repeated if its read has shown that the cached table lacks a column. */
+  private void checkCachedColumns(OpenTable table) {
+    if (usesCachedTable
+        && table.table().hasAddedColumns()
+        && transaction.findUsedTable(table.getName()) == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "columns were added to \"%s\"", table.getName());
+    }
   }
 
   /**
@@ -337,7 +352,7 @@ public final class Session implements AutoCloseable {
                 this, new Planner(new StatementContext(this), arguments, true));
     List<Field> fields = retryIfTableIsStale(describer);
     if (tableCacheHitCount == initialHitCount
-        || statementTables.stream().noneMatch(this::isKnownToBeDropped)) {
+        || statementTables.stream().noneMatch(this::isKnownToBeStale)) {
       return fields;
     }
     clearTableCache();
@@ -354,14 +369,16 @@ public final class Session implements AutoCloseable {
   }
 
   /** False if the controller does not answer, because row requests work without it. */
-  private boolean isKnownToBeDropped(OpenTable table) {
+  private boolean isKnownToBeStale(OpenTable table) {
     TableName name = TableName.newBuilder().setName(table.getName()).build();
     var response =
         client
             .getControllerClient()
             .callLeader(ControllerMethods.GET_TABLE, name, TABLE_CHECK_TIMEOUT);
     try {
-      return client.getEnvironment().scheduler().await(response).getTableId() != table.getId();
+      TableDescriptor current = client.getEnvironment().scheduler().await(response);
+      return current.getTableId() != table.getId()
+          || !current.getSchema().equals(table.table().getDescriptor().getSchema());
     } catch (FdRepairException failure) {
       return failure.getCode() == ErrorCode.TABLE_NOT_FOUND;
     }
@@ -383,9 +400,9 @@ public final class Session implements AutoCloseable {
 
   /**
    * Repeats an action that took a table from the cache and may have failed because another session
-   * has replaced that table. A table that the transaction has already used is never reopened.
-   * COMMIT, which discards the pending writes when it fails, opens no table and is therefore never
-   * repeated.
+   * has replaced or altered that table. A table that the transaction has already used is never
+   * reopened. COMMIT, which discards the pending writes when it fails, opens no table and is
+   * therefore never repeated.
    */
   private <T> T retryIfTableIsStale(Supplier<T> action) {
     long initialHitCount = tableCacheHitCount;
@@ -406,7 +423,10 @@ public final class Session implements AutoCloseable {
       transaction.getWrites().truncate(initialWriteCount);
       clearTableCache();
       statementTables.clear();
+      usesCachedTable = false;
       return action.get();
+    } finally {
+      usesCachedTable = false;
     }
   }
 }

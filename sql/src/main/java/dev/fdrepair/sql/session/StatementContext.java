@@ -56,9 +56,19 @@ final class StatementContext implements PlanContext {
     }
     var relationName =
         new RelationName(requireNonNullElse(schema, RelationName.TABLE_SCHEMA), name);
+    if (relationName.equals(new RelationName(RelationName.VIEW_SCHEMA, "changes"))) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "fdrepair.changes has the columns of a table, so it takes arguments: fdrepair.changes('table', 'cursor')");
+    }
     return View.findView(relationName)
         .map(view -> view.openRelation(session.getClient(), memory))
         .orElseGet(() -> session.openReader(session.openTable(relationName)));
+  }
+
+  @Override
+  public Relation openChanges(String table, @Nullable String cursor) {
+    return new ChangeReader(session, table, cursor);
   }
 
   @Override
@@ -103,6 +113,7 @@ final class StatementContext implements PlanContext {
       }
       case "has_table_privilege", "has_schema_privilege", "has_database_privilege" ->
           SqlType.formatBoolean(hasPrivilege(arguments.getLast()));
+      case "fdrepair.change_cursor" -> ChangeReader.fetchCursor(session, arguments.getFirst());
       case "fdrepair.split_table" -> splitTable(arguments.getFirst());
       default -> catalog.get().callFunction(name, arguments);
     };

@@ -33,13 +33,16 @@ import org.jspecify.annotations.Nullable;
 final class TableReader implements Relation {
   private final Transaction transaction;
   private final OpenTable table;
+  private final Runnable columnCheck;
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
   private final List<TableView> cuts = new ArrayList<>();
   private boolean isRetained;
   private boolean isSplit;
 
-  TableReader(Transaction transaction, OpenTable table) {
+  /** {@code columnCheck} runs after each read that can reveal added columns. */
+  TableReader(Transaction transaction, OpenTable table, Runnable columnCheck) {
+    this.columnCheck = columnCheck;
     this.transaction = transaction;
     this.table = table;
     this.changesByKey = transaction.getWrites().getChangesByKey(table);
@@ -106,7 +109,7 @@ final class TableReader implements Relation {
       throw SqlException.ofUnsupported(
           "fdrepair.in_split beside another one, or after a write to its table");
     }
-    var split = new TableReader(transaction, table);
+    var split = new TableReader(transaction, table, columnCheck);
     split.view = TableSplit.parseToken(token).openView(table);
     split.isSplit = true;
     transaction.getVersions().recordRead(table, split.view);
@@ -133,6 +136,7 @@ final class TableReader implements Relation {
   private TableView getView() {
     if (view == null) {
       view = transaction.openView(table);
+      columnCheck.run();
     }
     return view;
   }
@@ -162,6 +166,7 @@ final class TableReader implements Relation {
     }
     Optional<List<Row>> rows =
         allowsLiveRead() ? table.table().tryIndexLookup(scan) : Optional.empty();
+    columnCheck.run();
     return rows.isPresent()
         ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values))
         : streamRows(getView().scan(scan));
@@ -224,8 +229,11 @@ final class TableReader implements Relation {
 
   /** A read of one row without a pin does not involve the controller. */
   private Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
-    return keys.size() == 1 && allowsLiveRead()
-        ? table.fetchRow(keys.getFirst(), columns)
-        : getView().getAll(keys, columns);
+    Map<Key, Row> rows =
+        keys.size() == 1 && allowsLiveRead()
+            ? table.fetchRow(keys.getFirst(), columns)
+            : getView().getAll(keys, columns);
+    columnCheck.run();
+    return rows;
   }
 }

@@ -3,6 +3,7 @@ package dev.fdrepair.sql.statement;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
@@ -14,12 +15,17 @@ import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The statements that create and drop tables and indexes. */
+/** The statements that create, alter and drop tables and indexes. */
 public final class SchemaStatements {
+  /** The action ADD COLUMN. */
+  public record NewColumn(String name, boolean ifNotExists) {}
+
   private SchemaStatements() {}
 
   public static Statement ofCreateTable(RelationName name, Schema schema, boolean ifNotExists) {
@@ -61,6 +67,33 @@ public final class SchemaStatements {
             SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name.name());
       }
       return new Result.Completion("DROP TABLE");
+    };
+  }
+
+  public static Statement ofAddColumns(RelationName table, List<NewColumn> columns) {
+    return (session, _) -> {
+      session.checkWriteAccess("ALTER TABLE", Role.ADMIN);
+      TableDescriptor descriptor =
+          session.getClient().getAdminClient().getTable(table.getTableName());
+      List<String> names = new ArrayList<>(descriptor.getSchema().getColumnNamesList());
+      List<String> addedNames = new ArrayList<>();
+      for (NewColumn column : columns) {
+        if (new ColumnMatcher(names).findMatches(column.name()).isEmpty()) {
+          names.add(column.name());
+          addedNames.add(column.name());
+        } else if (!column.ifNotExists()) {
+          throw new SqlException(
+              SqlState.DUPLICATE_COLUMN,
+              "column \"%s\" of relation \"%s\" already exists",
+              column.name(),
+              table.name());
+        }
+      }
+      if (!addedNames.isEmpty()) {
+        submitChange(
+            session, descriptor, bound -> bound.addColumns(descriptor.getName(), addedNames));
+      }
+      return new Result.Completion("ALTER TABLE");
     };
   }
 

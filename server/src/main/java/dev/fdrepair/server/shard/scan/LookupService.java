@@ -101,7 +101,7 @@ public final class LookupService {
         matchingBatches.add(batch);
       }
     }
-    ShardRows.Builder result = header.toBuilder();
+    ShardRows.Builder result = header.toBuilder().setTableColumnCount(schema.getColumnCount());
     if (matchingBatches.isEmpty()) {
       return Optional.of(result.build());
     }
