@@ -26,6 +26,8 @@ public enum ErrorCode {
   FENCED(false),
   /** Another operation holds the table's lock. */
   TABLE_LOCKED(true),
+  /** The request was not executed, because the table has more shards than its sender knew. */
+  SHARD_SPLIT(true),
   /** The request was not executed, because this replica does not lead its group. */
   NOT_LEADER(true),
   /** The request was not executed, because a bounded queue is full. */

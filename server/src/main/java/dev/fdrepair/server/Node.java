@@ -35,6 +35,7 @@ import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
 import dev.fdrepair.server.operation.RetentionPublisher;
+import dev.fdrepair.server.operation.SplitStager;
 import dev.fdrepair.server.operation.Stager;
 import dev.fdrepair.server.operation.TableRecoverer;
 import dev.fdrepair.server.operation.UndoStager;
@@ -183,7 +184,7 @@ public final class Node implements AutoCloseable {
             node.controller,
             node.controllerClient.getRouter(),
             node.clocks.getClock(),
-            node.membership.getShardCountChanger(),
+            node.membership.getSplitScheduler(),
             options.config().clusterId(),
             rowHashSecret)
         .start(dispatcher, node.shards::getReplica);
@@ -318,6 +319,7 @@ public final class Node implements AutoCloseable {
     return kind ->
         switch (kind) {
           case RESTORE -> new RestoreStager(controller);
+          case SPLIT -> new SplitStager(environment.scheduler(), participants);
           case CREATE, DROP, APPLY, BACKUP, RECOVER -> Stager.NOTHING;
           case LOAD -> new LoadStager(controller);
           case REPAIR -> repairStager;

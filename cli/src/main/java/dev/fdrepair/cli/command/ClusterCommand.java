@@ -16,6 +16,7 @@ import picocli.CommandLine.Mixin;
       ClusterInitCommand.class,
       AddNodeCommand.class,
       RemoveNodeCommand.class,
+      SplitCommand.class,
       RecoveryCommand.DeclareLost.class,
       RecoveryCommand.Recover.class,
       ReplaceNodeCommand.class,

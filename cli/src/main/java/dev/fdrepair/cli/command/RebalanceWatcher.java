@@ -34,7 +34,7 @@ record RebalanceWatcher(FdRepairClient client, Terminal terminal) {
           throw new FdRepairException(
               failure.getCode(),
               failure.getMessage()
-                  + "; the nodes are recorded, and the resize continues whenever the cluster runs",
+                  + "; the change is recorded, and the resize continues whenever the cluster runs",
               failure);
         }
         terminal.printProgress("waiting for the controller");
@@ -56,6 +56,14 @@ record RebalanceWatcher(FdRepairClient client, Terminal terminal) {
     parts.add(
         "%d replicas to copy, %d groups to settle"
             .formatted(progress.getRemainingReplicaCount(), progress.getUnsettledGroupCount()));
+    if (progress.getNextShardCount() > 0) {
+      parts.add("then %d shards".formatted(progress.getNextShardCount()));
+    } else if (progress.getUnsplitTablesCount() > 0) {
+      parts.add("%d tables to split".formatted(progress.getUnsplitTablesCount()));
+    }
+    if (!progress.getSplitError().isEmpty()) {
+      parts.add("a split will be repeated: " + progress.getSplitError());
+    }
     if (progress.getDownNodeIdsCount() > 0) {
       parts.add("nodes %s are down".formatted(progress.getDownNodeIdsList()));
     }

@@ -66,6 +66,7 @@ public final class NodeExporter {
     ClusterStatus status = client.getAdminClient().getClusterStatus();
     long exportId = client.getEnvironment().random().nextLong();
     Set<Integer> assignedShards = new HashSet<>();
+    int shardCount = client.openTable(template.getTable()).getShardCount();
     Map<Integer, ExportShardsRequest> requests = new TreeMap<>();
     for (NodeStatus node : status.getNodesList()) {
       ExportShardsRequest.Builder request =
@@ -76,6 +77,7 @@ public final class NodeExporter {
       for (ReplicaStatus replica : node.getReplicasList()) {
         if (replica.getLeader()
             && replica.getGroup() != ShardMap.CONTROLLER_GROUP
+            && replica.getGroup() < shardCount
             && assignedShards.add(replica.getGroup())) {
           request.addShards(replica.getGroup());
         }
@@ -84,7 +86,7 @@ public final class NodeExporter {
         requests.put(node.getId(), request.build());
       }
     }
-    if (assignedShards.size() < status.getShardCount()) {
+    if (assignedShards.size() < shardCount) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
           "the shards " + status.getLeaderlessShardsList() + " have no leader");

@@ -39,6 +39,7 @@ public final class ExitCodes {
           BAD_INPUT;
       case ABORTED,
           FENCED,
+          SHARD_SPLIT,
           TABLE_LOCKED,
           NOT_LEADER,
           OVERLOADED,

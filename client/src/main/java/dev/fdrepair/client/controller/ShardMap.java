@@ -2,7 +2,6 @@ package dev.fdrepair.client.controller;
 
 import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
-import dev.fdrepair.client.controller.proto.GroupTarget;
 import dev.fdrepair.client.controller.proto.ReplicaPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -24,6 +23,11 @@ import java.util.stream.IntStream;
 public final class ShardMap {
   /** The controller's group number. A shard's group number is its shard number. */
   public static final int CONTROLLER_GROUP = -1;
+
+  /** Each group costs heartbeats, files and memory on three nodes. */
+  public static final int MAX_SHARDS_PER_NODE = 32;
+
+  public static final int MAX_SHARD_COUNT = MAX_SHARDS_PER_NODE * ClusterConfig.MAX_NODE_COUNT;
 
   private final ClusterConfig config;
   private final ShardMapChanges changes;
@@ -84,6 +88,7 @@ public final class ShardMap {
     return changes.getEpoch();
   }
 
+  /** Returns the shard count of new tables. An older table has fewer until its split. */
   public int getShardCount() {
     return changes.getShardCount() == 0 ? config.shardCount() : changes.getShardCount();
   }
@@ -100,29 +105,12 @@ public final class ShardMap {
 
   /** Whether {@code group} was added, and has never held a table. */
   public boolean isNewGroup(int group) {
-    return group >= Math.max(config.shardCount(), changes.getMaxShardCount());
+    return group >= getShardCount();
   }
 
-  /** Places the groups below {@code groupCount} that this map lacks, as a new cluster would. */
-  public List<GroupTarget> planNewGroups(int groupCount) {
-    List<Integer> members =
-        listNodes().stream()
-            .filter(node -> getState(node) == NodeState.MEMBER && !isJoining(node))
-            .toList();
-    var placement =
-        new InitialPlacement(
-            ClusterConfig.of(
-                config.clusterId(),
-                members.stream()
-                    .map(node -> new NodeConfig(getAddress(node), getZone(node)))
-                    .toList()));
-    return IntStream.range(getGroupCount(), groupCount)
-        .mapToObj(group ->
-            GroupTarget.newBuilder()
-                .setGroup(group)
-                .addAllNodeIds(placement.placeShard(group).stream().map(members::get).toList())
-                .build())
-        .toList();
+  /** Whether the cluster has more nodes than it was created with. */
+  public boolean hasGrown() {
+    return getNodeCount() > config.foundingNodeCount();
   }
 
   /** Returns the size of {@link #listNodes}. Ids can be higher. */

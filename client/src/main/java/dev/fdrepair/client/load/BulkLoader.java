@@ -96,10 +96,7 @@ public final class BulkLoader {
   /** Loads rows that this process reads. */
   @CanIgnoreReturnValue
   public LoadResult loadRows(LoadRequest request, RowSource source, LongConsumer progressListener) {
-    return loadInput(
-        request,
-        shardMap -> new ClientInput(calls, shardMap.getShardCount(), source),
-        progressListener);
+    return loadInput(request, _ -> new ClientInput(calls, source), progressListener);
   }
 
   /** Loads rows that the nodes read. This requires the admin role. */
@@ -113,7 +110,7 @@ public final class BulkLoader {
       LoadRequest request,
       Function<ShardMap, LoadInput> inputFactory,
       LongConsumer progressListener) {
-    // A restore may have changed the shard count since the map was cached.
+    // Nodes may have been added or removed since the map was cached.
     ShardMap shardMap = calls.scheduler().await(controller.readShardMap());
     LoadInput input = inputFactory.apply(shardMap);
 
@@ -245,12 +242,7 @@ public final class BulkLoader {
       LoadHistory history,
       UploadLease lease) {
     int shardCount = shardMap.getShardCount(table);
-    if (shardCount != shardMap.getShardCount()) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION,
-          "a restore changed the shard count from %d to %d during the load; repeat it"
-              .formatted(shardMap.getShardCount(), shardCount));
-    }
+
     LoadPlan.Builder plan =
         new LoadPlanner(request)
             .createPlan(Schemas.fromTable(table), layout)
@@ -259,7 +251,7 @@ public final class BulkLoader {
     if (table.getVersion() > 0
         && !history.getAllowsNearDuplicates()
         && !request.settings().getAllowsNearDuplicates()) {
-      plan.setSampleSize(NearDuplicateCheck.getSampleSizePerShard(getShardMap().getShardCount()));
+      plan.setSampleSize(NearDuplicateCheck.getSampleSizePerShard(shardCount));
     }
     plan.getIdBuilder().setTableId(table.getTableId()).setUploadId(lease.getId());
     return plan;
@@ -292,7 +284,7 @@ public final class BulkLoader {
             .setTableVersion(table.getVersion());
     long deadlineNanos = calls.scheduler().getNanoTime() + MAX_COMPACTION_WAIT.toNanos();
     List<CompletableFuture<BoolValue>> responses = new ArrayList<>();
-    for (int shard = 0; shard < getShardMap().getShardCount(); shard++) {
+    for (int shard = 0; shard < controller.getShardMap().getShardCount(table); shard++) {
       AwaitCompactionRequest shardRequest = request.setShard(shard).build();
       responses.add(
           NodeCalls.pollUntil(
@@ -313,9 +305,5 @@ public final class BulkLoader {
     } catch (FdRepairException _) {
       // An interrupt ends only the wait. The thread keeps its interrupt status.
     }
-  }
-
-  private ShardMap getShardMap() {
-    return controller.getShardMap();
   }
 }

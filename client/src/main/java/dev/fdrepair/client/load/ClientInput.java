@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 
 /** Rows that the client reads and sends. */
-record ClientInput(NodeCalls calls, int shardCount, RowSource source) implements LoadInput {
+record ClientInput(NodeCalls calls, RowSource source) implements LoadInput {
   @Override
   public InputLayout describeInput() {
     return new InputLayout(List.of(InputLayout.describeSource(source).build()));
@@ -23,7 +23,7 @@ record ClientInput(NodeCalls calls, int shardCount, RowSource source) implements
   @Override
   public SentRows sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
-    var sender = new PartSender(calls, plan, shardCount, nodeByShard);
+    var sender = new PartSender(calls, plan, plan.getShardCount(), nodeByShard);
     long[] rowCounts =
         sender.sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
     var _ = source.finishReading();

@@ -137,7 +137,7 @@ final class NearDuplicateCheck {
 
   private List<Match> findMatches(NearDuplicateRequest.Builder request) {
     List<CompletableFuture<NearDuplicateResponse>> responses = new ArrayList<>();
-    for (int shard = 0; shard < controller.getShardMap().getShardCount(); shard++) {
+    for (int shard = 0; shard < plan.getShardCount(); shard++) {
       NearDuplicateRequest shardRequest = request.setShard(shard).build();
       responses.add(
           NodeCalls.pollUntil(

@@ -53,7 +53,10 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
             "a source that each shard generates cannot have ignored columns, deletions or unchanged values");
       }
       return new SentRows(
-          shard -> FinishShardRequest.newBuilder().setSource(createPart(shard)), List.of());
+          shard ->
+              FinishShardRequest.newBuilder()
+                  .setSource(createPart(shard).toBuilder().setPartCount(plan.getShardCount())),
+          List.of());
     }
     var request = SendPartRequest.newBuilder().setPlan(plan).putAllNodeByShard(nodeByShard);
     List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();

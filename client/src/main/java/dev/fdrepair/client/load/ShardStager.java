@@ -111,11 +111,11 @@ final class ShardStager {
 
   /** Returns the final response of each shard. {@code plan} has the operation that is open. */
   Collection<FinishShardResponse> stageAllShards(LoadPlan plan) {
-    // The table's columns or settings may have changed before the lock.
+    // The table's columns, settings or shards may have changed before the lock.
     if (plan.toBuilder().clearId().build().equals(uploadedPlan)) {
       stageUploads(withAttempt(plan, attemptCount).getId());
     }
-    int shardCount = controller.getShardMap().getShardCount();
+    int shardCount = plan.getShardCount();
     while (stagedShards.size() < shardCount && attemptCount < MAX_ATTEMPTS) {
       LoadPlan attempt = withAttempt(plan, ++attemptCount);
       Map<Integer, Integer> nodeByShard = getNodeIds(openShards(attempt));
@@ -229,7 +229,7 @@ final class ShardStager {
   /** Opens the shards that have not staged, on their leaders. */
   private Map<Integer, OpenShardResponse> openShards(LoadPlan plan) {
     Map<Integer, CompletableFuture<OpenShardResponse>> responses = new TreeMap<>();
-    for (int shard = 0; shard < controller.getShardMap().getShardCount(); shard++) {
+    for (int shard = 0; shard < plan.getShardCount(); shard++) {
       if (!stagedShards.containsKey(shard)) {
         var request = OpenShardRequest.newBuilder().setPlan(plan).setShard(shard).build();
         responses.put(

@@ -1,6 +1,7 @@
 package dev.fdrepair.client.membership;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.membership.proto.AddNodesRequest;
@@ -44,6 +45,9 @@ public final class MembershipClient {
           Role.READER,
           Empty.parser(),
           RebalanceProgress.parser());
+  public static final Method<Int32Value, Empty> SPLIT_SHARDS =
+      Method.of("membership.splitShards", Role.ADMIN, Int32Value.parser(), Empty.parser());
+
   private final ControllerClient controller;
 
   public MembershipClient(ControllerClient controller) {
@@ -109,7 +113,18 @@ public final class MembershipClient {
     return setMaintenance(nodeIds, 0);
   }
 
-  /** Yields what remains until the replicas and leaders are where they belong. */
+  /**
+   * Starts to split the shards of all tables into {@code shardCount}. Fails with INVALID_INPUT
+   * unless that is a multiple of the current count, and at most 32 per node.
+   */
+  public CompletableFuture<Empty> splitShards(int shardCount) {
+    return controller.changeState(SPLIT_SHARDS, Int32Value.of(shardCount));
+  }
+
+  /**
+   * Yields what remains until the shards are split, and the replicas and leaders are where they
+   * belong.
+   */
   public CompletableFuture<RebalanceProgress> getRebalanceProgress() {
     return controller.callLeader(GET_REBALANCE_PROGRESS, Empty.getDefaultInstance());
   }

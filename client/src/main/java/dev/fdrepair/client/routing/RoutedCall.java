@@ -165,9 +165,10 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     return deadlineNanos - scheduler.getNanoTime();
   }
 
-  /** TABLE_LOCKED is the leader's answer, and the caller decides how long to wait for a lock. */
+  /** The caller decides how long to wait for a table's lock, and where to go after a split. */
   private static boolean isFinal(ErrorCode code) {
     return code == ErrorCode.TABLE_LOCKED
+        || code == ErrorCode.SHARD_SPLIT
         || (!code.isRetryable() && code != ErrorCode.OUTCOME_UNKNOWN);
   }
 

@@ -47,10 +47,16 @@ public record ChangeCursor(ChangePositions positions) {
             .build());
   }
 
+  /** The positions of a shard continue those of its parent, so a cursor outlives a split. */
+  long getPosition(int shard, int shardCount) {
+    return positions.getPositions(shard / (shardCount / positions.getPositionsCount()));
+  }
+
   void checkTable(TableContext table) {
     if (positions.getTableId() != table.getTableId()
         || positions.getRecoveryOperationId() != table.descriptor().getRecoveryOperationId()
-        || positions.getPositionsCount() != table.partitioner().getShardCount()) {
+        || positions.getPositionsCount() == 0
+        || table.getShardCount() % positions.getPositionsCount() != 0) {
       throw new FdRepairException(
           ErrorCode.VERSION_EXPIRED,
           "the cursor is of another table, or precedes a drop, a restore or a recovery of \"%s\"; start again from an export"

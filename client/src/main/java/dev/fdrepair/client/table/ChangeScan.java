@@ -103,7 +103,7 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
             .setLimit(Long.MAX_VALUE)
             .setChangedKeys(
                 ChangedKeys.newBuilder()
-                    .setPosition(since.positions().getPositions(shard))
+                    .setPosition(since.getPosition(shard, table.getShardCount()))
                     .setDeleted(isOfDeletedKeys))
             .build();
     cursor = new RowCursor(table, projection, List.of(request), Long.MAX_VALUE);

@@ -76,15 +76,19 @@ public final class ReviewReader {
               .formatted(pass.getNumber()));
     }
     Set<Long> removedIds = Set.copyOf(pass.getRemovedDecisionIdsList());
-    return () -> {
-      List<Iterator<DecisionRecord>> shards =
-          IntStream.range(0, table.partitioner().getShardCount())
-              .mapToObj(shard -> Iterators.concat(new PageIterator(pass, shard, filter)))
-              .toList();
-      return Iterators.filter(
-          Iterators.mergeSorted(shards, ReviewMessages.DECISION_ORDER),
-          decision -> !removedIds.contains(decision.getId()));
-    };
+    return () ->
+        table.readFollowingSplits(current -> {
+          DecisionsRequest request =
+              filter.toBuilder().setShardCount(current.getShardCount()).build();
+          List<Iterator<DecisionRecord>> shards =
+              IntStream.range(0, current.getShardCount())
+                  .mapToObj(shard -> Iterators.concat(new PageIterator(pass, shard, request)))
+                  .toList();
+          // The merge reads the first page of every shard.
+          return Iterators.filter(
+              Iterators.mergeSorted(shards, ReviewMessages.DECISION_ORDER),
+              decision -> !removedIds.contains(decision.getId()));
+        });
   }
 
   /** Returns the exceptions that are in force, in order of id. */
@@ -102,7 +106,7 @@ public final class ReviewReader {
     try (TableView view = new Table(table).pinVersion()) {
       Map<Integer, ColumnList> determinants = ReviewMessages.encodeDeterminants(fetchRules());
       List<CompletableFuture<ExceptionPage>> shards =
-          IntStream.range(0, table.partitioner().getShardCount())
+          IntStream.range(0, view.getSelector().getShardCount())
               .mapToObj(shard ->
                   fetchExceptions(
                       ExceptionsRequest.newBuilder()
@@ -155,7 +159,7 @@ public final class ReviewReader {
               .setTableId(table.getTableId())
               .setOperationId(pass.getOperationId())
               .setStartTimeMillis(pass.getSnapshotTimeMillis())
-              .setPageSize(BUFFERED_DECISION_COUNT / table.partitioner().getShardCount());
+              .setPageSize(BUFFERED_DECISION_COUNT / filter.getShardCount());
       nextPage = fetchPage(0);
     }
 

@@ -67,7 +67,19 @@ public final class RewriteLogReader {
   }
 
   private Iterable<RewriteEntry> readShard(Pass pass, int shard, RewriteLogRequest request) {
-    return () -> Iterators.concat(new PageIterator(pass, request.toBuilder().setShard(shard)));
+    return () ->
+        table.readFollowingSplits(current -> {
+          RewriteLogRequest template =
+              request.toBuilder().setShardCount(current.getShardCount()).build();
+          Iterator<Iterator<RewriteEntry>> pages =
+              Iterators.concat(
+                  Iterators.transform(
+                      current.listChildren(shard).iterator(),
+                      child -> new PageIterator(pass, template.toBuilder().setShard(child))));
+          // A split after the first page fails the read, because it renumbers the entries.
+          var _ = pages.hasNext();
+          return Iterators.concat(pages);
+        });
   }
 
   private RewriteLogRequest createRequest(Pass pass, Collection<Long> decisionIds) {
@@ -93,13 +105,20 @@ public final class RewriteLogReader {
   public List<RowRewrites> findRewritesByPass(Key key) {
     var request =
         RowRewritesRequest.newBuilder()
-            .setShard(table.getShard(key))
             .setTableId(table.getTableId())
             .setKey(CellWriter.encodeCells(key.values()));
     ListMultimap<Long, LoggedRewrite> rewritesByOperation = LinkedListMultimap.create();
     RewritePage page;
     do {
-      page = fetchPage(request.getShard(), RowMethods.FIND_ROW_REWRITES, request.build());
+      page =
+          table.readFollowingSplits(current ->
+              fetchPage(
+                  current.getShard(key),
+                  RowMethods.FIND_ROW_REWRITES,
+                  request
+                      .setShard(current.getShard(key))
+                      .setShardCount(current.getShardCount())
+                      .build()));
       for (LoggedRewrite rewrite : page.getRewritesList()) {
         rewritesByOperation.put(rewrite.getOperationId(), rewrite);
         request.setFirstOperationId(rewrite.getOperationId() + 1);

@@ -52,6 +52,9 @@ final class RowWriter {
               ErrorCode.LIMIT_EXCEEDED,
               "the write would grow a row beyond the limit of %d bytes"
                   .formatted(RowLimits.MAX_ROW_BYTES));
+      case SHARD_SPLIT ->
+          throw new FdRepairException(
+              ErrorCode.SHARD_SPLIT, "the table's shards have been split; nothing was written");
       case RESULT_EVICTED, KNOWN_POSITION_OUTDATED, CONFLICT, UNRECOGNIZED ->
           throw new FdRepairException(
               ErrorCode.OUTCOME_UNKNOWN,

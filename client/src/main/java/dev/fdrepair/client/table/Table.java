@@ -35,11 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
 
   private final TableContext table;
-  private final RowReader liveReader;
 
   Table(TableContext table) {
     this.table = table;
-    this.liveReader = new RowReader(table, table.createSelector().build());
   }
 
   /** Returns the table's id, name and schema, and its version when the handle was opened. */
@@ -59,6 +57,10 @@ public final class Table {
     return table.hasAddedColumns().get();
   }
 
+  /**
+   * Returns the count when the handle was opened. After a split, each of these shards stands for
+   * its children.
+   */
   public int getShardCount() {
     return table.partitioner().getShardCount();
   }
@@ -96,7 +98,10 @@ public final class Table {
   }
 
   public CompletableFuture<Optional<Row>> getAsync(Key key, List<String> columns) {
-    return liveReader.getRow(key, columns);
+    List<String> copiedColumns = List.copyOf(columns);
+    return withCurrentMemory()
+        .followSplits(current ->
+            new RowReader(current, current.createSelector().build()).getRow(key, copiedColumns));
   }
 
   /** Returns the rows that exist, in the order of {@code keys}, from one table version. */
@@ -171,7 +176,8 @@ public final class Table {
    * nothing.
    */
   public Optional<List<Row>> tryIndexLookup(Scan scan) {
-    return table.awaitPage(IndexLookup.findRows(table, scan));
+    return table.awaitPage(
+        withCurrentMemory().followSplits(current -> IndexLookup.findRows(current, scan)));
   }
 
   /** Returns the number of matching rows in the current version. */
@@ -185,7 +191,7 @@ public final class Table {
 
   /** Returns a cursor for {@link TableView#scanChanges} that follows every acknowledged change. */
   public ChangeCursor fetchCursor() {
-    return ChangeCursor.fetchCursor(table);
+    return table.readFollowingSplits(ChangeCursor::fetchCursor);
   }
 
   /** Pins the current version, which stays readable until the view is closed. */
@@ -213,6 +219,7 @@ public final class Table {
     Pass retainedPass = getRetainedPass(pass);
     return openView(
         table
+            .await(table.fetchShardCount())
             .createSelector()
             .setBeforeOperationId(retainedPass.getOperationId())
             .setStartTimeMillis(retainedPass.getSnapshotTimeMillis())
@@ -227,6 +234,7 @@ public final class Table {
     Pass retainedPass = getRetainedPass(pass);
     return openView(
         table
+            .await(table.fetchShardCount())
             .createSelector()
             .setAfterOperationId(retainedPass.getOperationId())
             .setStartTimeMillis(retainedPass.getSnapshotTimeMillis())
@@ -236,13 +244,16 @@ public final class Table {
 
   /** Opens a view that another handle, possibly in another process, keeps pinned. */
   public TableView openView(ViewSelector selector) {
-    checkSameTable(selector.getTableId());
-    return new TableView(table, selector, null);
+    table.checkSameTable(selector.getTableId());
+    TableContext viewed =
+        selector.getShardCount() == 0 ? table : table.withShardCount(selector.getShardCount());
+    return new TableView(
+        viewed, selector.toBuilder().setShardCount(viewed.getShardCount()).build(), null);
   }
 
   /** Runs {@code request}, whose view another handle keeps pinned. */
   public ChunkCursor scanChunks(ScanRequest request) {
-    checkSameTable(request.getView().getTableId());
+    table.checkSameTable(request.getView().getTableId());
     return new ChunkCursor(table, request);
   }
 
@@ -260,12 +271,12 @@ public final class Table {
   }
 
   private TableView openPinnedView(TableDescriptor pinned) {
-    checkSameTable(pinned.getTableId());
+    TableContext viewed = table.adoptShardCount(pinned);
     table.recordColumnCount(pinned.getSchema().getColumnNamesCount());
     long version = pinned.getVersion();
     return new TableView(
-        table,
-        table
+        viewed,
+        viewed
             .createSelector()
             .setVersion(version)
             .setStartTimeMillis(pinned.getVersionStartTimeMillis())
@@ -287,12 +298,10 @@ public final class Table {
             .thenCompose(view -> read.apply(view).whenComplete((_, _) -> view.close())));
   }
 
-  private void checkSameTable(long tableId) {
-    if (tableId != table.getTableId()) {
-      throw new FdRepairException(
-          ErrorCode.TABLE_NOT_FOUND,
-          "table " + table.descriptor().getName() + " was dropped and created again; reopen it");
-    }
+  /** A read that follows a split continues on another thread than the one whose account it uses. */
+  private TableContext withCurrentMemory() {
+    MemoryAccount memory = table.resultMemory().get();
+    return table.withResultMemory(() -> memory);
   }
 
   private Pass getRetainedPass(int passNumber) {

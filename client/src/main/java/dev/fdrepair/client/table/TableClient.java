@@ -31,6 +31,10 @@ public final class TableClient {
   private final AdminClient admin;
   private final Cache<Long, TransactionCuts> cutsByTableId =
       CacheBuilder.newBuilder().maximumSize(MAX_TRACKED_TABLE_COUNT).build();
+
+  /** Has only the tables that were split after a handle was opened. */
+  private final Map<Long, Integer> shardCountsByTableId = new ConcurrentHashMap<>();
+
   private final Map<Integer, WriteSession> sessionsByShard = new ConcurrentHashMap<>();
 
   public TableClient(
@@ -86,6 +90,15 @@ public final class TableClient {
 
   AdminClient getAdminClient() {
     return admin;
+  }
+
+  /** Returns 0 unless a handle has seen a split of the table. */
+  int getKnownShardCount(long tableId) {
+    return shardCountsByTableId.getOrDefault(tableId, 0);
+  }
+
+  void recordShardCount(long tableId, int shardCount) {
+    shardCountsByTableId.merge(tableId, shardCount, Math::max);
   }
 
   WriteSession getSession(int shard) {

@@ -15,15 +15,24 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One table and the means to reach its shards.
  *
+ * @param descriptor its shard count defines the shard numbers of the handle's public methods
+ * @param partitioner chooses the shards of requests. After a split it can have more than {@code
+ *     descriptor}
  * @param timeout the limit for one row request, including its retries
  * @param hasExplicitTimeout whether the caller chose {@code timeout}, which then also limits pages
  * @param resultMemory supplies the account for the rows of a read, on the thread that starts it
@@ -77,6 +86,143 @@ record TableContext(
     return page;
   }
 
+  int getShardCount() {
+    return partitioner.getShardCount();
+  }
+
+  TableContext withShardCount(int shardCount) {
+    return shardCount == getShardCount()
+        ? this
+        : new TableContext(
+            client,
+            descriptor,
+            schema,
+            new Partitioner(schema, shardCount),
+            timeout,
+            hasExplicitTimeout,
+            resultMemory,
+            hasAddedColumns);
+  }
+
+  /** Returns a context whose public shard numbers are those of its requests. */
+  TableContext withRequestShards() {
+    return new TableContext(
+        client,
+        descriptor.toBuilder().setShardCount(getShardCount()).build(),
+        schema,
+        partitioner,
+        timeout,
+        hasExplicitTimeout,
+        resultMemory,
+        hasAddedColumns);
+  }
+
+  /** Returns the shards that have the rows of the handle's {@code shard}. */
+  List<Integer> listChildren(int shard) {
+    int factor = getSplitFactor();
+    int firstChild = factor * Objects.checkIndex(shard, getShardCount() / factor);
+    return IntStream.range(firstChild, firstChild + factor).boxed().toList();
+  }
+
+  /** The inverse of {@link #listChildren}. */
+  int getHandleShard(int shard) {
+    return shard / getSplitFactor();
+  }
+
+  private int getSplitFactor() {
+    int handleCount = client.getController().getShardMap().getShardCount(descriptor);
+    if (getShardCount() % handleCount != 0) {
+      throw new FdRepairException(
+          ErrorCode.SHARD_SPLIT,
+          "the view has %d shards, but the table has since been split into %d; open a new view"
+              .formatted(getShardCount(), handleCount));
+    }
+    return getShardCount() / handleCount;
+  }
+
+  /**
+   * Starts {@code call} with the latest known shard count, and again whenever that turns out to be
+   * outdated.
+   */
+  <T> CompletableFuture<T> followSplits(Function<TableContext, CompletableFuture<T>> call) {
+    TableContext current = withKnownShardCount();
+    return startOperation(() -> call.apply(current))
+        .exceptionallyCompose(failure ->
+            isSplit(failure)
+                ? fetchSplits(List.of(current)).thenCompose(_ -> followSplits(call))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Like {@link #followSplits}, for a {@code reader} that blocks. */
+  <T> T readFollowingSplits(Function<TableContext, T> reader) {
+    while (true) {
+      TableContext current = withKnownShardCount();
+      try {
+        return reader.apply(current);
+      } catch (FdRepairException failure) {
+        if (!isSplit(failure)) {
+          throw failure;
+        }
+        var _ = await(fetchSplits(List.of(current)));
+      }
+    }
+  }
+
+  static boolean isSplit(Throwable failure) {
+    return FdRepairException.from(failure).getCode() == ErrorCode.SHARD_SPLIT;
+  }
+
+  TableContext withKnownShardCount() {
+    return withShardCount(Math.max(getShardCount(), client.getKnownShardCount(getTableId())));
+  }
+
+  /** Yields a context with the table's current shard count. */
+  CompletableFuture<TableContext> fetchShardCount() {
+    TableName name = TableName.newBuilder().setName(descriptor.getName()).build();
+    return client
+        .getController()
+        .callLeader(ControllerMethods.GET_TABLE, name, timeout)
+        .thenApply(this::adoptShardCount);
+  }
+
+  /**
+   * Returns a context with the shard count of {@code current}, which the controller has just sent.
+   */
+  TableContext adoptShardCount(TableDescriptor current) {
+    checkSameTable(current.getTableId());
+    int shardCount = client.getController().getShardMap().getShardCount(current);
+    if (shardCount > getShardCount()) {
+      client.recordShardCount(getTableId(), shardCount);
+    }
+    return withShardCount(shardCount);
+  }
+
+  void checkSameTable(long tableId) {
+    if (tableId != getTableId()) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "table " + descriptor.getName() + " was dropped and created again; reopen it");
+    }
+  }
+
+  /** Learns of the split that a shard of one of {@code tables} has reported. */
+  static CompletableFuture<?> fetchSplits(Collection<TableContext> tables) {
+    return Futures.collectResults(
+            tables.stream()
+                .map(table ->
+                    table
+                        .fetchShardCount()
+                        .thenApply(current -> current.getShardCount() > table.getShardCount()))
+                .toList())
+        .thenAccept(areSplit -> {
+          if (!areSplit.contains(true)) {
+            throw new FdRepairException(
+                ErrorCode.VERSION_EXPIRED,
+                "the cluster has been restored from a backup that precedes a split; reconnect");
+          }
+        });
+  }
+
   long getTableId() {
     return descriptor.getTableId();
   }
@@ -94,7 +240,7 @@ record TableContext(
   }
 
   ViewSelector.Builder createSelector() {
-    return ViewSelector.newBuilder().setTableId(getTableId());
+    return ViewSelector.newBuilder().setTableId(getTableId()).setShardCount(getShardCount());
   }
 
   /** Returns the shard of {@code key}, or throws INVALID_INPUT if it has the wrong length. */

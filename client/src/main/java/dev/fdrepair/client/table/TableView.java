@@ -13,7 +13,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -57,7 +56,10 @@ public final class TableView implements AutoCloseable {
     return selector;
   }
 
-  /** Like {@link #getSelector()}, for reads of only {@code shard}. */
+  /**
+   * Like {@link #getSelector()}, for requests to only {@code shard}; see {@link
+   * #withRequestShards}.
+   */
   public ViewSelector getSelector(int shard) {
     return TransactionCuts.selectShard(selector, shard);
   }
@@ -68,7 +70,7 @@ public final class TableView implements AutoCloseable {
    * call, and no later one of several shards. It must be closed, and this view must stay open.
    */
   public TableView openCut(Filter filter) {
-    return openCut(selectShards(filter));
+    return openCut(listShards(filter));
   }
 
   private TableView openCut(List<Integer> shards) {
@@ -85,7 +87,7 @@ public final class TableView implements AutoCloseable {
     if (shards.size() <= 1
         || !selector.hasVersion()
         || selector.getTransactionPositionsCount() > 0) {
-      return CompletableFuture.completedFuture(withShards(_ -> true));
+      return CompletableFuture.completedFuture(withoutLease());
     }
     return table
         .getCuts()
@@ -121,7 +123,19 @@ public final class TableView implements AutoCloseable {
 
   /** Returns a view whose scans and counts have only some shards. This view must stay open. */
   public TableView withShards(IntPredicate isIncluded) {
-    return new TableView(table, selector, null, isShardScanned.and(isIncluded));
+    return new TableView(
+        table,
+        selector,
+        null,
+        isShardScanned.and(shard -> isIncluded.test(table.getHandleShard(shard))));
+  }
+
+  /**
+   * Returns this view with the shard numbers of its requests, which go up to the shard count of its
+   * selector. Those of its table's handle may precede a split. This view must stay open.
+   */
+  public TableView withRequestShards() {
+    return new TableView(table.withRequestShards(), selector, null, isShardScanned);
   }
 
   /** Returns the pinned version. The view must not be the snapshot of a pass. */
@@ -154,7 +168,7 @@ public final class TableView implements AutoCloseable {
 
   /** Streams the matching rows from the shards that can hold any. */
   public RowCursor scan(Scan scan) {
-    List<Integer> shards = selectShards(scan.filter());
+    List<Integer> shards = listShards(scan.filter());
     TableView cut = openCut(shards);
     try {
       RowCursor cursor = cut.scanShards(shards, scan);
@@ -168,8 +182,7 @@ public final class TableView implements AutoCloseable {
 
   /** Streams the matching rows of one shard, from 0 to {@link Table#getShardCount} - 1. */
   public RowCursor scanShard(int shard, Scan scan) {
-    return scanShards(
-        List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())), scan);
+    return scanShards(table.listChildren(shard), scan);
   }
 
   /**
@@ -180,18 +193,14 @@ public final class TableView implements AutoCloseable {
   public ChangeScan scanChanges(ChangeCursor cursor) {
     checkIsPinnedVersion();
     cursor.checkTable(table);
-    return new ChangeScan(table, openCut(Filter.ALL), cursor, selectShards(Filter.ALL));
+    return new ChangeScan(table, openCut(Filter.ALL), cursor, listShards(Filter.ALL));
   }
 
   /** Like {@link #scanChanges}, for one shard. */
   public ChangeScan scanShardChanges(int shard, ChangeCursor cursor) {
     checkIsPinnedVersion();
     cursor.checkTable(table);
-    return new ChangeScan(
-        table,
-        withShards(_ -> true),
-        cursor,
-        List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())));
+    return new ChangeScan(table, withoutLease(), cursor, table.listChildren(shard));
   }
 
   /** Returns the number of matching rows. The shards count in parallel. */
@@ -201,12 +210,12 @@ public final class TableView implements AutoCloseable {
 
   public CompletableFuture<Long> countAsync(Filter filter) {
     return table.applyExplicitTimeout(
-        readCut(() -> selectShards(filter), cut -> cut.countShards(filter)));
+        readCut(() -> listShards(filter), cut -> cut.countShards(filter)));
   }
 
   private CompletableFuture<Long> countShards(Filter filter) {
     CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
-    for (ScanRequest request : createRequests(selectShards(filter), filter, List.of())) {
+    for (ScanRequest request : createRequests(listShards(filter), filter, List.of())) {
       CompletableFuture<ScanPage> page =
           table
               .getRouter()
@@ -243,7 +252,8 @@ public final class TableView implements AutoCloseable {
   }
 
   /** Yields the node that has just served this view of {@code shard}. */
-  public CompletableFuture<Integer> findLeaderAsync(int shard) {
+  public CompletableFuture<Integer> findLeaderAsync(int handleShard) {
+    int shard = table.listChildren(handleShard).getFirst();
     ScanRequest emptyScan =
         ScanRequest.newBuilder().setView(getSelector(shard)).setShard(shard).build();
     return table
@@ -254,6 +264,14 @@ public final class TableView implements AutoCloseable {
 
   /** Returns the shards that can hold rows that match {@code filter}. */
   public List<Integer> selectShards(Filter filter) {
+    return listShards(filter).stream().map(table::getHandleShard).distinct().toList();
+  }
+
+  private TableView withoutLease() {
+    return new TableView(table, selector, null, isShardScanned);
+  }
+
+  private List<Integer> listShards(Filter filter) {
     return ShardPruner.selectShards(table.schema(), table.partitioner(), filter).stream()
         .filter(isShardScanned::test)
         .toList();

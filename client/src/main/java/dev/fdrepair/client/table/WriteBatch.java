@@ -1,13 +1,17 @@
 package dev.fdrepair.client.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /**
  * Mutations of any rows of any tables of one client, which apply atomically and in order:
@@ -57,8 +61,35 @@ public final class WriteBatch {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(true, List.of()));
     }
+    // The caller may change the lists, which a split makes this batch read again.
+    List<TableMutations> copies =
+        groups.stream()
+            .map(group ->
+                new TableMutations(
+                    group.table(), group.requiredView(), List.copyOf(group.mutations())))
+            .toList();
+    return commitGroups(copies);
+  }
+
+  private static CompletableFuture<WriteResult> commitGroups(List<TableMutations> groups) {
+    Map<Long, TableContext> tablesById = new LinkedHashMap<>();
+    groups.forEach(group ->
+        tablesById.merge(
+            group.table().getTableId(),
+            group.table().withKnownShardCount(),
+            BinaryOperator.maxBy(Comparator.comparingInt(TableContext::getShardCount))));
+    return commitParts(groups, tablesById)
+        .exceptionallyCompose(failure ->
+            TableContext.isSplit(failure)
+                ? TableContext.fetchSplits(tablesById.values())
+                    .thenCompose(_ -> commitGroups(groups))
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private static CompletableFuture<WriteResult> commitParts(
+      List<TableMutations> groups, Map<Long, TableContext> tablesById) {
     return TableContext.startOperation(() -> {
-      List<Part> parts = createParts();
+      List<Part> parts = createParts(groups, tablesById);
       Part first = parts.getFirst();
       return parts.size() == 1
           ? RowWriter.sendWrite(first.table(), first.request(), first.table().timeout())
@@ -75,11 +106,16 @@ public final class WriteBatch {
     return this;
   }
 
-  private List<Part> createParts() {
+  private static List<Part> createParts(
+      List<TableMutations> groups, Map<Long, TableContext> tablesById) {
     Map<PartKey, Part> parts = new LinkedHashMap<>();
     int index = 0;
     for (TableMutations group : groups) {
-      TableContext table = group.table();
+      TableContext table =
+          group
+              .table()
+              .withShardCount(
+                  requireNonNull(tablesById.get(group.table().getTableId())).getShardCount());
       for (Mutation mutation : group.mutations()) {
         Part part =
             parts.computeIfAbsent(
@@ -87,7 +123,10 @@ public final class WriteBatch {
                 key ->
                     new Part(
                         table,
-                        WriteRequest.newBuilder().setShard(key.shard()).setTableId(key.tableId()),
+                        WriteRequest.newBuilder()
+                            .setShard(key.shard())
+                            .setShardCount(table.getShardCount())
+                            .setTableId(key.tableId()),
                         new ArrayList<>()));
         part.request().addMutations(mutation.toMessage(table.schema()));
         part.indexes().add(index++);

@@ -6,7 +6,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.proto.TableRecord;
-import dev.fdrepair.server.membership.ShardCountChanger;
+import dev.fdrepair.server.membership.SplitScheduler;
 import dev.fdrepair.server.time.LogicalClock;
 
 /**
@@ -19,7 +19,7 @@ record BackupContext(
     Controller controller,
     LeaderRouter router,
     LogicalClock clock,
-    ShardCountChanger shardCountChanger,
+    SplitScheduler splitScheduler,
     TransferQueue queue,
     String clusterId,
     long rowHashSecret) {

@@ -64,8 +64,8 @@ record BackupExpiry(JobRun run, BackupRepository repository) {
     Set<String> unusedNames = new TreeSet<>(objects.listNames());
     try {
       for (BackupManifest manifest : keptManifests) {
-        if (group < manifest.getSummary().getShardCount()) {
-          for (TableObjects table : manifest.getTablesList()) {
+        for (TableObjects table : manifest.getTablesList()) {
+          if (group < table.getShardObjectsCount()) {
             String name = BackupRepository.getObjectName(table, group);
             unusedNames.remove(name);
             GroupTransfer.listNames(objects.readBackup(name)).forEach(unusedNames::remove);

@@ -170,9 +170,9 @@ public final class BackupRepository implements AutoCloseable {
   private void verifyFiles(
       BackupManifest manifest, Set<String> verifiedKeys, LongConsumer byteCountListener) {
     BackupSummary summary = manifest.getSummary();
-    for (int group = ShardMap.CONTROLLER_GROUP; group < summary.getShardCount(); group++) {
-      GroupObjects directory = getGroup(summary.getClusterId(), group);
-      for (TableObjects table : manifest.getTablesList()) {
+    for (TableObjects table : manifest.getTablesList()) {
+      for (int group = ShardMap.CONTROLLER_GROUP; group < table.getShardObjectsCount(); group++) {
+        GroupObjects directory = getGroup(summary.getClusterId(), group);
         for (BackupFile file : directory.readBackup(getObjectName(table, group)).getFilesList()) {
           if (!verifiedKeys.contains(directory.getKey(file.getName()))) {
             directory.readFile(file, chunk -> byteCountListener.accept(chunk.remaining()));

@@ -10,6 +10,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.backup.proto.BackupManifest;
 import dev.fdrepair.server.backup.proto.GroupBackup;
+import dev.fdrepair.server.backup.proto.TableObjects;
 import dev.fdrepair.server.backup.proto.TransferRequest;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.proto.BackupCommand;
@@ -21,15 +22,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Restores the selected tables of one backup. Each is a RESTORE operation, and one command lets all
  * of them commit once all are staged. Every step is idempotent, so a new leader repeats them.
  */
 final class BackupRestorer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestorer.class);
 
   private final JobRun run;
   private final BackupContext context;
@@ -53,13 +51,11 @@ final class BackupRestorer {
             earlierStatus.hasSummary()
                 ? earlierStatus.getSummary().getId()
                 : options.getBackupId());
-    int originalShardCount = getShardCount();
+
     try {
       stageTables(selectTables(repository.readManifest(id)));
     } catch (FdRepairException failure) {
-      if (getShardCount() != originalShardCount) {
-        revertShardCount(originalShardCount);
-      }
+
       throw new FdRepairException(
           failure.getCode(), "cannot restore backup " + id + ": " + failure.getMessage(), failure);
     }
@@ -81,13 +77,18 @@ final class BackupRestorer {
                     .setSummary(summary)
                     .setCatalogPosition(manifest.getCatalogPosition())),
         List.of());
-    adoptShardCount(summary.getShardCount());
+    requireShards(
+        manifest.getTablesList().stream()
+            .mapToInt(TableObjects::getShardObjectsCount)
+            .max()
+            .orElse(0));
     context.clock().observeTime(manifest.getLogicalTime());
     for (int index = 0; index < records.size(); index++) {
       String name = summary.getTables(index).getName();
       run.setPhase("reading " + name);
-      OperationRecord operation = openOperation(name, records.get(index), controllerFiles);
       List<String> objectNames = manifest.getTables(index).getShardObjectsList();
+      OperationRecord operation =
+          openOperation(name, objectNames.size(), records.get(index), controllerFiles);
       TransferRequest.Builder request =
           TransferRequest.newBuilder()
               .setOperation(Participants.describeAttempt(operation))
@@ -102,36 +103,14 @@ final class BackupRestorer {
     run.executeCommand(BackupCommand.newBuilder().setRequestCommit(true), List.of());
   }
 
-  private int getShardCount() {
-    return context.controller().getShardMap().getShardCount();
-  }
-
-  /** A resumed job repeats the change, because some nodes may not have stored it. */
-  private void adoptShardCount(int shardCount) {
-    Catalog catalog = context.controller().getLocalCatalog();
-    if (shardCount != getShardCount() && !catalog.listTables().isEmpty()) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION,
-          "it has %d shards, but the cluster has %d and other tables; restore it into a cluster without tables"
-              .formatted(shardCount, getShardCount()));
-    }
-    boolean mayHaveChanged =
-        run.getJob().getStatus().hasSummary()
-            && catalog.state().getShardMap().getShardCount() == shardCount
-            && catalog.state().getTablesCount() == 0;
-    if (shardCount != getShardCount() || mayHaveChanged) {
-      run.setPhase("changing the shard count to " + shardCount);
-      context.shardCountChanger().changeShardCount(shardCount, run.getCancellation());
-    }
-  }
-
-  private void revertShardCount(int shardCount) {
-    try {
-      run.executeCommand(
-          BackupCommand.newBuilder().setAbortTables("the restore failed"), List.of());
-      context.shardCountChanger().changeShardCount(shardCount, run.getCancellation());
-    } catch (FdRepairException failure) {
-      LOGGER.warn("The shard count stays {}: {}", getShardCount(), failure.getMessage());
+  /**
+   * A table keeps its shard count. If the cluster has a multiple of it, a split follows the
+   * restore.
+   */
+  private void requireShards(int shardCount) {
+    if (shardCount > context.controller().getShardMap().getShardCount()) {
+      run.setPhase("raising the shard count to " + shardCount);
+      context.splitScheduler().awaitShardCount(shardCount, run.getCancellation());
     }
   }
 
@@ -184,9 +163,9 @@ final class BackupRestorer {
 
   /** Returns the table's RESTORE operation, once every shard has begun it. */
   private OperationRecord openOperation(
-      String name, GroupBackup backup, GroupTransfer controllerFiles) {
+      String name, int shardCount, GroupBackup backup, GroupTransfer controllerFiles) {
     TableRecord.Builder table = context.toggleRowHashSecret(backup.getTableRecord()).toBuilder();
-    table.getTableBuilder().setName(name);
+    table.getTableBuilder().setName(name).setShardCount(shardCount);
     if (!options.getNewName().isEmpty()) {
       table.clearScheduleIntervalMillis();
     }

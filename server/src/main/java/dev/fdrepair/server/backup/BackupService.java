@@ -21,7 +21,7 @@ import dev.fdrepair.server.controller.proto.BackupCommand;
 import dev.fdrepair.server.controller.proto.BackupJob;
 import dev.fdrepair.server.controller.proto.BackupState;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
-import dev.fdrepair.server.membership.ShardCountChanger;
+import dev.fdrepair.server.membership.SplitScheduler;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.time.LogicalClock;
 import java.util.Optional;
@@ -40,7 +40,7 @@ public final class BackupService {
       Controller controller,
       LeaderRouter router,
       LogicalClock clock,
-      ShardCountChanger shardCountChanger,
+      SplitScheduler splitScheduler,
       String clusterId,
       long rowHashSecret) {
     this.context =
@@ -49,7 +49,7 @@ public final class BackupService {
             controller,
             router,
             clock,
-            shardCountChanger,
+            splitScheduler,
             new TransferQueue(environment),
             clusterId,
             rowHashSecret);

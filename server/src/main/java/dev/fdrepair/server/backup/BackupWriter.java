@@ -49,11 +49,7 @@ final class BackupWriter {
     // Fails before any cut if the store is unreachable.
     var _ = repository.listIds();
     BackupSummary.Builder summary =
-        manifest
-            .getSummaryBuilder()
-            .setTimeMillis(timeMillis)
-            .setClusterId(context.clusterId())
-            .setShardCount(context.controller().getShardMap().getShardCount());
+        manifest.getSummaryBuilder().setTimeMillis(timeMillis).setClusterId(context.clusterId());
     List<Cut> cuts =
         run.getCancellation().await(context.controller().readCatalog()).listTables().stream()
             .flatMap(table -> takeCut(table.getTable().getName()).stream())
@@ -63,6 +59,7 @@ final class BackupWriter {
     Catalog catalog = run.getCancellation().await(context.controller().readCatalog());
     summary
         .setId(repository.createId(timeMillis))
+        .setShardCount(context.controller().getShardMap().getShardCount())
         .setNewBytes(run.getStatus().getTransferredBytes());
     repository.writeManifest(
         manifest
@@ -149,7 +146,7 @@ final class BackupWriter {
             .setClusterId(context.clusterId());
     List<TransferStatus> uploads =
         run.runTransfers(
-            IntStream.range(0, manifest.getSummary().getShardCount())
+            IntStream.range(0, context.controller().getShardMap().getShardCount(table))
                 .mapToObj(shard -> request.setShard(shard).build())
                 .toList());
     context

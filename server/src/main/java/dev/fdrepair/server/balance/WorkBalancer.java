@@ -77,7 +77,7 @@ public final class WorkBalancer {
             .addAllAssignedShards(job.shards())
             .addAllCopies(copies);
     int node = exchange.getNodeId(exchange.getWorkerIndex());
-    for (int shard : Iterables.concat(job.shards(), host.listActiveShards())) {
+    for (int shard : Iterables.concat(job.shards(), host.listActiveShards(job.shardCount()))) {
       List<Integer> replicas = shardMaps.get().getReplicas(shard);
       report.putReplicaRanks(
           shard, replicas.contains(node) ? replicas.indexOf(node) : replicas.size());
@@ -146,7 +146,7 @@ public final class WorkBalancer {
   private List<CompletableFuture<Optional<Part>>> openOtherParts(
       JobContext job, ViewSelector view) {
     int worker = job.exchange().getWorkerIndex();
-    return host.listActiveShards().stream()
+    return host.listActiveShards(job.shardCount()).stream()
         .filter(shard -> !job.shards().contains(shard))
         .map(shard ->
             openPart(shard, view, OPTIONAL_MARKER_TIMEOUT, worker)

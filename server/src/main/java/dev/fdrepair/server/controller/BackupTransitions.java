@@ -62,7 +62,7 @@ public final class BackupTransitions {
       case BEGIN_RESTORE -> beginRestore(catalog, command.getBeginRestore());
       case REQUEST_COMMIT ->
           updateState(catalog, next -> next.getRunningJobBuilder().setCommitRequested(true));
-      case ABORT_TABLES -> abortRestores(catalog, command.getAbortTables());
+
       case FINISH_JOB -> finishJob(catalog, command.getFinishJob());
       case ACTION_NOT_SET -> throw new IllegalStateException("the backup command has no action");
     };
@@ -143,7 +143,6 @@ public final class BackupTransitions {
     table
         .getTableBuilder()
         .setTableId(((randomBits & Integer.MAX_VALUE) << Integer.SIZE) ^ position)
-        .setShardCount(catalog.state().getShardMap().getShardCount())
         .clearVersion();
     return OperationTransitions.openOperation(
         catalog,

@@ -110,6 +110,7 @@ public record Catalog(CatalogState state) {
       case RESUME_AFTER_PROMOTION ->
           RecoveryTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
       case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
+      case BEGIN_SPLIT -> SplitTransitions.beginSplit(base, command.getBeginSplit());
       case BACKUP -> BackupTransitions.applyCommand(base, command.getBackup());
       case ACTION_NOT_SET ->
           throw new IllegalStateException("unknown controller command at position " + position);

@@ -149,6 +149,9 @@ final class OperationTransitions {
       if (operation.getKind() == OperationKind.RECOVER) {
         table.clearRecoveryVersion().getTableBuilder().setRecoveryOperationId(operation.getId());
       }
+      if (operation.getKind() == OperationKind.SPLIT) {
+        SplitTransitions.recordSplit(table, operation);
+      }
       if (operation.getReview().hasLoadUndo()) {
         LoadTransitions.recordUndo(table.getLoadHistoryBuilder(), operation);
       }

@@ -33,7 +33,15 @@ public final class ShardMapTransitions {
           case RECORD_PROMOTION -> recordPromotion(current, command.getRecordPromotion());
           case SET_ADDRESS -> setAddress(current, command.getSetAddress());
           case ADD_GROUPS -> addGroups(current, command.getAddGroups());
-          case SET_SHARD_COUNT -> setShardCount(catalog, command.getSetShardCount());
+          case SET_SHARD_COUNT ->
+              current.toBuilder()
+                  .setShardCount(Math.max(current.getShardCount(), command.getSetShardCount()))
+                  .build();
+          case REQUEST_SHARD_COUNT ->
+              current.toBuilder()
+                  .setRequestedShardCount(
+                      Math.max(current.getRequestedShardCount(), command.getRequestShardCount()))
+                  .build();
           case RECORD_START -> recordStart(current, command.getRecordStart());
           case CHANGE_NODES -> changeNodes(current, command.getChangeNodes());
           case ACTION_NOT_SET -> current;
@@ -137,32 +145,8 @@ public final class ShardMapTransitions {
   }
 
   private static ShardMapChanges addGroups(ShardMapChanges changes, NewGroups addition) {
-    int lastGroup =
-        changes.getAddedGroupsList().stream().mapToInt(GroupTarget::getGroup).max().orElse(-1);
-    return changes.toBuilder()
-        .addAllAddedGroups(
-            addition.getGroupsList().stream()
-                .filter(group -> group.getGroup() > lastGroup)
-                .toList())
-        .build();
-  }
-
-  /** An open operation, such as a drop, must first reach all of the present shards. */
-  private static ShardMapChanges setShardCount(Catalog catalog, int shardCount) {
-    ShardMapChanges changes = catalog.state().getShardMap();
-    if (shardCount == changes.getShardCount()) {
-      return changes;
-    }
-    if (catalog.state().getTablesCount() > 0) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION, "the shard count cannot change while a table exists");
-    }
-    if (!catalog.listOpenOperations().isEmpty()) {
-      throw new FdRepairException(ErrorCode.TABLE_LOCKED, "an operation is still open");
-    }
-    return changes.toBuilder()
-        .setShardCount(shardCount)
-        .setMaxShardCount(Math.max(shardCount, changes.getMaxShardCount()))
+    return changeNodes(changes, addition.getTargets()).toBuilder()
+        .addAllAddedGroups(addition.getGroupsList())
         .build();
   }
 

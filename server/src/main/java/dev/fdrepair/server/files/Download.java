@@ -38,10 +38,14 @@ record Download(
     CompletableFuture<Chunk> requestChunk(long offset, Duration timeout);
   }
 
-  /** Returns the download of a file of the context's group. */
+  /** Returns the download of a file of {@code sourceGroup}. */
   static Download fromReplica(
-      FileContext context, String name, int sourceNode, CompletableFuture<Chunk> abortSignal) {
-    var request = ChunkRequest.newBuilder().setGroup(context.group()).setName(name);
+      FileContext context,
+      String name,
+      int sourceGroup,
+      int sourceNode,
+      CompletableFuture<Chunk> abortSignal) {
+    var request = ChunkRequest.newBuilder().setGroup(sourceGroup).setName(name);
     Method<ChunkRequest, Chunk> method = FileMethods.getReadMethod(name);
     Source source =
         (offset, timeout) ->

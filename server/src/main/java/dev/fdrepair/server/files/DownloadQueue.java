@@ -32,14 +32,16 @@ final class DownloadQueue {
   }
 
   /** Returns a future that completes once the file is durable. */
-  synchronized CompletableFuture<Boolean> fetchFile(String name, List<Integer> sourceNodes) {
+  synchronized CompletableFuture<Boolean> fetchFile(
+      String name, int sourceGroup, List<Integer> sourceNodes) {
     if (isDurable(name)) {
       return CompletableFuture.completedFuture(true);
     }
     Request request = incompleteRequests.get(name);
     if (request == null) {
       request =
-          new Request(name, sourceNodes, new CompletableFuture<>(), new CompletableFuture<>());
+          new Request(
+              name, sourceGroup, sourceNodes, new CompletableFuture<>(), new CompletableFuture<>());
       incompleteRequests.put(name, request);
       waitingRequests.add(request);
       startNextDownload();
@@ -79,7 +81,9 @@ final class DownloadQueue {
         new FdRepairException(ErrorCode.NOT_FOUND, "no replica has the file " + request.name());
     for (int sourceNode : request.sourceNodes()) {
       try {
-        Download.fromReplica(context, request.name(), sourceNode, request.abortSignal()).run();
+        Download.fromReplica(
+                context, request.name(), request.sourceGroup(), sourceNode, request.abortSignal())
+            .run();
         return;
       } catch (FdRepairException failure) {
         lastFailure = failure;
@@ -102,6 +106,7 @@ final class DownloadQueue {
 
   private record Request(
       String name,
+      int sourceGroup,
       List<Integer> sourceNodes,
       CompletableFuture<Boolean> result,
       CompletableFuture<Chunk> abortSignal) {}

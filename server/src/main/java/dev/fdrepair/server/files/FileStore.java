@@ -100,10 +100,16 @@ public final class FileStore implements ReplicatedFiles {
 
   @Override
   public CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes) {
+    return fetchFiles(names, context.group(), sourceNodes);
+  }
+
+  @Override
+  public CompletableFuture<Void> fetchFiles(
+      Collection<String> names, int sourceGroup, List<Integer> sourceNodes) {
     names.forEach(garbageCollector::renewLease);
     return CompletableFuture.allOf(
         names.stream()
-            .map(name -> downloads.fetchFile(name, sourceNodes))
+            .map(name -> downloads.fetchFile(name, sourceGroup, sourceNodes))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -34,6 +34,10 @@ public interface ReplicatedFiles {
   /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
   CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes);
 
+  /** Like {@link #fetchFiles(Collection, List)}, from the replicas of {@code sourceGroup}. */
+  CompletableFuture<Void> fetchFiles(
+      Collection<String> names, int sourceGroup, List<Integer> sourceNodes);
+
   /** Whether all of {@code names} are durable in the local directory. */
   boolean hasFiles(Collection<String> names);
 

@@ -46,6 +46,7 @@ public interface OperationHandler {
       case UNDO -> hasReview ? new ReviewHandler() : new UndoHandler();
       case BACKUP -> new BackupHandler();
       case RESTORE -> new RestoreHandler();
+      case SPLIT -> new SplitHandler();
       case RECOVER -> new RecoverHandler();
       case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("no handler has the operation kind " + kind);
@@ -96,6 +97,14 @@ public interface OperationHandler {
    * Whether it begins on a shard that has missed an operation, and aborts any that is open there.
    */
   default boolean acceptsLaggingShards() {
+    return false;
+  }
+
+  /**
+   * Whether each shard stages a whole table, which the commit puts in place of its own. A prepared
+   * shard then holds back all writes, so the stager itself prepares the shards, for a limited time.
+   */
+  default boolean replacesStore() {
     return false;
   }
 

@@ -12,12 +12,14 @@ import java.util.function.Consumer;
  *
  * @param seriesId unique in the cluster, and shared by all attempts of the same work
  * @param number counts from 1
+ * @param shardCount that of the job's table
  * @param progressListener receives what the job is doing or waiting for, on any thread
  */
 public record JobAttempt(
     Leadership leadership,
     long seriesId,
     int number,
+    int shardCount,
     Availability availability,
     Cancellation cancellation,
     Consumer<Progress> progressListener) {

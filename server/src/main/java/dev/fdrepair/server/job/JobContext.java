@@ -9,17 +9,19 @@ import java.util.function.Consumer;
 /**
  * What one worker's function runs with.
  *
- * @param shards the local shards to read; each shard of the cluster belongs to exactly one worker
+ * @param shards the local shards to read; each of the table's {@code shardCount} shards belongs to
+ *     exactly one worker
  * @param phaseListener receives each phase when it starts, on the worker's task
  * @param cancellation the function waits through this for everything but {@code exchange}
  */
 public record JobContext(
     List<Integer> shards,
+    int shardCount,
     NetworkExchange exchange,
     Consumer<Phase> phaseListener,
     Cancellation cancellation) {
   /** Returns the context of a node's further logical workers, whose phases are not timed. */
   public JobContext withoutPhaseListener() {
-    return new JobContext(shards, exchange, _ -> {}, cancellation);
+    return new JobContext(shards, shardCount, exchange, _ -> {}, cancellation);
   }
 }

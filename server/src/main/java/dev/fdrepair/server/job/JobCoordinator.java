@@ -151,6 +151,7 @@ public final class JobCoordinator {
             .setJobId(attempt.getJobId())
             .setSeriesId(attempt.seriesId())
             .setAttempt(attempt.number())
+            .setShardCount(attempt.shardCount())
             .setCoordinatorNode(nodeId)
             .setNodeCount(nodeIdCount);
     IntStream.range(0, nodeIdCount)
@@ -211,10 +212,7 @@ public final class JobCoordinator {
       }
       try {
         return ShardAssignment.assignShards(
-            shardMaps.get().getShardCount(),
-            nodes,
-            attempt.availability().requireAllNodes(),
-            allowsFollowers);
+            attempt.shardCount(), nodes, attempt.availability().requireAllNodes(), allowsFollowers);
       } catch (FdRepairException unavailable) {
         if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;

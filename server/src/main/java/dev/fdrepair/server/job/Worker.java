@@ -77,7 +77,12 @@ final class Worker {
 
   WorkerOutput runFunction(BiFunction<JobContext, ByteString, Optional<ByteString>> function) {
     var context =
-        new JobContext(request.getShardsList(), exchange, phaseTimer::startPhase, cancellation);
+        new JobContext(
+            request.getShardsList(),
+            request.getShardCount(),
+            exchange,
+            phaseTimer::startPhase,
+            cancellation);
     var output = WorkerOutput.newBuilder();
     function.apply(context, request.getParameters()).ifPresent(output::setResult);
     List<PhaseTime> phases = phaseTimer.getPhaseTimes();

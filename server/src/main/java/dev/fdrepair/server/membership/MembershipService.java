@@ -50,7 +50,7 @@ public final class MembershipService {
   private final ShardMapWriter writer;
   private final StartRecorder startRecorder;
   private final RecoveryService recovery;
-  private final ShardCountChanger shardCountChanger;
+  private final SplitScheduler splitScheduler;
   private final int localNodeId;
 
   public MembershipService(
@@ -67,8 +67,7 @@ public final class MembershipService {
     this.shardMapFile = view.getFile();
     this.localNodeId = view.getLocalNode();
     this.writer = new ShardMapWriter(controller, environment.random());
-    this.shardCountChanger =
-        new ShardCountChanger(environment.scheduler(), transport, raft, controller, writer);
+    this.splitScheduler = new SplitScheduler(scheduler, transport, raft, controller, writer);
     this.recovery = new RecoveryService(scheduler, raft, controller, view, writer);
     this.startRecorder =
         new StartRecorder(
@@ -115,6 +114,7 @@ public final class MembershipService {
     new ResizeService(
             new ReplicaRebuilder.Dependencies(scheduler, raft, controller, writer, rebuildDelay),
             transport,
+            splitScheduler,
             this::saveShardMapOnMajority)
         .start(dispatcher);
 
@@ -128,8 +128,8 @@ public final class MembershipService {
                 .thenApply(this::getRebuildProgress));
   }
 
-  public ShardCountChanger getShardCountChanger() {
-    return shardCountChanger;
+  public SplitScheduler getSplitScheduler() {
+    return splitScheduler;
   }
 
   /** Must be called after the Raft groups are registered. */

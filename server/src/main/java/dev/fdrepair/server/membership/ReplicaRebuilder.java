@@ -87,6 +87,14 @@ final class ReplicaRebuilder {
         /* keepsLeaders= */ !controller.getLocalCatalog().listOpenOperations().isEmpty());
   }
 
+  /** Returns the nodes that can take new replicas. Thread-safe. */
+  Set<Integer> listRunningNodes() {
+    return leadership.getLiveness().getStatuses().stream()
+        .filter(status -> getHealth(status) == NodeHealth.RUNNING)
+        .map(NodeStatus::getId)
+        .collect(Collectors.toSet());
+  }
+
   /**
    * A rebuild waits for nothing. Any other move waits for the group's last one, and for the
    * throttle.

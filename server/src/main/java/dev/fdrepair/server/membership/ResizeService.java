@@ -25,11 +25,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the requests that add and remove nodes, and that start and end their maintenance. */
+/**
+ * Serves the requests that add and remove nodes, start and end their maintenance, and split shards.
+ */
 final class ResizeService {
   private final ReplicaRebuilder.Dependencies dependencies;
   private final Transport transport;
   private final Controller controller;
+  private final SplitScheduler splits;
   private final Function<ShardMapChanges, CompletableFuture<?>> mapSaver;
   private volatile @Nullable ReplicaRebuilder rebuilder;
 
@@ -37,11 +40,13 @@ final class ResizeService {
   ResizeService(
       ReplicaRebuilder.Dependencies dependencies,
       Transport transport,
+      SplitScheduler splits,
       Function<ShardMapChanges, CompletableFuture<?>> mapSaver) {
     this.dependencies = dependencies;
     this.transport = transport;
     this.controller = dependencies.controller();
     this.mapSaver = mapSaver;
+    this.splits = splits;
   }
 
   void start(Dispatcher dispatcher) {
@@ -50,6 +55,7 @@ final class ResizeService {
         leadership -> {
           var started = new ReplicaRebuilder(dependencies, leadership);
           rebuilder = started;
+          leadership.startTask("split-shards", () -> splits.run(leadership, started));
           started.run();
         });
     dispatcher.register(
@@ -71,6 +77,15 @@ final class ResizeService {
         request ->
             changeNodes(changes ->
                     changes.planMaintenance(request.getNodeIdsList(), computeEndMillis(request)))
+                .thenApply(_ -> Empty.getDefaultInstance()));
+    dispatcher.register(
+        MembershipClient.SPLIT_SHARDS,
+        request ->
+            controller
+                .readCatalog()
+                .thenRun(() ->
+                    new NewGroupPlanner(controller.getShardMap()).checkSplit(request.getValue()))
+                .thenCompose(_ -> splits.requestShardCount(request.getValue()))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(
         MembershipClient.GET_REBALANCE_PROGRESS,
@@ -101,7 +116,7 @@ final class ResizeService {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE, "the controller's new leader is starting its tasks");
     }
-    return current.getProgress();
+    return splits.addProgress(current.getProgress());
   }
 
   /** Planning takes a task, because it can take a second for 1,000 nodes. */

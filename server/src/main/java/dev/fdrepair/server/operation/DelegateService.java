@@ -56,10 +56,16 @@ public final class DelegateService {
 
   private CompletableFuture<OperationCounts> callShard(int shard, StepRequest request) {
     var shards = new ShardOperations(router, Duration.ofMillis(request.getTimeoutMillis()));
-    return request.hasStageUndo()
-        ? shards
-            .stageUndo(shard, request.getStageUndo())
-            .thenApply(_ -> OperationCounts.getDefaultInstance())
-        : shards.appendCommand(shard, request.getCommand());
+    return switch (request.getStepCase()) {
+      case STAGE_UNDO ->
+          shards
+              .stageUndo(shard, request.getStageUndo())
+              .thenApply(_ -> OperationCounts.getDefaultInstance());
+      case SPLIT ->
+          shards
+              .splitShard(shard, request.getSplit())
+              .thenApply(_ -> OperationCounts.getDefaultInstance());
+      case COMMAND, STEP_NOT_SET -> shards.appendCommand(shard, request.getCommand());
+    };
   }
 }

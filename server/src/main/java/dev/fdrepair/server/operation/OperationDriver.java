@@ -196,7 +196,8 @@ final class OperationDriver {
     StagingAttempt attempt = openAttempt(isInherited);
     Stager.Result staged = dependencies.stager().stageChange(attempt);
     statistics.mergeFrom(staged.statistics());
-    if (staged.outcome() == Outcome.COMMITTED) {
+    if (staged.outcome() == Outcome.COMMITTED
+        && !OperationHandler.of(attempt.operation()).replacesStore()) {
       runPhase(
           Phase.PREPARE,
           statistics,

@@ -5,6 +5,7 @@ import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Retention;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
@@ -16,8 +17,11 @@ import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.SplitRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -31,11 +35,14 @@ public final class Participants {
   /** Staging an undo reads the pass's whole patch. */
   private static final Duration STAGE_UNDO_TIMEOUT = Duration.ofSeconds(80);
 
+  /** A split that takes longer goes on, and the repeated request waits for it. */
+  private static final Duration SPLIT_TIMEOUT = Duration.ofSeconds(8);
+
   private final Scheduler scheduler;
   private final Transport transport;
   private final Supplier<ShardMap> shardMaps;
   private final int nodeId;
-  private List<ShardBatch> batches = List.of();
+  private final Map<Integer, List<ShardBatch>> batchesByShardCount = new HashMap<>();
   private long batchesEpoch = -1;
 
   public Participants(
@@ -62,6 +69,7 @@ public final class Participants {
         .setStartTimeMillis(operation.getStartTimeMillis())
         .setKind(operation.getKind())
         .setAttempt(operation.getAttempt())
+        .setNewShardCount(operation.getNewShardCount())
         .setSourceOperationId(operation.getSourceOperationId())
         .build();
   }
@@ -74,9 +82,26 @@ public final class Participants {
   void stageUndoAll(OperationRecord operation, Cancellation cancellation) {
     runStep(
         StepRequest.newBuilder()
-            .setStageUndo(describeAttempt(operation))
+            .setStageUndo(describeWithShardCount(operation))
             .setTimeoutMillis(STAGE_UNDO_TIMEOUT.toMillis())
             .build(),
+        getShardCount(operation.getTable()),
+        cancellation);
+  }
+
+  /**
+   * Has the table's shards send their rows to their children, which stage them if {@code isFinal}.
+   */
+  void splitAll(OperationRecord operation, boolean isFinal, Cancellation cancellation) {
+    runStep(
+        StepRequest.newBuilder()
+            .setSplit(
+                SplitRequest.newBuilder()
+                    .setOperation(describeWithShardCount(operation))
+                    .setIsFinal(isFinal))
+            .setTimeoutMillis(SPLIT_TIMEOUT.toMillis())
+            .build(),
+        getShardCount(operation.getTable()),
         cancellation);
   }
 
@@ -112,44 +137,66 @@ public final class Participants {
   }
 
   /** Releases the versions, snapshots and rewrite logs that {@code retention} does not keep. */
-  void retainAll(long tableId, Retention retention, Cancellation cancellation) {
-    var retain = RetainCommand.newBuilder().setTableId(tableId).setRetention(retention);
-    appendCommand(ShardCommand.newBuilder().setRetain(retain), cancellation);
+  void retainAll(TableDescriptor table, Retention retention, Cancellation cancellation) {
+    var retain = RetainCommand.newBuilder().setTableId(table.getTableId()).setRetention(retention);
+    appendCommand(ShardCommand.newBuilder().setRetain(retain), getShardCount(table), cancellation);
   }
 
-  private static OperationCommand.Builder createStep(OperationRecord operation) {
-    return OperationCommand.newBuilder().setOperation(describeAttempt(operation));
+  private OperationCommand.Builder createStep(OperationRecord operation) {
+    return OperationCommand.newBuilder().setOperation(describeWithShardCount(operation));
+  }
+
+  private OperationAttempt describeWithShardCount(OperationRecord operation) {
+    return describeAttempt(operation).toBuilder()
+        .setShardCount(getShardCount(operation.getTable()))
+        .build();
+  }
+
+  private int getShardCount(TableDescriptor table) {
+    return shardMaps.get().getShardCount(table);
   }
 
   @CanIgnoreReturnValue
   private OperationCounts appendStep(OperationCommand.Builder step, Cancellation cancellation) {
-    return appendCommand(ShardCommand.newBuilder().setOperation(step), cancellation);
+    OperationAttempt operation = step.getOperation();
+    // The shards that a split adds prepare when they get their rows.
+    int shardCount =
+        step.hasPrepare()
+            ? operation.getShardCount()
+            : Math.max(operation.getShardCount(), operation.getNewShardCount());
+    return appendCommand(ShardCommand.newBuilder().setOperation(step), shardCount, cancellation);
   }
 
   @CanIgnoreReturnValue
-  private OperationCounts appendCommand(ShardCommand.Builder command, Cancellation cancellation) {
+  private OperationCounts appendCommand(
+      ShardCommand.Builder command, int shardCount, Cancellation cancellation) {
     return runStep(
         StepRequest.newBuilder()
             .setCommand(command)
             .setTimeoutMillis(COMMAND_TIMEOUT.toMillis())
             .build(),
+        shardCount,
         cancellation);
   }
 
   @CanIgnoreReturnValue
-  private OperationCounts runStep(StepRequest step, Cancellation cancellation) {
+  private OperationCounts runStep(StepRequest step, int shardCount, Cancellation cancellation) {
     return DelegateService.sumCounts(
         cancellation.awaitAll(
-            getBatches().stream().map(batch -> batch.runStep(step, cancellation)).toList()));
+            getBatches(shardCount).stream()
+                .map(batch -> batch.runStep(step, cancellation))
+                .toList()));
   }
 
   /** A batch remembers its failed delegates, so it is kept until the shard map changes. */
-  private synchronized List<ShardBatch> getBatches() {
+  private synchronized List<ShardBatch> getBatches(int shardCount) {
     ShardMap shardMap = shardMaps.get();
     if (shardMap.getEpoch() != batchesEpoch) {
-      batches = ShardBatch.partitionShards(scheduler, transport, shardMap, nodeId);
+      batchesByShardCount.clear();
       batchesEpoch = shardMap.getEpoch();
     }
-    return batches;
+    return batchesByShardCount.computeIfAbsent(
+        shardCount,
+        _ -> ShardBatch.partitionShards(scheduler, transport, shardMap, shardCount, nodeId));
   }
 }

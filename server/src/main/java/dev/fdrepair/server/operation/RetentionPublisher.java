@@ -47,7 +47,7 @@ public final class RetentionPublisher {
         Retention content = retention.toBuilder().clearSequence().build();
         if (!Objects.equals(content, published.get(tableId))) {
           controller.confirmLeadership(leadership);
-          participants.retainAll(tableId, retention, leadership.getCancellation());
+          participants.retainAll(table.getTable(), retention, leadership.getCancellation());
         }
         current.put(tableId, content);
       }

@@ -48,10 +48,10 @@ final class ShardBatch {
 
   /** Returns the batches of a coordinator on node {@code nodeId}, which serves its own batch. */
   static List<ShardBatch> partitionShards(
-      Scheduler scheduler, Transport transport, ShardMap shardMap, int nodeId) {
+      Scheduler scheduler, Transport transport, ShardMap shardMap, int shardCount, int nodeId) {
     int batchSize = Math.max(MIN_NODES_PER_BATCH, (int) Math.sqrt(shardMap.getNodeCount()));
     Map<Integer, List<Integer>> shardsByLeader =
-        IntStream.range(0, shardMap.getShardCount())
+        IntStream.range(0, shardCount)
             .boxed()
             .collect(
                 Collectors.groupingBy(

@@ -314,16 +314,21 @@ public final class IndexScheduler {
       TableRecord table,
       TableState state) {
     long seed = environment.random().nextLong();
+    int shardCount = controller.getShardMap().getShardCount(table.getTable());
     TableInput input =
         TableInput.newBuilder()
-            .setView(ViewSelector.newBuilder().setTableId(table.getTable().getTableId()))
+            .setView(
+                ViewSelector.newBuilder()
+                    .setTableId(table.getTable().getTableId())
+                    .setShardCount(shardCount))
             .setSchema(table.getTable().getSchema())
             .setRulesText(new PassHistory(table).getRules(0).getText())
             .setSeed(seed)
             .setOmitsReferenceValues(true)
             .build();
     var cancellation = new Cancellation(environment.scheduler());
-    var attempt = new JobAttempt(leadership, seed, 1, AVAILABILITY, cancellation, _ -> {});
+    var attempt =
+        new JobAttempt(leadership, seed, 1, shardCount, AVAILABILITY, cancellation, _ -> {});
     var parameters =
         IndexParameters.newBuilder().setInput(input).setHasEqualShares(state.hasEqualShares);
     Scheduler scheduler = environment.scheduler();

@@ -96,14 +96,17 @@ final class Inspection {
             : InspectionWorker.VERIFY_JOB;
     for (int number = 1; ; number++) {
       try {
+        TableInput input = createParameters(controller);
         var attempt =
             new JobAttempt(
-                leadership, seed, number, AVAILABILITY, cancellation, update -> progress = update);
-        return jobs
-            .runJob(type, createParameters(controller), attempt)
-            .workerResults()
-            .getFirst()
-            .toBuilder()
+                leadership,
+                seed,
+                number,
+                input.getView().getShardCount(),
+                AVAILABILITY,
+                cancellation,
+                update -> progress = update);
+        return jobs.runJob(type, input, attempt).workerResults().getFirst().toBuilder()
             .setOmitsForecast(omitsForecast)
             .setOmitsSamples(omitsSamples)
             .setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
@@ -139,7 +142,10 @@ final class Inspection {
         leadership
             .getVersionPins()
             .pinCurrentVersion(controller::getLocalCatalog, request.getTable());
-    ViewSelector.Builder view = ViewSelector.newBuilder().setTableId(table.getTableId());
+    ViewSelector.Builder view =
+        ViewSelector.newBuilder()
+            .setTableId(table.getTableId())
+            .setShardCount(controller.getShardMap().getShardCount(table));
     TableInput.Builder input = TableInput.newBuilder();
     if (pass == 0) {
       view.setVersion(table.getVersion());

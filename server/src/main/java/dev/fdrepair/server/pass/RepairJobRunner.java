@@ -110,11 +110,16 @@ public final class RepairJobRunner implements Stager {
     }
   }
 
-  private static JobAttempt describeJobAttempt(StagingAttempt attempt, PassOptions options) {
+  private int getShardCount(StagingAttempt attempt) {
+    return controller.getShardMap().getShardCount(attempt.operation().getTable());
+  }
+
+  private JobAttempt describeJobAttempt(StagingAttempt attempt, PassOptions options) {
     return new JobAttempt(
         attempt.leadership(),
         attempt.operation().getId(),
         attempt.operation().getAttempt(),
+        getShardCount(attempt),
         new JobAttempt.Availability(
             options.getRequireAllNodes(), Duration.ofMillis(options.getTimeoutMillis())),
         attempt.cancellation(),
@@ -137,7 +142,8 @@ public final class RepairJobRunner implements Stager {
             .setView(
                 ViewSelector.newBuilder()
                     .setTableId(table.getTableId())
-                    .setBeforeOperationId(operation.getId()))
+                    .setBeforeOperationId(operation.getId())
+                    .setShardCount(getShardCount(attempt)))
             .setSchema(table.getSchema())
             .setRulesText(history.getRules(operation.getPassNumber()).getText())
             .addAllGuardedRules(

@@ -111,7 +111,7 @@ final class LoadUndoService {
     SupportRequest template =
         SupportRequest.newBuilder().setOperation(undo).addAllHashes(Longs.asList(hashes)).build();
     List<Integer> shards =
-        IntStream.range(0, controller.getShardMap().getShardCount())
+        IntStream.range(0, undo.getShardCount())
             .boxed()
             .collect(Collectors.toCollection(ArrayList::new));
     // The shards start at different peers.

@@ -102,6 +102,8 @@ public final class ShardHost {
     new ParticipantService(environment.scheduler(), this::getReplica, controller)
         .registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
+    new SplitService(environment.scheduler(), controller.getRouter(), nodeId, this::getReplica)
+        .registerHandlers(dispatcher);
     dispatcher.register(
         AdminMethods.IS_COMPACTING,
         _ -> CompletableFuture.completedFuture(BoolValue.of(isCompacting())));
@@ -111,12 +113,15 @@ public final class ShardHost {
             CompletableFuture.completedFuture(getLeaderClaim(raft, new GroupId(probe.getGroup()))));
   }
 
-  /** Returns, in ascending order, the shards whose local replicas have caught up and vote. */
-  public List<Integer> listActiveShards() {
+  /**
+   * Returns, in ascending order, the shards below {@code shardCount} whose local replicas have
+   * caught up and vote.
+   */
+  public List<Integer> listActiveShards(int shardCount) {
     return replicasByShard.entrySet().stream()
         .filter(entry -> entry.getValue().getGroup().getStatus().state() == ReplicaState.ACTIVE)
         .map(Map.Entry::getKey)
-        .filter(shard -> shard < controller.getShardMap().getShardCount())
+        .filter(shard -> shard < shardCount)
         .sorted()
         .toList();
   }

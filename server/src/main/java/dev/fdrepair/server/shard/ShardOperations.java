@@ -8,6 +8,7 @@ import dev.fdrepair.server.shard.proto.CommandRequest;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.SplitRequest;
 import dev.fdrepair.server.shard.proto.StageUndoRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,12 @@ public final class ShardOperations {
   public CompletableFuture<?> stageUndo(int shard, OperationAttempt undo) {
     var request = StageUndoRequest.newBuilder().setShard(shard).setOperation(undo);
     return router.callLeader(shard, STAGE_UNDO, request.build(), timeout);
+  }
+
+  /** Has the shard send its rows to the shards that get them. */
+  public CompletableFuture<?> splitShard(int shard, SplitRequest request) {
+    return router.callLeader(
+        shard, SplitService.SPLIT_SHARD, request.toBuilder().setShard(shard).build(), timeout);
   }
 
   /** Appends an operation's step or a retention. Only the commit of a patch yields counts. */

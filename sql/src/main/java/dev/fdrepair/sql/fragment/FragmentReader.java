@@ -75,9 +75,9 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
         .getScanBuilder()
         .setFilter(filter.toMessage(table.table().getSchema()))
         .setLimit(Long.MAX_VALUE);
+    TableView view = table.view().withRequestShards();
     var reader =
-        new FragmentReader(
-            client, table.view(), fragment.build(), table.view().selectShards(filter), memory);
+        new FragmentReader(client, view, fragment.build(), view.selectShards(filter), memory);
     return new RowStream(reader, reader::close);
   }
 

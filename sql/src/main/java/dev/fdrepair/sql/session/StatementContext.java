@@ -128,10 +128,9 @@ final class StatementContext implements PlanContext {
     TableView view = version.openCut(Filter.ALL);
     session.getTransaction().addEndAction(view::close);
     return ArrayText.formatElements(
-        view.selectShards(Filter.ALL).stream()
-            .<@Nullable String>map(shard ->
-                new TableSplit(view.getSelector(shard), shard, table.table().getShardCount())
-                    .formatCondition())
+        view.withRequestShards().selectShards(Filter.ALL).stream()
+            .<@Nullable String>map(
+                shard -> new TableSplit(view.getSelector(shard), shard).formatCondition())
             .toList());
   }
 

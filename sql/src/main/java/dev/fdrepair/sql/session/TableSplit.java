@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.session;
 
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.sql.type.SqlException;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
  * One shard of one cut of a table version, which any connection can read while another keeps it
  * pinned.
  */
-record TableSplit(ViewSelector view, int shard, int shardCount) {
+record TableSplit(ViewSelector view, int shard) {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9}):(\\d{1,18})");
@@ -31,9 +32,9 @@ record TableSplit(ViewSelector view, int shard, int shardCount) {
             .setStartTimeMillis(Long.parseLong(parts.group(3)))
             .putTransactionPositions(
                 Integer.parseInt(parts.group(4)), Long.parseLong(parts.group(6)))
+            .setShardCount(Integer.parseInt(parts.group(5)))
             .build(),
-        Integer.parseInt(parts.group(4)),
-        Integer.parseInt(parts.group(5)));
+        Integer.parseInt(parts.group(4)));
   }
 
   String formatCondition() {
@@ -43,17 +44,19 @@ record TableSplit(ViewSelector view, int shard, int shardCount) {
             view.getVersion(),
             view.getStartTimeMillis(),
             shard,
-            shardCount,
+            view.getShardCount(),
             view.getTransactionPositionsOrDefault(shard, 0));
   }
 
   TableView openView(OpenTable table) {
-    if (view.getTableId() != table.getId() || shardCount != table.table().getShardCount()) {
+    if (view.getTableId() != table.getId()
+        || view.getShardCount() <= shard
+        || view.getShardCount() > ShardMap.MAX_SHARD_COUNT) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
-          "the split does not belong to the table \"%s\", or that has since been replaced or resharded; call fdrepair.split_table again",
+          "the split does not belong to the table \"%s\", or that has since been replaced; call fdrepair.split_table again",
           table.getName());
     }
-    return table.table().openView(view).withShards(other -> other == shard);
+    return table.table().openView(view).withRequestShards().withShards(other -> other == shard);
   }
 }

@@ -48,7 +48,7 @@ final class OperationDriver {
   private final String tableName;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
-  private long tableVersion;
+  private int lastLoadNumber;
   private int loadCount;
   private int lastPassNumber;
   private int undoablePassNumber = NO_PASS;
@@ -64,7 +64,7 @@ final class OperationDriver {
     this.tableName = table.getDescriptor().getName();
     this.recorder = recorder;
     this.random = random;
-    this.tableVersion = table.getDescriptor().getVersion();
+    this.lastLoadNumber = retryRequest(this::readLoadNumber);
   }
 
   /** Creates the table with its rule and its initial rows. */
@@ -114,23 +114,27 @@ final class OperationDriver {
           IntStream.range(0, recorder.getTable().getRowCount()).filter(HistoryTable::isLoaded),
           _ -> city);
     } catch (FdRepairException failure) {
-      if (retryRequest(this::readVersionUnderLock) == tableVersion) {
+      if (retryRequest(this::readLoadNumberUnderLock) == lastLoadNumber) {
         recorder.addOperation(
             new Aborted(recorder.endInterval(startNanos), city + ": " + failure.getMessage()));
         return;
       }
     }
     recorder.addOperation(new OperationRecord.Load(recorder.endInterval(startNanos), city));
-    tableVersion++;
+    lastLoadNumber++;
     undoablePassNumber = NO_PASS;
     hasDirtyWitnessRows = true;
   }
 
   /** Obtaining the table's lock proves that every earlier operation has been decided. */
-  private long readVersionUnderLock() {
+  private int readLoadNumberUnderLock() {
     try (var _ = client.getAdminClient().beginLoad(tableName)) {
-      return client.getAdminClient().getTable(tableName).getVersion();
+      return readLoadNumber();
     }
+  }
+
+  private int readLoadNumber() {
+    return client.getAdminClient().getLoadHistory(tableName, "").getLastNumber();
   }
 
   private int startRepair() {
@@ -210,7 +214,7 @@ final class OperationDriver {
             retryRequest(() -> scanView(table.openBeforePass(number))),
             retryRequest(() -> scanView(table.openAfterPass(number))),
             retryRequest(() -> readLog(number))));
-    tableVersion++;
+
     undoablePassNumber = isUndo ? NO_PASS : number;
     hasDirtyWitnessRows = isUndo;
   }

@@ -1,11 +1,15 @@
 package dev.fdrepair.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.client.membership.proto.RebalanceProgress;
 import dev.fdrepair.server.NodeOptions;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.Simulation;
@@ -91,6 +95,36 @@ final class ClusterFixture implements AutoCloseable {
     do {
       simulation.runFor(Duration.ofSeconds(1));
     } while (passes.getRetainedIndexStatus(TABLE).getState() != RetainedIndexStatus.State.CURRENT);
+  }
+
+  void startSplit(int shardCount) {
+    var _ =
+        client
+            .getEnvironment()
+            .scheduler()
+            .await(new MembershipClient(client.getControllerClient()).splitShards(shardCount));
+  }
+
+  void splitShards(int shardCount) {
+    startSplit(shardCount);
+    awaitBalance();
+  }
+
+  /** Advances the simulation until all shards are split, and all replicas are where they belong. */
+  void awaitBalance() {
+    for (int count = 0; !getRebalanceProgress().getIsComplete(); count++) {
+      assertThat(count)
+          .as(() -> getRebalanceProgress() + cluster.describeProblems())
+          .isLessThan(1_200);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  RebalanceProgress getRebalanceProgress() {
+    return client
+        .getEnvironment()
+        .scheduler()
+        .await(new MembershipClient(client.getControllerClient()).getRebalanceProgress());
   }
 
   /** Runs {@code action} once, directly after the next request for {@code methodName} is sent. */

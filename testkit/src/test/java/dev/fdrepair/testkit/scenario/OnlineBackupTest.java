@@ -81,6 +81,32 @@ class OnlineBackupTest {
     }
   }
 
+  @Test
+  void splitTableAndItsBackupContinueLikeTheOriginal() {
+    List<Object> expectedResults;
+    try (var original = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
+      createHistory(original);
+      expectedResults = continueHistory(original);
+    }
+
+    try (var split = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
+      createHistory(split);
+      split.splitShards(18);
+      createBackup(split);
+      List<Object> results = continueHistory(split);
+      // The split is a table version, which the descriptor and the dry run show.
+      assertThat(results.subList(5, results.size()))
+          .isEqualTo(expectedResults.subList(5, results.size()));
+      assertThat(results.subList(0, 2)).isEqualTo(expectedResults.subList(0, 2));
+      expectedResults = results;
+    }
+
+    try (var copy = new ClusterFixture(2, 3)) {
+      restoreBackup(copy, LATEST);
+      assertThat(continueHistory(copy)).isEqualTo(expectedResults);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1, none",
@@ -282,7 +308,7 @@ class OnlineBackupTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
-  void clusterWithoutTablesTakesTheShardCountOfTheBackup(int nodeCount) {
+  void tableKeepsTheShardCountOfItsBackup(int nodeCount) {
     Map<String, String> expectedRows;
     try (var original = new ClusterFixture(1, 3)) {
       original.loadDirtyTable(20);
@@ -294,7 +320,9 @@ class OnlineBackupTest {
       FdRepairClient outdatedClient = copy.cluster.connectClient(copy.cluster.startClientProcess());
       restoreBackup(copy, LATEST);
       assertThat(readRows(copy, ClusterFixture.TABLE)).isEqualTo(expectedRows);
-      assertThat(copy.admin.getClusterStatus().getShardCount()).isEqualTo(6);
+      assertThat(copy.admin.getClusterStatus().getShardCount())
+          .isEqualTo(Math.max(6, 2 * nodeCount));
+      assertThat(copy.client.openTable(TABLE).getShardCount()).isEqualTo(6);
       Table table = outdatedClient.openTable(ClusterFixture.TABLE);
       assertThat(expectedRows.keySet()).allMatch(id -> table.get(Key.of(id)).isPresent());
 
@@ -316,7 +344,7 @@ class OnlineBackupTest {
   @ParameterizedTest
   @CsvSource({
     "2, membership.saveShardMap",
-    "5, membership.saveShardMap",
+    "3, membership.saveShardMap",
     "2, backup.transferShard"
   })
   void changeOfTheShardCountSurvivesARestartOfTheControllerLeader(
@@ -348,15 +376,20 @@ class OnlineBackupTest {
   }
 
   @Test
-  void clusterWithATableKeepsItsShardCount() {
+  void restoreBesideATableWithFewerShardsSplitsThatTable() {
     var _ = backUpTwoTables();
 
     try (var fixture = new ClusterFixture(2, 1)) {
       fixture.admin.createTable("existing", Schema.of(List.of("id"), List.of("id"), List.of()));
+      Table existing = fixture.client.openTable("existing");
+      existing.put(Key.of("1"), Map.of());
 
-      assertThatThrownBy(() -> restoreBackup(fixture, LATEST))
-          .hasMessageContaining("it has 6 shards, but the cluster has 2 and other tables");
-      assertThat(fixture.admin.getClusterStatus().getShardCount()).isEqualTo(2);
+      restoreBackup(fixture, LATEST);
+      fixture.awaitBalance();
+
+      assertThat(fixture.client.openTable("existing").getShardCount()).isEqualTo(6);
+      assertThat(existing.get(Key.of("1"))).isPresent();
+      assertThat(readRows(fixture, TABLE)).isNotEmpty();
     }
   }
 

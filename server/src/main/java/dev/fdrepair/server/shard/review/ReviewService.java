@@ -51,7 +51,7 @@ public final class ReviewService {
     return replicas
         .apply(request.getShard())
         .readInTask(
-            ShardReplica.selectLiveTable(request.getTableId()),
+            ShardReplica.selectLiveTable(request.getTableId(), request.getShardCount()),
             table -> {
               RewriteLog log =
                   table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());

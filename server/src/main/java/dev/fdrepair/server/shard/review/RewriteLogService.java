@@ -5,6 +5,7 @@ import dev.fdrepair.client.table.proto.LoggedRewrite;
 import dev.fdrepair.client.table.proto.RewriteLogRequest;
 import dev.fdrepair.client.table.proto.RewritePage;
 import dev.fdrepair.client.table.proto.RowRewritesRequest;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.wire.CellReader;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.RowMethods;
@@ -54,7 +55,7 @@ public final class RewriteLogService {
     }
     return readInTask(
         request.getShard(),
-        request.getTableId(),
+        ShardReplica.selectLiveTable(request.getTableId(), request.getShardCount()),
         table -> {
           table
               .participant()
@@ -74,7 +75,7 @@ public final class RewriteLogService {
   private CompletableFuture<RewritePage> findRowRewrites(RowRewritesRequest request) {
     return readInTask(
         request.getShard(),
-        request.getTableId(),
+        ShardReplica.selectLiveTable(request.getTableId(), request.getShardCount()),
         table -> {
           List<Value> key =
               CellReader.decodeKey(request.getKey(), table.getSchema().keyColumns().size());
@@ -84,8 +85,8 @@ public final class RewriteLogService {
   }
 
   private CompletableFuture<RewritePage> readInTask(
-      int shard, long tableId, Function<ShardTable, Callable<RewritePage>> taskFactory) {
-    return replicas.apply(shard).readInTask(ShardReplica.selectLiveTable(tableId), taskFactory);
+      int shard, ViewSelector liveTable, Function<ShardTable, Callable<RewritePage>> taskFactory) {
+    return replicas.apply(shard).readInTask(liveTable, taskFactory);
   }
 
   private static RewritePage readPage(RewriteLog log, RewriteLogRequest request) {

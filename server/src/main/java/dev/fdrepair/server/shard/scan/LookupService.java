@@ -59,7 +59,7 @@ public final class LookupService {
       int shard, ScanRequest scan, MemoryAccount memory) {
     ShardReplica replica = replicas.apply(shard);
     return replica.readInForegroundTask(
-        ShardReplica.selectLiveTable(scan.getView().getTableId()),
+        ShardReplica.selectLiveTable(scan.getView().getTableId(), scan.getView().getShardCount()),
         table -> {
           ShardRows header =
               ShardRows.newBuilder()

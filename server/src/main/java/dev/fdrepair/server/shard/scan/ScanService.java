@@ -112,6 +112,10 @@ public final class ScanService {
                   ? 0
                   : cut.map(RetainedCuts.Rows::multiRowWriteCount)
                       .orElseGet(table.multiRowWriteCount()::get);
+          if (request.hasChangedKeys()) {
+            // An earlier version keeps its rows through a split, but not its changes.
+            table.checkShardCount(request.getView().getShardCount());
+          }
           RowChangeLog changes = request.hasChangedKeys() ? table.store().openChangeLog() : null;
           return () -> {
             Schema schema = table.getSchema();

@@ -12,8 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * The checkpoint of each table at its latest BACKUP operation, until the controller releases it.
- * Every replica has its own, but only in memory, so one that restarts may lose it. Thread-safe.
+ * The checkpoint of each table that a BACKUP or a SPLIT operation is copying. Every replica has its
+ * own, but only in memory, so one that restarts may lose it. Thread-safe.
  */
 public final class BackupCuts {
   private final Map<Long, Cut> cutsByTableId = new ConcurrentHashMap<>();
@@ -26,7 +26,7 @@ public final class BackupCuts {
   public record Cut(
       long operationId, TableCut content, List<String> files, CompletableFuture<Void> durable) {}
 
-  /** Runs on the shard's Raft executor, directly after {@code operation} has committed. */
+  /** Runs on the shard's Raft executor. */
   void captureCut(OperationAttempt operation, ShardTable table, long position, long logicalTime) {
     TableCheckpoint checkpoint = table.store().startCheckpoint();
     TableCut content =

@@ -14,11 +14,16 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.OperationProgress.Phase;
+import dev.fdrepair.server.shard.proto.SplitCut;
 import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.server.shard.proto.StoredRetention;
+import dev.fdrepair.server.shard.proto.TableCut;
 import dev.fdrepair.server.shard.state.CommandResult.Rejected;
 import dev.fdrepair.storage.TableStore;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * One shard's side of the two-phase commit of one table's operations. The transitions are:
@@ -29,6 +34,8 @@ import java.util.Optional;
  * OPEN              --prepare-> PREPARED   a pass or an undo needs the patch of the same attempt
  * PREPARED          --stage---> PREPARED   only the patch of a later attempt
  * OPEN or PREPARED  --finish--> FINISHED
+ * PREPARED          --begin---> OPEN       only a later attempt of a split
+ * OPEN or PREPARED  --split---> PREPARED   stages the table that a split commits
  * </pre>
  *
  * <p>Every step is idempotent. Steps of a finished operation or of an earlier attempt are fenced,
@@ -42,6 +49,8 @@ public final class OperationParticipant {
 
   /** Volatile, because any thread may call {@link #findInDoubtOperation}. */
   private volatile OperationProgress latest;
+
+  private CompletableFuture<Boolean> pauseEnd = new CompletableFuture<>();
 
   OperationParticipant(TableStore store, OperationProgress latest, StoredRetention retention) {
     this.store = store;
@@ -65,8 +74,51 @@ public final class OperationParticipant {
     return latest.getPhase() != Phase.FINISHED;
   }
 
-  /** Returns the file that an open reject has staged for its dry run, and that the store lacks. */
-  Optional<String> findDryRunReplacement() {
+  /** Whether the table takes no write, because its rows may be about to move. Thread-safe. */
+  public boolean isPaused() {
+    OperationProgress current = latest;
+    return current.getPhase() == Phase.PREPARED && replacesStore(current.getOperation());
+  }
+
+  /** Completes once the writes that {@link #isPaused} holds back should be repeated. */
+  CompletableFuture<?> getPauseEnd() {
+    return pauseEnd;
+  }
+
+  void endPause() {
+    CompletableFuture<Boolean> ended = pauseEnd;
+    pauseEnd = new CompletableFuture<>();
+    ended.complete(true);
+  }
+
+  /**
+   * Whether the table's rows are divided differently than by {@code shardCount}, if both are known.
+   * Thread-safe.
+   */
+  boolean hasOtherShardCount(int shardCount) {
+    int ownCount = latest.getShardCount();
+    return shardCount != 0 && ownCount != 0 && shardCount != ownCount;
+  }
+
+  /** Returns the table that replaces this one if {@code command} commits a split. */
+  Optional<TableCut> findCommittedSplit(OperationCommand command) {
+    OperationDecision decision = command.getFinish().getDecision();
+    return latest.hasSplit()
+            && decision.getOutcome() == Outcome.COMMITTED
+            && canFinish(command.getOperation(), decision)
+        ? Optional.of(latest.getSplit().getCut())
+        : Optional.empty();
+  }
+
+  /** Returns the files that the open operation has staged, and that the store lacks. */
+  List<String> listStagedFiles() {
+    return Stream.concat(
+            findDryRunReplacement().stream(), latest.getSplit().getFilesList().stream())
+        .toList();
+  }
+
+  /** Returns the file that an open reject has staged for its dry run. */
+  private Optional<String> findDryRunReplacement() {
     return Optional.of(latest.getStagedFile())
         .filter(staged -> isOperationOpen() && staged.hasDryRunReplacement())
         .map(StagedFile::getDryRunReplacement);
@@ -108,7 +160,8 @@ public final class OperationParticipant {
           isCurrent(operation) && operation.getKind() == OperationKind.RESTORE
               ? CommandResult.ACCEPTED
               : reject(ErrorCode.FAILED_PRECONDITION, operation, "is not an open restore");
-      case PREPARE -> prepareOperation(operation);
+      case SPLIT -> stageSplit(operation, command.getSplit(), position);
+      case PREPARE -> prepareOperation(operation, position);
       case FINISH -> finishOperation(operation, command.getFinish(), position);
       case STEP_NOT_SET ->
           reject(ErrorCode.INVALID_INPUT, operation, "has a command without a step");
@@ -122,10 +175,19 @@ public final class OperationParticipant {
 
   private CommandResult beginOperation(OperationAttempt operation, long position) {
     if (isCurrent(operation)) {
-      latest = latest.toBuilder().setOperation(operation).build();
+      OperationProgress.Builder repeated = latest.toBuilder().setOperation(operation);
+      if (replacesStore(operation) && operation.getAttempt() > latest.getOperation().getAttempt()) {
+        repeated.setPhase(Phase.OPEN).clearSplit();
+        endPause();
+      }
+      latest = repeated.build();
       return CommandResult.ACCEPTED;
     }
-    boolean acceptsLag = OperationHandler.of(operation).acceptsLaggingShards();
+    // A shard that a split adds has no version yet, and may have missed the abort of an earlier
+    // split.
+    boolean acceptsLag =
+        OperationHandler.of(operation).acceptsLaggingShards()
+            || (replacesStore(operation) && store.getVersion() == 0);
     if (isOperationOpen() && acceptsLag) {
       applyDecision(
           latest.getOperation(),
@@ -146,7 +208,12 @@ public final class OperationParticipant {
               .formatted(operation.getBaseVersion(), store.getVersion()));
     }
 
-    latest = OperationProgress.newBuilder().setOperation(operation).setPhase(Phase.OPEN).build();
+    latest =
+        OperationProgress.newBuilder()
+            .setOperation(operation)
+            .setPhase(Phase.OPEN)
+            .setShardCount(operation.getShardCount())
+            .build();
     if (hasOwnPatch(operation)) {
       store.addMarker(operation.getOperationId(), position);
     }
@@ -184,7 +251,18 @@ public final class OperationParticipant {
     return CommandResult.ACCEPTED;
   }
 
-  private CommandResult prepareOperation(OperationAttempt operation) {
+  private CommandResult stageSplit(OperationAttempt operation, SplitCut split, long position) {
+    if (!replacesStore(operation)) {
+      return reject(ErrorCode.INVALID_INPUT, operation, "is not a split");
+    }
+    CommandResult result = prepareOperation(operation, position);
+    if (!(result instanceof Rejected)) {
+      latest = latest.toBuilder().setSplit(split).setStagedAttempt(operation.getAttempt()).build();
+    }
+    return result;
+  }
+
+  private CommandResult prepareOperation(OperationAttempt operation, long position) {
 
     if (!isCurrent(operation)) {
       return reject(ErrorCode.FAILED_PRECONDITION, operation, "has not begun");
@@ -196,7 +274,12 @@ public final class OperationParticipant {
     if (refusal.isPresent()) {
       return reject(refusal.get().code(), operation, refusal.get().problem());
     }
-    latest = latest.toBuilder().setOperation(operation).setPhase(Phase.PREPARED).build();
+    OperationProgress.Builder prepared =
+        latest.toBuilder().setOperation(operation).setPhase(Phase.PREPARED);
+    if (replacesStore(operation) && !isPaused()) {
+      prepared.setPreparePosition(position);
+    }
+    latest = prepared.build();
     return CommandResult.ACCEPTED;
   }
 
@@ -222,7 +305,10 @@ public final class OperationParticipant {
   }
 
   private boolean canFinish(OperationAttempt operation, OperationDecision decision) {
-    boolean hasDecidedPatch = !hasOwnPatch(operation) || isPatchStaged(decision.getAttempt());
+    boolean hasDecidedPatch =
+        replacesStore(operation)
+            ? latest.hasSplit() && latest.getStagedAttempt() == decision.getAttempt()
+            : !hasOwnPatch(operation) || isPatchStaged(decision.getAttempt());
     return switch (decision.getOutcome()) {
       case COMMITTED ->
           isCurrent(operation) && latest.getPhase() == Phase.PREPARED && hasDecidedPatch;
@@ -235,7 +321,8 @@ public final class OperationParticipant {
   private void applyDecision(
       OperationAttempt operation, OperationDecision decision, long position) {
     boolean startsVersion = OperationHandler.of(operation).startsVersion();
-    if (decision.getOutcome() == Outcome.COMMITTED && startsVersion) {
+    boolean isCommitted = decision.getOutcome() == Outcome.COMMITTED;
+    if (isCommitted && startsVersion && !replacesStore(operation)) {
 
       findDryRunReplacement()
           .ifPresent(fileName -> {
@@ -256,20 +343,24 @@ public final class OperationParticipant {
       retained.recordStartTime(operation, decision, hasOwnPatch(operation));
     }
     OperationProgress.Builder finished =
-        latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED);
+        latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED).clearSplit();
+    if (isCommitted && replacesStore(operation)) {
+      finished.setShardCount(operation.getNewShardCount());
+    }
     if (decision.getOutcome() == Outcome.ABORTED) {
       store.discardOperation(operation.getOperationId());
       finished.clearStagedFile();
     }
     store.resumeMaintenance();
     latest = finished.build();
+    endPause();
   }
 
   private long getLatestId() {
     return latest.getOperation().getOperationId();
   }
 
-  boolean isCurrent(OperationAttempt operation) {
+  public boolean isCurrent(OperationAttempt operation) {
     return isOperationOpen()
         && operation.getOperationId() == getLatestId()
         && operation.getKind() == latest.getOperation().getKind();
@@ -280,16 +371,22 @@ public final class OperationParticipant {
         || (operation.getOperationId() == getLatestId() && !isOperationOpen());
   }
 
-  /** Only patches differ between attempts, so other operations ignore the attempt number. */
+  /**
+   * Only patches and splits differ between attempts, so other operations ignore the attempt number.
+   */
   private boolean isFenced(OperationAttempt operation) {
     return isFinished(operation)
         || (isCurrent(operation)
-            && hasOwnPatch(operation)
+            && (hasOwnPatch(operation) || replacesStore(operation))
             && operation.getAttempt() < latest.getOperation().getAttempt());
   }
 
   private boolean isPatchStaged(int attempt) {
     return latest.hasStagedFile() && latest.getStagedAttempt() == attempt;
+  }
+
+  private static boolean replacesStore(OperationAttempt operation) {
+    return OperationHandler.of(operation).replacesStore();
   }
 
   private static boolean hasOwnPatch(OperationAttempt operation) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,11 @@ public final class ShardReplica {
 
   public static ViewSelector selectLiveTable(long tableId) {
     return ViewSelector.newBuilder().setTableId(tableId).build();
+  }
+
+  /** See {@link ShardTable#checkShardCount(int)}. */
+  public static ViewSelector selectLiveTable(long tableId, int shardCount) {
+    return ViewSelector.newBuilder().setTableId(tableId).setShardCount(shardCount).build();
   }
 
   public long estimateMaxRowCount() {
@@ -202,6 +208,19 @@ public final class ShardReplica {
         backup.getTableId(), _ -> stateMachine.getState().getBackupCuts().getCut(backup));
   }
 
+  /**
+   * Yields the table as it is now, if {@code check} accepts it. Its files stay until the next call.
+   */
+  public CompletableFuture<BackupCuts.Cut> captureSplitCut(
+      OperationAttempt split, Consumer<ShardTable> check) {
+    return readLiveTable(
+        split.getTableId(),
+        table -> {
+          check.accept(table);
+          return stateMachine.getState().captureSplitCut(split, stateMachine.getAppliedPosition());
+        });
+  }
+
   /** Yields positions that cover every acknowledged change of the table, and retains their cut. */
   public CompletableFuture<CutState> openCut(PositionRequest request) {
     long tableId = request.getView().getTableId();
@@ -210,11 +229,16 @@ public final class ShardReplica {
     }
     return readTable(
         request.getView(),
-        _ -> {
+        table -> {
+          // The positions of a split's children may continue directly after its prepare.
+          long position =
+              table.participant().isPaused()
+                  ? table.participant().getLatest().getPreparePosition()
+                  : stateMachine.getAppliedPosition();
           long transactionPosition = getTransactionPosition(tableId);
           stateMachine.getCuts().renewCut(tableId, transactionPosition);
           return CutState.newBuilder()
-              .setPosition(stateMachine.getAppliedPosition())
+              .setPosition(position)
               .setTransactionPosition(transactionPosition)
               .build();
         });
@@ -324,7 +348,7 @@ public final class ShardReplica {
         .exceptionally(failure -> {
           throw new FdRepairException(
               ErrorCode.UNAVAILABLE,
-              group.getId() + " is waiting for the outcome of a transaction",
+              group.getId() + " is waiting for the outcome of a transaction or a split",
               failure);
         });
   }
@@ -382,6 +406,7 @@ public final class ShardReplica {
             .map(table ->
                 CompletableFuture.completedFuture(table)
                     .thenApply(_ -> {
+                      table.checkShardCount(read.view());
                       checkState(findLockHolders(table, read).isEmpty());
                       return UnreadablePageException.checkResult(read.reader().apply(table));
                     }))
@@ -397,6 +422,7 @@ public final class ShardReplica {
       return resolveOperation(inDoubt.get())
           .thenCompose(operationId -> readAfterBarrier(read, operationId));
     }
+    table.checkShardCount(read.view());
     List<ShardTransactions.Part> lockHolders = findLockHolders(table, read);
     if (lockHolders.isEmpty()) {
       return CompletableFuture.completedFuture(read.reader().apply(table));

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -52,11 +53,12 @@ final class ShardState implements AutoCloseable {
   private final ShardTransactions transactions;
   private final WriteExecutor writes;
   private final BackupCuts backupCuts = new BackupCuts();
+  private final BackupCuts splitCuts = new BackupCuts();
   private long latestTime;
 
   /**
    * Added to each Raft position, so that the shard's positions follow those in the histories of a
-   * restored table.
+   * restored or split table.
    */
   private long positionOffset;
 
@@ -141,6 +143,12 @@ final class ShardState implements AutoCloseable {
     return backupCuts;
   }
 
+  /** Captures the table, and keeps its files until the next call or the end of {@code split}. */
+  BackupCuts.Cut captureSplitCut(OperationAttempt split, long position) {
+    splitCuts.captureCut(split, getTable(split.getTableId()), position, latestTime);
+    return splitCuts.getCut(split);
+  }
+
   void startDueWork() {
     tables.values().forEach(table -> table.store().startDueWork());
   }
@@ -178,8 +186,8 @@ final class ShardState implements AutoCloseable {
             .flatMap(table ->
                 Stream.concat(
                     table.store().getLiveFiles().stream(),
-                    table.participant().findDryRunReplacement().stream()));
-    return Stream.concat(tableFiles, backupCuts.streamFiles()).toList();
+                    table.participant().listStagedFiles().stream()));
+    return Streams.concat(tableFiles, backupCuts.streamFiles(), splitCuts.streamFiles()).toList();
   }
 
   /** Captures the state, which includes the command at {@code position}, without I/O. */
@@ -197,7 +205,7 @@ final class ShardState implements AutoCloseable {
       TableCheckpoint checkpoint = table.store().startCheckpoint();
       manifest.addTables(table.toMessage(tableId, checkpoint.manifest()));
       files.addAll(checkpoint.files());
-      table.participant().findDryRunReplacement().ifPresent(files::add);
+      files.addAll(table.participant().listStagedFiles());
       flushes.add(checkpoint.durable());
     });
     return new StartedCheckpoint(
@@ -229,8 +237,15 @@ final class ShardState implements AutoCloseable {
               StoredTable.newBuilder().setTableId(tableId).setSchema(command.getBegin()).build()));
     }
     ShardTable table = tables.get(tableId);
+    boolean endsSplit =
+        command.hasFinish() && command.getOperation().getKind() == OperationKind.SPLIT;
     if (table == null) {
-      return rejectMissingTable(tableId);
+      return endsSplit && command.getFinish().getDecision().getOutcome() == Outcome.ABORTED
+          ? CommandResult.ACCEPTED
+          : rejectMissingTable(tableId);
+    }
+    if (endsSplit) {
+      return finishSplit(table, command, position);
     }
     List<ShardTransactions.Part> preparedParts = transactions.listParts(tableId);
     if (!preparedParts.isEmpty() && (command.hasBegin() || command.hasPrepare())) {
@@ -263,6 +278,30 @@ final class ShardState implements AutoCloseable {
     }
   }
 
+  private CommandResult finishSplit(ShardTable oldTable, OperationCommand command, long position) {
+    long tableId = command.getOperation().getTableId();
+    splitCuts.releaseCutBefore(tableId, command.getOperation().getOperationId() + 1);
+    TableCut cut = oldTable.participant().findCommittedSplit(command).orElse(null);
+    if (cut == null) {
+      return oldTable.participant().applyStep(command, position);
+    }
+    ShardTable table =
+        oldTable.reopenWithSplit(
+            cut.getTable(), command.getFinish().getDecision().getTableVersion());
+    CommandResult result = table.participant().applyStep(command, position);
+    tables.put(tableId, table);
+    oldTable.store().close();
+    continueAfter(cut, position);
+    oldTable.participant().endPause();
+    return result;
+  }
+
+  /** Gives the commands after {@code position} later positions and times than {@code cut} has. */
+  private void continueAfter(TableCut cut, long position) {
+    positionOffset += Math.max(0, cut.getPosition() - position);
+    latestTime = Math.max(latestTime, cut.getLogicalTime());
+  }
+
   /** Replaces {@code emptyTable}, which a RESTORE has begun, with {@code cut}. */
   private void restoreTable(long tableId, ShardTable emptyTable, TableCut cut, long position) {
     StoredTable.Builder stored =
@@ -272,8 +311,7 @@ final class ShardState implements AutoCloseable {
     stored.getSchemaBuilder().setRowHashSeed(emptyTable.schemaSeed());
     tables.put(tableId, tableOpener.apply(stored.build()));
     emptyTable.store().close();
-    positionOffset += Math.max(0, cut.getPosition() - position);
-    latestTime = Math.max(latestTime, cut.getLogicalTime());
+    continueAfter(cut, position);
   }
 
   /** Whether the command commits a drop, or aborts the operation that was to create the table. */

@@ -59,6 +59,37 @@ public record ShardTable(
         multiRowWriteCount);
   }
 
+  /** See {@link TableStore#reopenWithCheckpoint}. */
+  ShardTable reopenWithSplit(StoredTable part, long newVersion) {
+    TableStore reopened = store.reopenWithCheckpoint(part.getStoreManifest(), newVersion);
+    return new ShardTable(
+        files,
+        schemaSeed,
+        reopened,
+        new OperationParticipant(reopened, participant.getLatest(), part.getRetention()),
+        multiRowWriteCount);
+  }
+
+  /**
+   * Throws SHARD_SPLIT if the reader of {@code view} is mistaken about the rows that this shard
+   * has.
+   */
+  void checkShardCount(ViewSelector view) {
+    if (!view.hasVersion() || view.getVersion() >= store.getVersion()) {
+      checkShardCount(view.getShardCount());
+    }
+  }
+
+  /** Throws SHARD_SPLIT unless the current rows are those of one of {@code shardCount} shards. */
+  public void checkShardCount(int shardCount) {
+    if (participant.hasOtherShardCount(shardCount)) {
+      throw new FdRepairException(
+          ErrorCode.SHARD_SPLIT,
+          "the table's %d shards were split into %d during the read; repeat it"
+              .formatted(shardCount, participant.getLatest().getShardCount()));
+    }
+  }
+
   public Schema getSchema() {
     return files.getSchema();
   }
@@ -74,12 +105,15 @@ public record ShardTable(
   /** Returns the operation whose decision could change what a read of {@code view} must see. */
   Optional<OperationAttempt> findInDoubtOperation(ViewSelector view, long undecidedOperationId) {
     boolean hasVersion = view.hasVersion() && view.getVersion() <= store.getVersion();
-    return hasVersion || view.hasBeforeOperationId()
+    return hasVersion
+            || (view.hasBeforeOperationId()
+                && !participant.hasOtherShardCount(view.getShardCount()))
         ? Optional.empty()
         : participant.findInDoubtOperation(undecidedOperationId);
   }
 
   public TableSnapshot openSnapshot(ViewSelector view) {
+    checkShardCount(view);
     if (participant.isReplaced(view)) {
       throw REPLACED_VIEW.toException();
     }

@@ -156,7 +156,7 @@ public final class TransactionFinisher {
 
   /** Throws INVALID_INPUT if {@code request} names a shard that could never answer. */
   void checkShards(WriteRequest request) {
-    int shardCount = controller.getShardMap().getShardCount();
+    int shardCount = controller.getShardMap().getGroupCount();
     for (int shard :
         request.hasPrepare()
             ? List.of(request.getPrepare().getPrimaryShard())

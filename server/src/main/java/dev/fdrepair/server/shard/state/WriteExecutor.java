@@ -48,6 +48,10 @@ record WriteExecutor(
     if (inDoubt.isPresent()) {
       return new CommandResult.DecisionRequired(inDoubt.get());
     }
+    if (table.participant().hasOtherShardCount(request.getShardCount())) {
+      return new CommandResult.Written(
+          WriteResponse.newBuilder().setStatus(WriteResponse.Status.SHARD_SPLIT).build());
+    }
     Optional<Rejected> versionError = findVersionError(table, request);
     if (versionError.isPresent()) {
       return versionError.get();
@@ -58,6 +62,8 @@ record WriteExecutor(
     WriteResponse response;
     if (hasConflict(table, request, lockHolders)) {
       response = createConflictResponse(position);
+    } else if (table.participant().isPaused()) {
+      return new CommandResult.Blocked(table.participant().getPauseEnd());
     } else if (!lockHolders.isEmpty()) {
       return new CommandResult.Blocked(ShardTransactions.combineReleases(lockHolders));
     } else {
@@ -127,6 +133,7 @@ record WriteExecutor(
             : request.getCommit().hasOperationId()
                 && request.getCommit().getOperationId() != latest.getOperation().getOperationId();
     return isRefused
+        || table.participant().isPaused()
         || lockHolders.stream()
             .anyMatch(holder ->
                 holder.getRequest().getTransactionStartMillis()

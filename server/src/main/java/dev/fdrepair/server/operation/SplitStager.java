@@ -1,0 +1,93 @@
+package dev.fdrepair.server.operation;
+
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a table's rows to its new shards while it takes writes, in rounds that get shorter. Only
+ * the last round runs while the shards are prepared, and so hold back their writes.
+ */
+public record SplitStager(Scheduler scheduler, Participants participants) implements Stager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SplitStager.class);
+  private static final int MAX_ROUND_COUNT = 5;
+
+  /** After a round of this duration, the next one is the last. */
+  private static final Duration SHORT_ROUND_TIME = Duration.ofMillis(250);
+
+  /** The timeout of the last round is this multiple of the attempt's number. */
+  private static final Duration PAUSE_PER_ATTEMPT = Duration.ofSeconds(1);
+
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** Lets the writes that an attempt has held back complete before the next one. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private static final Deadline DEADLINE =
+      new Deadline(Duration.ofDays(1), "the split took more than a day");
+
+  @Override
+  public Result stageChange(StagingAttempt attempt) {
+    OperationRecord split = attempt.operation();
+    if (attempt.isInherited()) {
+      throw new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt may hold back writes");
+    }
+    if (split.getAttempt() > MAX_ATTEMPT_COUNT) {
+      return new Result(
+          Outcome.ABORTED,
+          PassStatistics.getDefaultInstance(),
+          "%d attempts failed, because a shard was slow or unavailable"
+              .formatted(MAX_ATTEMPT_COUNT));
+    }
+    Cancellation cancellation = attempt.cancellation();
+    participants.beginAll(split, cancellation);
+    if (split.getAttempt() > 1) {
+      cancellation.sleep(RETRY_DELAY);
+    }
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      long startNanos = scheduler.getNanoTime();
+      participants.splitAll(split, /* isFinal= */ false, cancellation);
+      if (scheduler.getNanoTime() - startNanos < SHORT_ROUND_TIME.toNanos()) {
+        break;
+      }
+    }
+    runLastRound(split, cancellation);
+    return Result.forCommit(PassStatistics.getDefaultInstance());
+  }
+
+  @Override
+  public Deadline getDeadline(OperationRecord operation) {
+    return DEADLINE;
+  }
+
+  private void runLastRound(OperationRecord split, Cancellation cancellation) {
+    long startNanos = scheduler.getNanoTime();
+    var roundCancellation = new Cancellation(scheduler);
+    Runnable round =
+        () -> {
+          participants.prepareAll(split, roundCancellation);
+          participants.splitAll(split, /* isFinal= */ true, roundCancellation);
+        };
+    try {
+      cancellation.await(
+          scheduler.withTimeout(
+              scheduler.startTask("split-" + split.getId(), Executors.callable(round)),
+              PAUSE_PER_ATTEMPT.multipliedBy(split.getAttempt()),
+              "the last round of the split"));
+    } finally {
+      roundCancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the attempt has ended"));
+    }
+    LOGGER.info(
+        "The last round of the split of table {} took {} ms",
+        split.getTable().getName(),
+        Duration.ofNanos(scheduler.getNanoTime() - startNanos).toMillis());
+  }
+}

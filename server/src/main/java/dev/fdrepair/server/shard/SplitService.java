@@ -1,0 +1,244 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.client.routing.Partitioner;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.files.ReplicatedFiles;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.ReceiveSplitRequest;
+import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.SplitCut;
+import dev.fdrepair.server.shard.proto.SplitRequest;
+import dev.fdrepair.server.shard.proto.TableCut;
+import dev.fdrepair.server.shard.state.ShardReplica;
+import dev.fdrepair.server.shard.state.ShardTable;
+import dev.fdrepair.storage.TableCheckpoint;
+import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.split.TableSplitter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards' side of a split by k, in which shard s is the parent of the shards k*s to k*s+k-1.
+ * The parent's leader writes each child's files, and that child's leader fetches and replicates
+ * them. All of this is soft state, until a child stages its part of the final cut. Thread-safe.
+ */
+final class SplitService {
+  static final Method<SplitRequest, Empty> SPLIT_SHARD =
+      Method.of("shard.split", Role.NODE, SplitRequest.parser(), Empty.parser());
+  private static final Method<ReceiveSplitRequest, Empty> RECEIVE_PART =
+      Method.of("shard.receiveSplit", Role.NODE, ReceiveSplitRequest.parser(), Empty.parser());
+
+  /**
+   * The transfers go on after this time, and the coordinator's next request waits for them again.
+   */
+  private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(8);
+
+  private final Scheduler scheduler;
+  private final LeaderRouter router;
+  private final int nodeId;
+  private final IntFunction<ShardReplica> replicas;
+  private final Map<SessionId, Session> sessions = new ConcurrentHashMap<>();
+
+  /** A replica that restarts has another store, and may have lost the session's files. */
+  private record SessionId(TableStore store, long operationId) {}
+
+  SplitService(
+      Scheduler scheduler, LeaderRouter router, int nodeId, IntFunction<ShardReplica> replicas) {
+    this.scheduler = scheduler;
+    this.router = router;
+    this.nodeId = nodeId;
+    this.replicas = replicas;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(SPLIT_SHARD, new SharedRequests<>(this::splitShard)::handleRequest);
+    dispatcher.register(RECEIVE_PART, new SharedRequests<>(this::receivePart)::handleRequest);
+  }
+
+  private CompletableFuture<Empty> splitShard(SplitRequest request) {
+    return openSession(request.getShard(), request.getOperation())
+        .thenCompose(session -> session.writeParts(request))
+        .thenCompose(parts ->
+            Futures.collectResults(
+                IntStream.range(0, parts.size())
+                    .mapToObj(child ->
+                        sendPart(
+                            request, request.getShard() * parts.size() + child, parts.get(child)))
+                    .toList()))
+        .handle((_, failure) -> createResponse(failure));
+  }
+
+  private CompletableFuture<Empty> sendPart(SplitRequest request, int shard, SplitCut part) {
+    var message =
+        ReceiveSplitRequest.newBuilder()
+            .setShard(shard)
+            .setOperation(request.getOperation())
+            .setParentShard(request.getShard())
+            .setParentNode(nodeId)
+            .setPart(request.getIsFinal() ? part.toBuilder() : part.toBuilder().clearCut());
+    return router.callLeader(shard, RECEIVE_PART, message.build(), RECEIVE_TIMEOUT);
+  }
+
+  private CompletableFuture<Empty> receivePart(ReceiveSplitRequest request) {
+    return openSession(request.getShard(), request.getOperation())
+        .thenCompose(session -> session.receivePart(request))
+        .handle((_, failure) -> createResponse(failure));
+  }
+
+  /**
+   * A full disk aborts the split, because its retries would keep the table locked and the disk
+   * full.
+   */
+  private static Empty createResponse(@Nullable Throwable cause) {
+    if (cause == null) {
+      return Empty.getDefaultInstance();
+    }
+    FdRepairException failure = FdRepairException.from(cause);
+    if (failure instanceof DiskReserve.DiskFullException) {
+      throw new FdRepairException(ErrorCode.ABORTED, failure.getMessage(), failure);
+    }
+    throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN || failure.getCode() == ErrorCode.NOT_FOUND
+        ? new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure)
+        : failure;
+  }
+
+  private CompletableFuture<Session> openSession(int shard, OperationAttempt split) {
+    ShardReplica replica = replicas.apply(shard);
+    return replica.readLiveTable(
+        split.getTableId(),
+        table -> {
+          checkAttempt(table, split);
+          return sessions.computeIfAbsent(
+              new SessionId(table.store(), split.getOperationId()),
+              id -> {
+                var session = new Session(replica, table, split);
+                session.files.keepUntilEnd(() -> sessions.remove(id));
+                return session;
+              });
+        });
+  }
+
+  private static void checkAttempt(ShardTable table, OperationAttempt split) {
+    if (!table.participant().isCurrent(split)
+        || table.participant().getLatest().getOperation().getAttempt() != split.getAttempt()) {
+      throw new FdRepairException(
+          ErrorCode.FENCED,
+          "attempt %d of operation %d has ended"
+              .formatted(split.getAttempt(), split.getOperationId()));
+    }
+  }
+
+  /** One split on one replica, through all attempts. */
+  private final class Session {
+    private final ShardReplica replica;
+    private final ShardTable table;
+    private final SplitFiles files;
+    private CompletableFuture<?> lastRound = CompletableFuture.allOf();
+
+    /** Belongs to the running round. */
+    private @Nullable TableSplitter splitter;
+
+    Session(ShardReplica replica, ShardTable table, OperationAttempt split) {
+      this.replica = replica;
+      this.table = table;
+      this.files = new SplitFiles(scheduler, replica, split);
+    }
+
+    /** Yields each child's part of the current table, after any earlier round has ended. */
+    synchronized CompletableFuture<List<SplitCut>> writeParts(SplitRequest request) {
+      CompletableFuture<List<SplitCut>> round =
+          lastRound
+              .handle((_, _) -> request.getOperation())
+              .thenCompose(
+                  split -> replica.captureSplitCut(split, current -> checkParent(current, request)))
+              .thenCompose(cut -> cut.durable().thenApply(_ -> cut.content()))
+              .thenCompose(
+                  cut -> replica.startReadTask(() -> splitCut(cut, request.getOperation())));
+      lastRound = round;
+      return round;
+    }
+
+    CompletableFuture<?> receivePart(ReceiveSplitRequest request) {
+      List<String> names = request.getPart().getFilesList();
+      names.forEach(files::addFile);
+      ReplicatedFiles directory = replica.getGroup().getFiles();
+      CompletableFuture<Void> download =
+          directory.fetchFiles(names, request.getParentShard(), List.of(request.getParentNode()));
+      if (!request.getPart().hasCut()) {
+        return download.thenCompose(_ -> directory.replicate(names));
+      }
+      var step =
+          OperationCommand.newBuilder()
+              .setOperation(request.getOperation())
+              .setSplit(request.getPart());
+      return download.thenCompose(
+          _ -> replica.proposeCommand(ShardCommand.newBuilder().setOperation(step), names));
+    }
+
+    private void checkParent(ShardTable current, SplitRequest request) {
+      OperationAttempt split = request.getOperation();
+      checkAttempt(current, split);
+      if (!current.store().equals(table.store())) {
+        throw new FdRepairException(ErrorCode.UNAVAILABLE, "the replica has restarted");
+      }
+      if (current.store().getVersion() != split.getBaseVersion()
+          || (request.getIsFinal() && !current.participant().isPaused())) {
+        throw new FdRepairException(
+            ErrorCode.FAILED_PRECONDITION,
+            "expected shard %d to have prepared table version %d, but it has version %d in phase %s"
+                .formatted(
+                    request.getShard(),
+                    split.getBaseVersion(),
+                    current.store().getVersion(),
+                    current.participant().getLatest().getPhase()));
+      }
+    }
+
+    private List<SplitCut> splitCut(TableCut cut, OperationAttempt split) {
+      TableSplitter current = splitter == null ? createSplitter(split) : splitter;
+      // After a failure, the parts that it remembers may be unverified.
+      splitter = null;
+      List<TableCheckpoint> checkpoints =
+          current.splitCheckpoint(cut.getTable().getStoreManifest());
+      splitter = current;
+      return checkpoints.stream()
+          .map(checkpoint ->
+              SplitCut.newBuilder()
+                  .setCut(
+                      cut.toBuilder()
+                          .setTable(
+                              cut.getTable().toBuilder()
+                                  .clearLatestOperation()
+                                  .setStoreManifest(checkpoint.manifest())))
+                  .addAllFiles(checkpoint.files())
+                  .build())
+          .toList();
+    }
+
+    private TableSplitter createSplitter(OperationAttempt split) {
+      int childCount = split.getNewShardCount() / split.getShardCount();
+      var partitioner = new Partitioner(table.getSchema(), split.getNewShardCount());
+      return new TableSplitter(
+          table.files(),
+          childCount,
+          key -> partitioner.getShardOfKey(key) % childCount,
+          files::addFile);
+    }
+  }
+}
