@@ -8,6 +8,7 @@ import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.delta.CombinationPolicy;
 import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.HelperTasks;
@@ -49,6 +50,7 @@ final class Compactor {
 
   private static final double MIN_LARGE_PATCH_ENTRIES_PER_ROW = 0.0025;
 
+  private static final double MAX_DELTA_SIZE_RATIO = 2.5;
   private static final int LIMIT_STEP_COUNT = 64;
 
   private static final int MIN_ROW_COUNT_PER_HELPER = 1 << 16;
@@ -164,28 +166,30 @@ final class Compactor {
    * Returns 1 if half of the rows are deleted, if the replaced cells are a quarter of the file, or
    * if the deltas are as large as the file or as two builders. Histories count least, because a
    * rewrite frees none of them.
-   *
-   * <p>Segments age at the same rate, and retained snapshots keep a rewritten segment's old file.
-   * The limits therefore differ by a factor that each segment derives from its random name.
    */
   private double computeObsolescence(TableSegment segment) {
-    String fileName = segment.base().getFileName();
-    double fileBytes = Math.max(1, files.getFileSize(fileName));
+    double fileBytes = Math.max(1, files.getFileSize(segment.base().getFileName()));
     long deltaBytes = 0;
     long historyBytes = 0;
     for (SegmentDelta delta : segment.deltas()) {
       deltaBytes += delta.getReference().getByteCount();
       historyBytes += delta.getReference().getHistoryByteCount();
     }
-    double limitFactor =
-        1
-            + Hashes.getBucket(Hashes.mixBits(fileName.hashCode()), LIMIT_STEP_COUNT)
-                / (double) LIMIT_STEP_COUNT;
+    double limitFactor = computeLimitFactor(segment);
     return Doubles.max(
         2 * (1 - (double) segment.getLiveRowCount() / segment.getRowCount()),
         4 * (deltaBytes - historyBytes) / fileBytes / limitFactor,
         deltaBytes / fileBytes / limitFactor,
         segment.getDeltaByteCount() / (2.0 * Math.max(1, getMaxBuilderBytes())) / limitFactor);
+  }
+
+  /**
+   * Returns a number from 1 to 2 that the segment's random name determines. Segments age at the same
+   * rate, so equal limits would replace all their files in one night, while snapshots keep the old ones.
+   */
+  private static double computeLimitFactor(TableSegment segment) {
+    long hash = Hashes.mixBits(segment.base().getFileName().hashCode());
+    return 1 + Hashes.getBucket(hash, LIMIT_STEP_COUNT) / (double) LIMIT_STEP_COUNT;
   }
 
   private long getMaxBuilderBytes() {
@@ -255,14 +259,14 @@ final class Compactor {
 
   private int countKeptDeltas(TableSegment segment, Set<String> keptFileNames) {
     List<SegmentDelta> deltas = segment.deltas();
-    return DeltaBuilder.countKeptDeltas(
+    var policy = new CombinationPolicy(MAX_DELTA_SIZE_RATIO / computeLimitFactor(segment), getMaxBuilderBytes() * 2 / 3);
+    return policy.countKeptDeltas(
         deltas,
         (int) deltas.stream().takeWhile(SegmentDelta::isDurable).count(),
         (int)
             deltas.stream()
                 .takeWhile(delta -> keptFileNames.contains(delta.getReference().getFileName()))
-                .count(),
-        getMaxBuilderBytes() * 2 / 3);
+                .count());
   }
 
   /** The deltas of the other files are copied, so that those files can be deleted. */

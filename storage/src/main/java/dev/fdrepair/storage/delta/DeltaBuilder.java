@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the cells of one delta after another. Confined to one thread. */
 public final class DeltaBuilder {
-  private static final int SIZE_RATIO = 2;
-
   /** Training a symbol table takes milliseconds, which a smaller column does not repay. */
   private static final int MIN_COMPRESSED_COLUMN_BYTES = 128 << 10;
 
@@ -48,29 +46,6 @@ public final class DeltaBuilder {
   /** Returns about the heap that the cells occupy. */
   public long estimateByteCount() {
     return byteCount;
-  }
-
-  /**
-   * Returns how many of a segment's oldest {@code deltas} stay when the others are combined. Their
-   * sizes then fall geometrically, which keeps them few.
-   *
-   * @param maxCount the deltas from this index on are combined in any case
-   * @param preferredMaxCount those from this index on are combined whatever their relative sizes
-   * @param maxByteCount no further delta is included if the builder would exceed this size
-   */
-  public static int countKeptDeltas(
-      List<SegmentDelta> deltas, int maxCount, int preferredMaxCount, long maxByteCount) {
-    long combinedBytes = deltas.stream().skip(maxCount).mapToLong(SegmentDelta::getByteCount).sum();
-    int count = maxCount;
-    for (; count > 0; count--) {
-      long byteCount = deltas.get(count - 1).getByteCount();
-      if (combinedBytes + byteCount > maxByteCount
-          || (count <= preferredMaxCount && byteCount > SIZE_RATIO * combinedBytes)) {
-        break;
-      }
-      combinedBytes += byteCount;
-    }
-    return count;
   }
 
   /** Adds the combined effect of {@code deltas}, the oldest first, to an empty builder. */

@@ -11,6 +11,7 @@ import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.column.InMemorySection;
+import dev.fdrepair.storage.delta.CombinationPolicy;
 import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.BuilderPermit;
@@ -253,8 +254,7 @@ final class LayerMerger {
       int keptCount =
           Math.max(
               durableCount,
-              DeltaBuilder.countKeptDeltas(
-                  deltas, deltas.size() - 1, deltas.size(), Long.MAX_VALUE));
+              CombinationPolicy.TRANSIENT.countKeptDeltas(deltas, deltas.size() - 1, deltas.size()));
       if (keptCount < deltas.size() - 1) {
         deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
         segment = segment.withDelta(keptCount, buildDelta(segment));
