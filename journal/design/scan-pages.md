@@ -67,3 +67,18 @@ Replicas compact independently and order their rows differently, so a position o
 The first version overlooked that a write of several rows between the two scans could appear in part. Shards now
 count such writes, and the scan fails if the count has changed. In one test, a node was killed after a quarter of
 an export with a 128 MB client heap. The export took 7.4 s, and had the same rows as one without a failure.
+
+## Parquet by column
+
+Two million insurer rows of one node, to one file. The versions alternated on a busy machine, two or three times each.
+
+| Client | Its CPU, s | The library's in the same runs | Wall time against the library's, s |
+|---|--:|--:|--:|
+| Own dictionaries and pages, from buffered rows | 30, 31 | 36, 41 | 10.6 against 11.6 to 13.7 |
+| **Chunks go to the columns without an object per cell** | 22 | 32 to 35 | 8.0 to 8.7 against 8.7 to 10.5 |
+| ... and the dictionary's cache misses overlap (kept) | 22, 22 | 33, 33 | 8.0, 8.6 against 9.4, 9.5 |
+| ... and four threads share a chunk's columns | 28 | 38 to 42 | 8.9 to 11.0 against 11.3 to 12.0 |
+
+**The goal of twice the speed is missed.** The compiler takes 5 s of the 22, and the node another 7 to 9 s, on one thread per shard. The files are 1% smaller.
+Wrong guess: that the library's objects were the cost. Half of the client's time went to finding the cells of columns with 5,000 to 60,000 values in their dictionaries. The node
+already has their codes, but they differ by segment, and a page sends them only for up to 256 values. Sending each segment's dictionary once would remove both that and the node's decoding.

@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.export;
 
+import dev.fdrepair.client.table.CellBatch;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.formats.ExportParts;
@@ -13,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes {@link ShardedRows} on all cores, to one file or to one file per shard. */
 public final class Exporter {
@@ -95,13 +98,26 @@ public final class Exporter {
       rows.reader()
           .readShard(
               shard,
-              cells -> {
-                writer.writeRow(cells);
-                long rowCount = writtenRowCount.incrementAndGet();
-                if (rowCount % PROGRESS_ROW_COUNT == 0) {
-                  progressListener.accept(rowCount);
+              new ShardedRows.RowConsumer() {
+                @Override
+                public void accept(List<@Nullable Value> cells) {
+                  writer.writeRow(cells);
+                  recordProgress(1);
+                }
+
+                @Override
+                public void acceptBatch(CellBatch batch) {
+                  writer.writeBatch(batch);
+                  recordProgress(batch.getRowCount());
                 }
               });
+    }
+  }
+
+  private void recordProgress(int addedRowCount) {
+    long rowCount = writtenRowCount.addAndGet(addedRowCount);
+    if (rowCount % PROGRESS_ROW_COUNT < addedRowCount) {
+      progressListener.accept(rowCount);
     }
   }
 

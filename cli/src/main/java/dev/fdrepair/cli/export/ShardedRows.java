@@ -2,7 +2,8 @@ package dev.fdrepair.cli.export;
 
 import com.google.common.base.Utf8;
 import dev.fdrepair.client.PassLog;
-import dev.fdrepair.client.table.RowCursor;
+import dev.fdrepair.client.table.CellBatch;
+import dev.fdrepair.client.table.ColumnCells;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
@@ -34,12 +35,14 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
     return new ShardedRows(
         columnNames,
         table.getShardCount(),
-        (shard, consumer) -> {
-          try (RowCursor cursor = view.scanShard(shard, scan)) {
-            cursor.forEach(
-                row -> consumer.accept(checkCells(columnNames, keyColumns, row.values())));
-          }
-        });
+        (shard, consumer) ->
+            view.scanShard(shard, scan)
+                .forEachBatch(batch -> {
+                  if (!batch.getColumns().stream().allMatch(ColumnCells::isValidUtf8)) {
+                    batch.forEachRow(cells -> checkCells(columnNames, keyColumns, cells));
+                  }
+                  consumer.acceptBatch(batch);
+                }));
   }
 
   /**
@@ -86,14 +89,13 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
   }
 
   /** Earlier releases stored any bytes, which no file could restore. */
-  private static List<@Nullable Value> checkCells(
+  private static void checkCells(
       List<String> columnNames, List<Integer> keyColumns, List<@Nullable Value> cells) {
     for (int index = 0; index < cells.size(); index++) {
       int column = index;
       UnicodeText.checkUtf8(
           cells.get(column), () -> describeCell(columnNames.get(column), keyColumns, cells));
     }
-    return cells;
   }
 
   private static String describeCell(
@@ -110,9 +112,10 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
     void readShard(int shard, RowConsumer consumer);
   }
 
-  /** Receives one row at a time. */
-  @FunctionalInterface
+  /** Receives rows singly or in batches. */
   public interface RowConsumer {
     void accept(List<@Nullable Value> cells);
+
+    void acceptBatch(CellBatch batch);
   }
 }

@@ -70,19 +70,24 @@ final class ResumableScan {
     scan = new ShardScan(table, request, this.memory);
   }
 
-  /**
-   * Blocks until the next page has arrived, and returns its new rows, or null at the end. The
-   * caller iterates them exactly once before the next call.
-   */
+  /** Blocks until the next page has arrived, and returns its new rows, or null at the end. */
   @Nullable Iterable<Row> readRows() {
+    List<RowChunk> chunks = readChunks();
+    return chunks == null
+        ? null
+        : Iterables.concat(Lists.transform(chunks, projection::decodeChunk));
+  }
+
+  /** Like {@link #readRows}. A chunk can have further columns after the projection's. */
+  @Nullable List<RowChunk> readChunks() {
     ScanPage page = readPage();
     if (page == null) {
       return null;
     }
     checkAtomicity(page);
-    return Iterables.concat(
-        Lists.transform(
-            page.getChunksList(), resumeCount == 0 ? this::decodeAllRows : this::decodeNewRows));
+    return page.getChunksList().stream()
+        .map(resumeCount == 0 ? this::recordKeys : this::selectNewRows)
+        .toList();
   }
 
   void close() {
@@ -145,12 +150,12 @@ final class ResumableScan {
     return Hashes.getBucket(Hashes.mixBits(key.hashCode()), partitionCount) == partition;
   }
 
-  private Iterable<Row> decodeAllRows(RowChunk chunk) {
+  private RowChunk recordKeys(RowChunk chunk) {
     returnedKeys.appendChunk(selectKeyColumns(chunk));
-    return projection.decodeChunk(chunk);
+    return chunk;
   }
 
-  private Iterable<Row> decodeNewRows(RowChunk chunk) {
+  private RowChunk selectNewRows(RowChunk chunk) {
     List<Row> rows = Lists.newArrayList(projection.decodeChunk(chunk));
     List<List<Value>> keys = decodeKeys(selectKeyColumns(chunk));
     List<Row> newRows = new ArrayList<>();
@@ -161,8 +166,8 @@ final class ResumableScan {
         newKeys.add(keys.get(i));
       }
     }
-    returnedKeys.appendChunk(encodeKeys(newKeys));
-    return newRows;
+    returnedKeys.appendChunk(encodeRows(newKeys, keyProjection));
+    return encodeRows(Lists.transform(newRows, Row::values), projection);
   }
 
   private RowChunk selectKeyColumns(RowChunk chunk) {
@@ -179,14 +184,15 @@ final class ResumableScan {
         .toList();
   }
 
-  private RowChunk encodeKeys(List<List<Value>> keys) {
-    RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(keys.size());
-    for (int cell = 0; cell < keyProjection.columns().size(); cell++) {
+  static RowChunk encodeRows(
+      List<? extends List<? extends @Nullable Value>> rows, Projection columns) {
+    RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rows.size());
+    for (int column = 0; column < columns.columns().size(); column++) {
       var cells = new CellWriter();
-      for (List<Value> key : keys) {
-        cells.writeCell(key.get(cell));
+      for (List<? extends @Nullable Value> row : rows) {
+        cells.writeCell(row.get(column));
       }
-      chunk.addColumnsBuilder().setCellCount(keys.size()).setCells(cells.finish());
+      chunk.addColumnsBuilder().setCellCount(rows.size()).setCells(cells.finish());
     }
     return chunk.build();
   }

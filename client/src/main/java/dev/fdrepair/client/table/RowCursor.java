@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,38 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   /** Returns the remaining rows. Closing the stream closes the cursor. */
   public Stream<Row> stream() {
     return Streams.stream(rows).onClose(this::close);
+  }
+
+  /**
+   * Passes the rows to {@code consumer} by column, one shard after another, and closes the cursor.
+   * The scan must have no limit, and no row must have been read.
+   */
+  public void forEachBatch(Consumer<CellBatch> consumer) {
+    try (this) {
+      checkState(!closed && returnedRowCount == 0, "the cursor has been read");
+      Consumer<RowChunk> sink = chunk -> consumer.accept(new CellBatch(chunk, projection.names()));
+      if (pageRows.hasNext()) {
+        sink.accept(
+            ResumableScan.encodeRows(
+                Streams.stream(pageRows).map(Row::values).toList(), projection));
+      }
+      while (requests.hasNext()) {
+        checkState(remainingLimit == Long.MAX_VALUE, "the scan has the limit %s", remainingLimit);
+        var scan =
+            new ResumableScan(
+                table,
+                projection,
+                requests.next().toBuilder().setLimit(remainingLimit).build(),
+                memory);
+        openScans.add(scan);
+        for (List<RowChunk> chunks = scan.readChunks();
+            chunks != null;
+            chunks = scan.readChunks()) {
+          chunks.forEach(sink);
+        }
+        openScans.removeFirst().close();
+      }
+    }
   }
 
   /** Reads the remaining rows into memory and closes the cursor. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.io;
 
+import dev.fdrepair.client.table.CellBatch;
 import dev.fdrepair.core.Value;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -8,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** Appends rows to one file, on one thread at a time. */
 public interface RowWriter extends AutoCloseable {
   void writeRow(List<@Nullable Value> cells);
+
+  default void writeBatch(CellBatch batch) {
+    batch.forEachRow(this::writeRow);
+  }
 
   @Override
   void close();

@@ -1,11 +1,11 @@
 package dev.fdrepair.formats.parquet;
 
+import dev.fdrepair.client.table.CellBatch;
+import dev.fdrepair.client.table.ColumnCells;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.RowWriter;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,8 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.compression.CompressionCodecFactory;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -25,21 +24,22 @@ import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
-import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes nullable strings. It buffers a row group, and then encodes one column after another. The
- * library's record writer alternates between the dictionaries of all columns, and so misses the
- * cache for most cells.
+ * Writes nullable strings. It buffers a row group, and then compresses one column after another.
  */
 final class StringRowWriter implements RowWriter {
   private static final long MAX_ROW_GROUP_BYTES = 96L << 20;
-  private static final int NULL_LENGTH = -1;
 
-  /** A dictionary entry of a few bytes takes about a hundred on the heap. */
-  private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 24;
+  /** A short entry of a dictionary has an offset and hash slots beside its bytes. */
+  private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 4;
+
+  /** The size of a row group bounds any further dictionaries. */
+  private static final int LARGE_DICTIONARY_COUNT = 8;
+
+  private static final int MIN_BATCHES_PER_ROW_GROUP = 8;
 
   /** The buffers' spare capacity, the dictionaries and the encoded columns take the rest. */
   private static final int BUFFER_HEAP_DIVISOR = 4;
@@ -56,8 +56,9 @@ final class StringRowWriter implements RowWriter {
 
   private final ParquetFileWriter output;
   private final long maxRowGroupBytes;
-  private final ByteArrayList[] bytesByColumn;
-  private final IntArrayList[] lengthsByColumn;
+  private final StringChunkBuilder[] columns;
+  private final List<ColumnDescriptor> descriptors;
+  private int rowCount;
   private long bufferedBytes;
 
   /** With a {@code scheduler}, it encodes several columns at a time. */
@@ -68,15 +69,16 @@ final class StringRowWriter implements RowWriter {
     this.schema = schema;
     maxRowGroupBytes = Math.min(MAX_ROW_GROUP_BYTES, maxHeapBytes / BUFFER_HEAP_DIVISOR);
     long maxDictionaryBytes =
-        maxHeapBytes / BUFFER_HEAP_DIVISOR / HEAP_BYTES_PER_DICTIONARY_BYTE / taskCount;
+        maxHeapBytes
+            / BUFFER_HEAP_DIVISOR
+            / HEAP_BYTES_PER_DICTIONARY_BYTE
+            / Math.clamp(schema.getFieldCount(), 1, LARGE_DICTIONARY_COUNT);
     properties =
         ParquetProperties.builder()
             // Statistics retain two whole cells per column and row group until the file is closed.
             .withStatisticsEnabled(maxHeapBytes == Long.MAX_VALUE)
             .withDictionaryPageSize(
                 Math.clamp(maxDictionaryBytes, 1, ParquetProperties.DEFAULT_DICTIONARY_PAGE_SIZE))
-            .withMinRowCountForPageSizeCheck(1)
-            .withMaxRowCountForPageSizeCheck(100)
             .build();
     codecs =
         Stream.generate(() ->
@@ -84,10 +86,9 @@ final class StringRowWriter implements RowWriter {
                     new PlainParquetConfiguration(), ParquetProperties.DEFAULT_PAGE_SIZE))
             .limit(taskCount)
             .toList();
-    bytesByColumn = new ByteArrayList[schema.getFieldCount()];
-    lengthsByColumn = new IntArrayList[schema.getFieldCount()];
-    Arrays.setAll(bytesByColumn, _ -> new ByteArrayList());
-    Arrays.setAll(lengthsByColumn, _ -> new IntArrayList());
+    columns = new StringChunkBuilder[schema.getFieldCount()];
+    descriptors = schema.getColumns();
+    Arrays.setAll(columns, this::createBuilder);
     output =
         new ParquetFileWriter(
             new LocalOutputFile(file),
@@ -102,27 +103,35 @@ final class StringRowWriter implements RowWriter {
 
   @Override
   public void writeRow(List<@Nullable Value> cells) {
-    long startBytes = bufferedBytes;
-    for (int column = 0; column < bytesByColumn.length; column++) {
+    long byteCount = 0;
+    for (int column = 0; column < columns.length; column++) {
       Value cell = cells.get(column);
-      lengthsByColumn[column].add(cell == null ? NULL_LENGTH : cell.getLength());
-      bufferedBytes += Integer.BYTES;
-      if (cell != null) {
-        bytesByColumn[column].addElements(bytesByColumn[column].size(), cell.getBytes());
-        bufferedBytes += cell.getLength();
-      }
+      columns[column].addCell(cell);
+      byteCount += Integer.BYTES + (cell == null ? 0 : cell.getLength());
     }
-    // Leaves room for two more such rows, because a reader's memory grows with the row group.
-    if (bufferedBytes + 2 * (bufferedBytes - startBytes) > maxRowGroupBytes) {
-      FileErrors.runUnchecked(this::writeRowGroup);
+    finishRows(1, byteCount);
+  }
+
+  @Override
+  public void writeBatch(CellBatch batch) {
+    long byteCount =
+        (long) Integer.BYTES * columns.length * batch.getRowCount()
+            + batch.getColumns().stream().mapToLong(ColumnCells::estimateCellBytes).sum();
+    if (byteCount > maxRowGroupBytes / MIN_BATCHES_PER_ROW_GROUP) {
+      batch.forEachRow(this::writeRow);
+      return;
     }
+    for (int column = 0; column < columns.length; column++) {
+      columns[column].addCells(batch.getColumns().get(column), batch.getRowCount());
+    }
+    finishRows(batch.getRowCount(), byteCount);
   }
 
   @Override
   public void close() {
     FileErrors.runUnchecked(() -> {
       try (output) {
-        if (bufferedBytes > 0) {
+        if (rowCount > 0) {
           writeRowGroup();
         }
         output.end(Map.of());
@@ -132,13 +141,27 @@ final class StringRowWriter implements RowWriter {
     });
   }
 
+  private StringChunkBuilder createBuilder(int column) {
+    return new StringChunkBuilder(descriptors.get(column), properties);
+  }
+
+  private void finishRows(int count, long byteCount) {
+    rowCount += count;
+    bufferedBytes += byteCount;
+    // Leaves room for twice as much, because a reader's memory grows with the row group.
+    if (bufferedBytes + 2 * byteCount > maxRowGroupBytes) {
+      FileErrors.runUnchecked(this::writeRowGroup);
+    }
+  }
+
   private void writeRowGroup() throws IOException {
     bufferedBytes = 0;
-    output.startBlock(lengthsByColumn[0].size());
+    output.startBlock(rowCount);
+    rowCount = 0;
     int batchSize = scheduler == null ? 1 : COLUMNS_PER_PARALLEL_BATCH;
-    for (int first = 0; first < bytesByColumn.length; first += batchSize) {
+    for (int first = 0; first < columns.length; first += batchSize) {
       for (ColumnChunkPageWriteStore pages :
-          encodeColumns(first, Math.min(batchSize, bytesByColumn.length - first))) {
+          encodeColumns(first, Math.min(batchSize, columns.length - first))) {
         try (pages) {
           pages.flushToFileWriter(output);
         }
@@ -176,27 +199,9 @@ final class StringRowWriter implements RowWriter {
             new HeapByteBufferAllocator(),
             properties.getColumnIndexTruncateLength(),
             properties.getPageWriteChecksumEnabled());
-    ByteArrayList bytes = bytesByColumn[column];
-    IntArrayList lengths = lengthsByColumn[column];
-    try (ColumnWriteStore store = properties.newColumnWriteStore(columnSchema, pages)) {
-      ColumnWriter writer = store.getColumnWriter(columnSchema.getColumns().getFirst());
-      int offset = 0;
-      for (int row = 0; row < lengths.size(); row++) {
-        int length = lengths.getInt(row);
-        if (length == NULL_LENGTH) {
-          writer.writeNull(0, 0);
-        } else {
-          writer.write(Binary.fromReusedByteArray(bytes.elements(), offset, length), 0, 1);
-          offset += length;
-        }
-        store.endRecord();
-      }
-      store.flush();
-    }
-    // One long cell must not leave a large array behind in every column.
-    bytes.trim(bytes.size() + bytes.size() / 2);
-    bytes.clear();
-    lengths.clear();
+    FileErrors.runUnchecked(() ->
+        columns[column].writePages(pages.getPageWriter(columnSchema.getColumns().getFirst())));
+    columns[column] = createBuilder(column);
     return pages;
   }
 }

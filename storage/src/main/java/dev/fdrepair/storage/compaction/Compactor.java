@@ -184,8 +184,9 @@ final class Compactor {
   }
 
   /**
-   * Returns a number from 1 to 2 that the segment's random name determines. Segments age at the same
-   * rate, so equal limits would replace all their files in one night, while snapshots keep the old ones.
+   * Returns a number from 1 to 2 that the segment's random name determines. Segments age at the
+   * same rate, so equal limits would replace all their files in one night, while snapshots keep the
+   * old ones.
    */
   private static double computeLimitFactor(TableSegment segment) {
     long hash = Hashes.mixBits(segment.base().getFileName().hashCode());
@@ -259,7 +260,9 @@ final class Compactor {
 
   private int countKeptDeltas(TableSegment segment, Set<String> keptFileNames) {
     List<SegmentDelta> deltas = segment.deltas();
-    var policy = new CombinationPolicy(MAX_DELTA_SIZE_RATIO / computeLimitFactor(segment), getMaxBuilderBytes() * 2 / 3);
+    var policy =
+        new CombinationPolicy(
+            MAX_DELTA_SIZE_RATIO / computeLimitFactor(segment), getMaxBuilderBytes() * 2 / 3);
     return policy.countKeptDeltas(
         deltas,
         (int) deltas.stream().takeWhile(SegmentDelta::isDurable).count(),

@@ -254,7 +254,8 @@ final class LayerMerger {
       int keptCount =
           Math.max(
               durableCount,
-              CombinationPolicy.TRANSIENT.countKeptDeltas(deltas, deltas.size() - 1, deltas.size()));
+              CombinationPolicy.TRANSIENT.countKeptDeltas(
+                  deltas, deltas.size() - 1, deltas.size()));
       if (keptCount < deltas.size() - 1) {
         deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
         segment = segment.withDelta(keptCount, buildDelta(segment));

@@ -1,0 +1,84 @@
+package dev.fdrepair.client.table;
+
+import com.google.common.base.Utf8;
+import com.google.protobuf.CodedInputStream;
+import dev.fdrepair.client.table.proto.ColumnChunk;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.io.IOException;
+
+/**
+ * One column of some rows, without an object per cell. Each row refers to an entry, which is a
+ * range of {@link #getBytes}. Immutable.
+ */
+public final class ColumnCells {
+  public static final int NULL_LENGTH = -1;
+
+  private final byte[] bytes;
+  private final int[] offsets;
+  private final int[] lengths;
+
+  /** Empty if each row has an entry of its own. */
+  private final byte[] entryIndexes;
+
+  ColumnCells(ColumnChunk chunk) {
+    bytes = chunk.getCells().toByteArray();
+    entryIndexes = chunk.getCellIndexes().toByteArray();
+    offsets = new int[chunk.getCellCount()];
+    lengths = new int[chunk.getCellCount()];
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    try {
+      for (int entry = 0; entry < offsets.length; entry++) {
+        lengths[entry] = input.readUInt32() - 1;
+        offsets[entry] = input.getTotalBytesRead();
+        input.skipRawBytes(Math.max(0, lengths[entry]));
+      }
+    } catch (IOException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "the cell list is malformed or has too few cells", failure);
+    }
+  }
+
+  /** The caller must not modify the array. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getEntryCount() {
+    return offsets.length;
+  }
+
+  public int getEntry(int row) {
+    return entryIndexes.length == 0 ? row : Byte.toUnsignedInt(entryIndexes[row]);
+  }
+
+  public int getOffset(int entry) {
+    return offsets[entry];
+  }
+
+  /** Returns {@link #NULL_LENGTH} for NULL. */
+  public int getLength(int entry) {
+    return lengths[entry];
+  }
+
+  /** Returns the total length of the rows' cells, or slightly more. */
+  public long estimateCellBytes() {
+    if (entryIndexes.length == 0) {
+      return bytes.length;
+    }
+    long byteCount = 0;
+    for (byte entry : entryIndexes) {
+      byteCount += lengths[Byte.toUnsignedInt(entry)] + 1;
+    }
+    return byteCount;
+  }
+
+  public boolean isValidUtf8() {
+    for (int entry = 0; entry < offsets.length; entry++) {
+      if (lengths[entry] > 0 && !Utf8.isWellFormed(bytes, offsets[entry], lengths[entry])) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
