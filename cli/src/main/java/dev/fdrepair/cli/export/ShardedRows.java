@@ -91,10 +91,11 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
   /** Earlier releases stored any bytes, which no file could restore. */
   private static void checkCells(
       List<String> columnNames, List<Integer> keyColumns, List<@Nullable Value> cells) {
-    for (int index = 0; index < cells.size(); index++) {
-      int column = index;
-      UnicodeText.checkUtf8(
-          cells.get(column), () -> describeCell(columnNames.get(column), keyColumns, cells));
+    for (int column = 0; column < cells.size(); column++) {
+      Value cell = cells.get(column);
+      if (cell != null && !Utf8.isWellFormed(cell.getBytes())) {
+        throw UnicodeText.createUtf8Error(describeCell(columnNames.get(column), keyColumns, cells));
+      }
     }
   }
 

@@ -31,6 +31,8 @@ final class CsvRowWriter implements RowWriter {
   /** Null if the encoding has every character. */
   private final @Nullable Charset partialEncoding;
 
+  private final @Nullable PlainRowFormatter plainRows;
+
   /** {@code headerQuoter} runs after closing {@code writer} if a row needs the quoting mark. */
   CsvRowWriter(Writer writer, CsvFormat format, List<String> columnNames, Runnable headerQuoter) {
     this.headerQuoter = headerQuoter;
@@ -44,6 +46,7 @@ final class CsvRowWriter implements RowWriter {
             && !dialect.findPlainNames(format.getHeaderFields(columnNames)).isEmpty();
     blankCharacters = CharMatcher.whitespace().or(CharMatcher.is(dialect.delimiter()));
     partialEncoding = format.encoding().name().startsWith("UTF-") ? null : format.encoding();
+    plainRows = partialEncoding == null ? new PlainRowFormatter(dialect) : null;
   }
 
   /** Names a cell in a message. */
@@ -57,6 +60,10 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void writeRow(List<@Nullable Value> cells) {
+    if (plainRows != null && plainRows.formatRow(cells) && !equalsHeader(cells)) {
+      FileErrors.runUnchecked(() -> plainRows.writeRow(writer));
+      return;
+    }
     boolean hasQuotes = dialect.quote() != CsvOptions.NO_QUOTE;
     formatRow(cells, _ -> false);
     if (equalsHeader(cells)) {

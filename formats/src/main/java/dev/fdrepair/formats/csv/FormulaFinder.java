@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the first cell of CSV output that a spreadsheet would evaluate. Thread-safe. */
 public final class FormulaFinder {
-  private static final String FORMULA_STARTS = "=+-@\t\r";
-
   /** A signed number or a lone sign. */
   private static final Pattern HARMLESS_TEXT =
       Pattern.compile("[+-]([\\d.,]*([eE][+-]?\\d+)?|Infinity)");
@@ -44,7 +42,8 @@ public final class FormulaFinder {
       }
     }
     return writer.mapRows(cells -> {
-      for (int column = 0; column < cells.size() && firstFormula.get() == null; column++) {
+      int columnCount = firstFormula.get() == null ? cells.size() : 0;
+      for (int column = 0; column < columnCount; column++) {
         if (isFormula(cells.get(column))) {
           firstFormula.compareAndSet(null, CsvRowWriter.describeCell(columnNames, cells, column));
         }
@@ -64,7 +63,10 @@ public final class FormulaFinder {
   private static boolean isFormula(@Nullable Value cell) {
     return cell != null
         && cell.getLength() > 0
-        && FORMULA_STARTS.indexOf(cell.getBytes()[0]) >= 0
+        && switch (cell.getBytes()[0]) {
+          case '=', '+', '-', '@', '\t', '\r' -> true;
+          default -> false;
+        }
         && !HARMLESS_TEXT.matcher(cell.toString()).matches();
   }
 }
