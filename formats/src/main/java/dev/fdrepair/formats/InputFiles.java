@@ -33,6 +33,7 @@ import dev.fdrepair.formats.proto.StoredTypes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -53,6 +55,13 @@ import org.jspecify.annotations.Nullable;
  * files.
  */
 public final class InputFiles implements RowSource {
+  private static final Pattern DMS_FULL_LOAD_NAME = Pattern.compile("LOAD\\p{XDigit}{8}\\..+");
+
+  /** AWS DMS names its change files after their time, so they precede its full load by name. */
+  private static final Comparator<InputPath> DMS_FULL_LOAD_FIRST =
+      Comparator.comparing(
+          input -> !DMS_FULL_LOAD_NAME.matcher(input.path().getFileName().toString()).matches());
+
   private final List<TableFile> files = new ArrayList<>();
   private final List<InputPath> inputPaths;
   private final CsvOptions options;
@@ -93,7 +102,7 @@ public final class InputFiles implements RowSource {
       CsvOptions options,
       List<StoredTypes> otherTypes) {
     this.options = options;
-    inputPaths = fileLister.apply(notices::add);
+    inputPaths = fileLister.apply(notices::add).stream().sorted(DMS_FULL_LOAD_FIRST).toList();
     var tableColumns = new ColumnMatcher(options.getTableColumns());
     for (InputPath inputPath : inputPaths) {
       inputPath.checkUnmodified();

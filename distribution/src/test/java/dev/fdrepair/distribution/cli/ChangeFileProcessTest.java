@@ -71,6 +71,18 @@ class ChangeFileProcessTest {
             "load=2 rows=8 inserted=1 updated=2 deleted=1 skipped=1 rejected=0 duplicates=3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void appliesTheFullLoadOfDmsBeforeItsChanges(String option) throws IOException {
+    writeFile("dms/LOAD0000000A.csv", "id,city\n1,Dover\n2,Dover\n3,Dover\n");
+    writeFile("dms/20270110-113401000.csv", "Op,id,city\nU,1,Ware\nD,2,\n");
+    writeFile("dms/20270110-113501000.csv", "Op,id,city\nU,1,Hull\n");
+
+    CLUSTER.runJson(formatLoad("dms --delete-if Op=D" + option));
+
+    assertThat(exportRows()).containsExactlyInAnyOrder("1,Hull,one,10", "3,Dover,three,10");
+  }
+
   @Test
   void deletionsAreOrderedAgainstStoredRowsAndLateEvents() throws IOException {
     writeFile("deletions.csv", "op,id,lsn\nd,1,10\nd,2,9\nd,3,20\nd,4,20\n");
