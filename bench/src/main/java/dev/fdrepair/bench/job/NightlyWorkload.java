@@ -1,5 +1,6 @@
 package dev.fdrepair.bench.job;
 
+import java.util.ArrayList;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -190,9 +191,12 @@ final class NightlyWorkload implements Workload {
       rule.determinant().forEach(column -> graph.putEdge(column, rule.dependent()));
       rule.conditions().forEach(condition -> graph.putEdge(condition.column(), rule.dependent()));
     }
-    return graph.nodes().stream()
-        .<Set<Integer>>map(column -> Graphs.reachableNodes(graph, column))
-        .distinct()
-        .toList();
+    List<Set<Integer>> components = new ArrayList<>();
+    for (int column : graph.nodes()) {
+      if (components.stream().noneMatch(component -> component.contains(column))) {
+        components.add(Graphs.reachableNodes(graph, column));
+      }
+    }
+    return components;
   }
 }

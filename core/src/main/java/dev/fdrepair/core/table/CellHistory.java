@@ -149,10 +149,14 @@ public record CellHistory(
     if (loadIndex == changes.size() || changes.get(loadIndex).origin() != CellOrigin.LOAD) {
       return false;
     }
-    return changes.stream()
-        .skip(loadIndex + 1L)
-        .takeWhile(change -> change.origin().isMadeByPass())
-        .anyMatch(change -> Objects.equals(change.oldValue(), changes.get(loadIndex).newValue()));
+    for (int index = loadIndex + 1;
+        index < changes.size() && changes.get(index).origin().isMadeByPass();
+        index++) {
+      if (Objects.equals(changes.get(index).oldValue(), changes.get(loadIndex).newValue())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -91,24 +91,31 @@ public final class KeyFormats {
   }
 
   private static boolean matchesMask(byte[] mask, byte[] bytes, int offset, int length) {
-    boolean isEqual = length == mask.length;
-    for (int index = 0; isEqual && index < length; index++) {
-      isEqual = maskDigit(bytes[offset + index]) == mask[index];
-    }
-    return isEqual;
+    return length == mask.length && matchesStart(mask, bytes, offset);
   }
 
   private static boolean isCounter(byte[] prefix, byte[] bytes, int offset, int length) {
     int digitCount = length - prefix.length;
-    boolean isCounter =
-        digitCount > 0
-            && digitCount <= MAX_DIGIT_COUNT
-            && Arrays.equals(prefix, 0, prefix.length, bytes, offset, offset + prefix.length)
-            && (digitCount == 1 || bytes[offset + prefix.length] != '0');
-    for (int index = prefix.length; isCounter && index < length; index++) {
-      isCounter = maskDigit(bytes[offset + index]) == '0';
+    if (digitCount <= 0 || digitCount > MAX_DIGIT_COUNT) {
+      return false;
     }
-    return isCounter;
+    int start = offset + prefix.length;
+    int margins = 0;
+    for (int index = 0; index < digitCount; index++) {
+      margins |= 9 - ((bytes[start + index] ^ '0') & 0xFF);
+    }
+    return margins >= 0
+        && (digitCount == 1 || bytes[start] != '0')
+        && matchesStart(prefix, bytes, offset);
+  }
+
+  /** It has no branch per byte, because it runs for every key of a table. */
+  private static boolean matchesStart(byte[] mask, byte[] bytes, int offset) {
+    int margins = 0;
+    for (int index = 0; index < mask.length; index++) {
+      margins |= (mask[index] == '0' ? 9 : 0) - ((bytes[offset + index] ^ mask[index]) & 0xFF);
+    }
+    return margins >= 0;
   }
 
   private static byte maskDigit(byte character) {

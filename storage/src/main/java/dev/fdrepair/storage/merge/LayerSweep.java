@@ -36,11 +36,15 @@ public final class LayerSweep {
   /** A plan and its joins. */
   private static final int HEAP_BYTES_PER_CHANGE = 24;
 
+  /** A {@link CellDifferences} takes up to three such parts of a builder's heap. */
+  private static final int COMPARISON_HEAP_DIVISOR = 10;
+
   private final List<OverlayPart> parts;
   private final TombstoneList storedTombstones;
   private final LayerMerger merger;
   private final @Nullable ChangeWriter changeWriter;
-  private final BitSet differingColumns = new BitSet();
+  private final RowDifferences rowDifferences;
+  private final long maxComparisonBytes;
 
   private LayerSweep(
       TableFiles files,
@@ -51,6 +55,8 @@ public final class LayerSweep {
     this.parts = plan.parts;
     this.storedTombstones = input.tombstones();
     this.merger = merger;
+    this.rowDifferences = new RowDifferences(files.getSchema().getColumnCount());
+    this.maxComparisonBytes = files.getLimits().otherSegments().maxHeapBytes() / COMPARISON_HEAP_DIVISOR;
     this.changeWriter = recordsChanges ? new ChangeWriter(files, merger) : null;
   }
 
@@ -185,13 +191,13 @@ public final class LayerSweep {
     while (index < changes.getCount()) {
       var location = new RowLocation(changes.segment, changes.getTargetRow(index));
       OverlayPart firstPart = parts.get(changes.getPart(index));
-      BitSet knownDifferences = null;
+      RowDifferences knownDifferences = null;
       if (!changes.isLoaded && firstPart instanceof OverlayPart.LoadPart) {
         if (differences == null || index >= differences.getEnd()) {
-          differences = new CellDifferences(parts, changes, index);
+          differences = new CellDifferences(parts, changes, index, maxComparisonBytes);
         }
-        differences.readColumns(index, differingColumns);
-        knownDifferences = differingColumns;
+        differences.readDifferences(index, rowDifferences);
+        knownDifferences = rowDifferences;
       }
       PrimaryKey key = firstPart.getKey(changes.getPartRow(index));
       var tombstone = new TombstoneSlot(storedTombstones, key);
@@ -226,7 +232,7 @@ public final class LayerSweep {
       PrimaryKey key,
       @Nullable MergedRow row,
       TombstoneSlot tombstone,
-      @Nullable BitSet knownDifferences) {
+      @Nullable RowDifferences knownDifferences) {
     return switch (parts.get(partIndex)) {
       case OverlayPart.MemtablePart part -> part.memtable().applyChanges(key, row, tombstone);
       case OverlayPart.PatchPart part ->

@@ -95,7 +95,7 @@ public record Load(
     return loaded == null
         ? row
         : new LoadedRow(this, key, loaded, getActions(loaded.segment()))
-            .applyTo(row, tombstone, /* differingColumns= */ null, /* changes= */ null);
+            .applyTo(row, tombstone, /* differences= */ null, /* changes= */ null);
   }
 
   /** Returns the columns that a row writes. The caller must not modify the set. */

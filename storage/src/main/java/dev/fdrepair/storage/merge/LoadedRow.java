@@ -22,13 +22,13 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
   /**
    * See {@link Overlay#applyChanges}.
    *
-   * @param differingColumns if not null, the row's other cells equal those of the load's columns
+   * @param differences if not null, those between this row and {@code row}
    * @param changes if not null, it receives the change
    */
   @Nullable MergedRow applyTo(
       @Nullable MergedRow row,
       TombstoneSlot tombstone,
-      @Nullable BitSet differingColumns,
+      @Nullable RowDifferences differences,
       @Nullable ChangeWriter changes) {
     if (actions.getDeletingRows().get(location.row())) {
       return deleteRow(row, tombstone, changes);
@@ -44,34 +44,36 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
       return MergedRow.forRead(location);
     }
     boolean hasEqualSequence =
-        differingColumns != null
+        differences != null
             && load.condition().isPresent()
-            && !differingColumns.get(load.condition().get().column());
+            && !differences.columns.get(load.condition().get().column());
     if (!hasEqualSequence && supersedes(/* isDeleting= */ false, row)) {
-      updateRow(row, differingColumns, changes);
+      updateRow(row, differences, changes);
     }
     return row;
   }
 
   private void updateRow(
-      MergedRow row, @Nullable BitSet differingColumns, @Nullable ChangeWriter changes) {
+      MergedRow row, @Nullable RowDifferences differences, @Nullable ChangeWriter changes) {
     BitSet writtenColumns = load.getWrittenColumns(actions, location);
     BitSet columns =
-        differingColumns == null || actions.isReplacing(location.row())
+        differences == null || actions.isReplacing(location.row())
             ? writtenColumns
-            : differingColumns;
+            : differences.columns;
     WriteStamp stamp = load.stamp();
     row.setFormatVersion(load.formatVersion());
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       if (!writtenColumns.get(column)) {
         continue;
       }
-      Value value = location.getValue(column);
+      RowDifferences.Cells known =
+          differences != null && differences.columns.get(column) ? differences.cells[column] : null;
+      Value value = known != null ? known.loaded() : location.getValue(column);
       if (changes == null) {
         row.writeCell(new Cell(column, value), CellOrigin.LOAD, stamp);
         continue;
       }
-      Value oldValue = row.getValue(column);
+      Value oldValue = known != null ? known.stored() : row.getValue(column);
       if (!Objects.equals(oldValue, value)) {
         row.applyChange(
             column,
