@@ -1,6 +1,5 @@
 package dev.fdrepair.bench.job;
 
-import java.util.ArrayList;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -12,6 +11,7 @@ import dev.fdrepair.workload.Workload;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;

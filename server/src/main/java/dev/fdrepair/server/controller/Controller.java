@@ -216,8 +216,14 @@ public final class Controller {
     if (getLocalCatalog().isLocked(table)) {
       current.getLockWaiters().recordWaiter(table);
     }
-    return awaitCatalog(catalog -> !catalog.isLocked(table), LONG_POLL_TIMEOUT)
-        .thenCompose(_ -> executeCommand(command));
+    LockWaiters waiters = current.getLockWaiters();
+    return awaitCatalog(
+            catalog ->
+                !catalog.isLocked(table)
+                    && waiters.tryBeginProposal(table, catalog.state().getPosition()),
+            LONG_POLL_TIMEOUT)
+        .thenCompose(_ -> executeCommand(command))
+        .whenComplete((_, _) -> waiters.endProposal(table));
   }
 
   private StateMachine<ControllerStateMachine.Result> createStateMachine(

@@ -15,6 +15,7 @@ public final class LockWaiters {
 
   private final LongSupplier nanoClock;
   private final Map<String, Long> requestNanosByTable = new HashMap<>();
+  private final Map<String, Long> proposalPositionsByTable = new HashMap<>();
 
   LockWaiters(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -22,6 +23,19 @@ public final class LockWaiters {
 
   synchronized void recordWaiter(String table) {
     requestNanosByTable.put(table, nanoClock.getAsLong());
+  }
+
+  /**
+   * Admits one waiter's command for the catalog at {@code position}. Those of the others would only
+   * fail, after delaying it in the log.
+   */
+  synchronized boolean tryBeginProposal(String table, long position) {
+    Long admittedPosition = proposalPositionsByTable.put(table, position);
+    return admittedPosition == null || admittedPosition != position;
+  }
+
+  synchronized void endProposal(String table) {
+    proposalPositionsByTable.remove(table);
   }
 
   public synchronized boolean hasWaiter(String table) {

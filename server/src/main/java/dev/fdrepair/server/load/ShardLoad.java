@@ -73,6 +73,9 @@ final class ShardLoad {
   /** Null once the load is staging or has failed, which frees the writer's buffers. */
   private @Nullable LoadWriter writer;
 
+  /** The files of a load that needed no lock to write them all. */
+  private @Nullable StagedLoad uploadedLoad;
+
   /** Not null from the staging of a load with an if-newer column until its recount. */
   private @Nullable LoadRecounter recounter;
 
@@ -89,7 +92,7 @@ final class ShardLoad {
     this.openedVersion = store.getVersion();
     this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
     var firstWriter =
-        new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateSegment);
+        new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
     this.writer = firstWriter;
     MemoryAccount memory = context.memory().openAccount(MemoryPool.LOADS);
     memory.reserveBytes(ShardRowSink.MIN_RESERVATION_BYTES);
@@ -173,7 +176,7 @@ final class ShardLoad {
                     settings.getDryRun() || settings.hasMaxChangeShare());
             FinishShardResponse.Builder response =
                 LoadMessages.encodeEffect(effect, workers.getRowCount());
-            StagedLoad load = openWriter.finish();
+            StagedLoad load = uploadedLoad != null ? uploadedLoad : openWriter.finish();
             if (plan.hasIfNewerColumn()) {
               recounter = new LoadRecounter(store, load);
             }
@@ -194,13 +197,25 @@ final class ShardLoad {
           }
           useWriterAfter(
               workers.finish(),
-              _ -> {
+              openWriter -> {
                 if (!request.hasSource()) {
                   checkRowCount(request.getExpectedRowCount());
                 }
-                uploadResult.complete(createProgress().setIsUploaded(true).build());
+                completeUpload(openWriter);
               });
         }));
+  }
+
+  /** Does all that needs no lock. Only an if-newer load combines its rows with stored ones. */
+  private void completeUpload(LoadWriter openWriter) {
+    if (!plan.hasIfNewerColumn()) {
+      uploadedLoad = openWriter.finish();
+      replicateFile(uploadedLoad.fileName());
+    }
+    Futures.onCompletion(
+        shard.getFiles().replicate(List.copyOf(unstagedFiles)),
+        // Staging reports a failure of the replication.
+        (_, _) -> uploadResult.complete(createProgress().setIsUploaded(true).build()));
   }
 
   private CompletableFuture<FinishShardResponse> pollResult(
@@ -341,13 +356,12 @@ final class ShardLoad {
         });
   }
 
-  private void replicateSegment(String fileName) {
+  private void replicateFile(String fileName) {
     unstagedFiles.add(fileName);
     if (!hasSegment.getAndSet(true)) {
       scheduleLeaseExtension();
     }
-    Futures.logFailure(
-        "Replicating a loaded segment", shard.getFiles().replicate(List.of(fileName)));
+    Futures.logFailure("Replicating a loaded file", shard.getFiles().replicate(List.of(fileName)));
   }
 
   /** Keeps the unstaged segments from the garbage collector, however long the load takes. */

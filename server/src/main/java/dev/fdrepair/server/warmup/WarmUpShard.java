@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WarmUpShard implements AutoCloseable {
   private static final int ROWS_PER_SEGMENT = 40_000;
+  private static final int SAMPLE_SIZE = 512;
   private static final long MILLIS_PER_WRITE = 5000;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -114,6 +115,7 @@ final class WarmUpShard implements AutoCloseable {
           writer.flushSegment();
         }
       }
+      var _ = writer.computeEffect(store, SAMPLE_SIZE, /* comparesCells= */ false);
       store.stageLoad(++position, writer.finish().fileName());
     }
     commitOperation();

@@ -16,7 +16,6 @@ import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneList;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -56,7 +55,8 @@ public final class LayerSweep {
     this.storedTombstones = input.tombstones();
     this.merger = merger;
     this.rowDifferences = new RowDifferences(files.getSchema().getColumnCount());
-    this.maxComparisonBytes = files.getLimits().otherSegments().maxHeapBytes() / COMPARISON_HEAP_DIVISOR;
+    this.maxComparisonBytes =
+        files.getLimits().otherSegments().maxHeapBytes() / COMPARISON_HEAP_DIVISOR;
     this.changeWriter = recordsChanges ? new ChangeWriter(files, merger) : null;
   }
 
