@@ -1,5 +1,7 @@
 package dev.fdrepair.client.table;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -9,6 +11,7 @@ import dev.fdrepair.client.table.proto.LookupResponse;
 import dev.fdrepair.client.table.proto.LookupResponse.ShardRows;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Futures;
@@ -18,34 +21,105 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the few rows that an index finds, with one request per node and no pin. Each shard reads
- * its live rows linearizably, so if all report one table version and their positions are a cut, the
- * result is that of a pinned scan.
+ * Reads the few rows that an index finds, with one request per node and no pin. It asks only the
+ * shards that a global index names, if there is one. Each shard reads its live rows linearizably,
+ * so if all report one table version and their positions are a cut, the result is that of a pinned
+ * scan.
  */
-final class IndexLookup {
+record IndexLookup(
+    TableContext table, Scan scan, Projection projection, MemoryAccount memory, long round) {
   private static final int MAX_VALUE_COUNT = 16;
 
-  private IndexLookup() {}
-
   /** Yields nothing if the scan needs a cursor and a pinned version. */
-  static CompletableFuture<Optional<List<Row>>> findRows(TableContext table, Scan scan) {
-    if (!hasFewValues(scan.filter(), table.schema())) {
+  static CompletableFuture<Optional<LookupResult>> findRows(TableContext table, Scan scan) {
+    List<Integer> shards =
+        ShardPruner.selectShards(table.schema(), table.partitioner(), scan.filter());
+    if (shards.isEmpty() || !hasFewValues(scan.filter(), table.schema())) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    Projection projection = Projection.resolve(table.schema(), scan.columns());
+    var lookup =
+        new IndexLookup(
+            table,
+            scan,
+            Projection.resolve(table.schema(), scan.columns()),
+            table.resultMemory().get(),
+            table.getCuts().startRound());
+    return GlobalIndexQuery.findQuery(table, scan.filter(), MAX_VALUE_COUNT)
+        .filter(_ -> shards.size() == table.partitioner().getShardCount())
+        .map(query -> lookup.readThroughGlobalIndex(query, shards))
+        .orElseGet(
+            () -> lookup.readShards(shards, null, () -> CompletableFuture.completedFuture(true)));
+  }
+
+  private CompletableFuture<Optional<LookupResult>> readThroughGlobalIndex(
+      GlobalIndexQuery query, List<Integer> allShards) {
+    return query
+        .fetchShards()
+        .thenCompose(found -> {
+          if (found.isEmpty()) {
+            return readShards(allShards, null, () -> CompletableFuture.completedFuture(true));
+          }
+          GlobalIndexQuery.Result result = found.get();
+          // A transaction that one of the shards shows may have given the value to another shard.
+          Supplier<CompletableFuture<Boolean>> confirmer =
+              () -> query.fetchShards().thenApply(found::equals);
+          return result.shards().isEmpty()
+              ? CompletableFuture.completedFuture(
+                  Optional.of(new LookupResult(List.of(), result.version())))
+              : readShards(result.shards(), result.version(), confirmer);
+        });
+  }
+
+  /** {@code confirmer} yields whether {@code shards} still have all matching rows. */
+  private CompletableFuture<Optional<LookupResult>> readShards(
+      List<Integer> shards,
+      @Nullable ViewSelector expectedVersion,
+      Supplier<CompletableFuture<Boolean>> confirmer) {
+    TransactionCuts cuts = table.getCuts();
+
+    return fetchRows(shards)
+        .thenCompose(shardRows -> {
+          boolean arePositionsKnown = true;
+          for (ShardRows rows : shardRows) {
+            table.recordColumnCount(rows.getTableColumnCount());
+            arePositionsKnown &=
+                cuts.recordPosition(rows.getShard(), rows.getTransactionPosition(), round);
+          }
+          if (shardRows.size() != shards.size()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          ViewSelector version =
+              requireNonNullElse(expectedVersion, shardRows.getFirst().getVersion());
+          if (shardRows.stream()
+              .anyMatch(rows -> rows.getVersion().getVersion() != version.getVersion())) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          List<Long> positions = Lists.transform(shardRows, ShardRows::getTransactionPosition);
+          CompletableFuture<Boolean> confirmation =
+              arePositionsKnown
+                  ? CompletableFuture.completedFuture(true)
+                  : cuts.confirmCut(table, shards, positions)
+                      .thenCombine(confirmer.get(), Boolean::logicalAnd);
+          return confirmation.thenApply(isCut ->
+              isCut
+                  ? Optional.of(new LookupResult(decodeRows(shardRows), version))
+                  : Optional.empty());
+        });
+  }
+
+  /** Yields the rows by ascending shard, without the shards that cannot serve the lookup. */
+  private CompletableFuture<List<ShardRows>> fetchRows(List<Integer> shards) {
     ScanRequest.Builder shardScan =
         ScanRequest.newBuilder()
             .setView(table.createSelector())
             .addAllColumns(projection.columns())
             .setFilter(scan.filter().toMessage(table.schema()))
             .setLimit(scan.limit());
-    List<Integer> shards =
-        ShardPruner.selectShards(table.schema(), table.partitioner(), scan.filter());
-    MemoryAccount memory = table.resultMemory().get();
-    List<Long> earlierPositions = table.getCuts().copyKnownPositions(shards);
     LeaderRouter router = table.getRouter();
     List<CompletableFuture<LookupResponse>> responses = new ArrayList<>();
     for (List<Integer> nodeShards :
@@ -60,27 +134,14 @@ final class IndexLookup {
               nodeShards.getFirst(), RowMethods.LOOK_UP_ROWS, request, table.getPageTimeout()));
     }
     return Futures.collectResults(responses)
-        .thenCompose(results -> {
-          List<ShardRows> shardRows =
-              results.stream()
-                  .flatMap(result -> result.getShardsList().stream())
-                  .sorted(Comparator.comparingInt(ShardRows::getShard))
-                  .toList();
-          shardRows.forEach(rows -> table.recordColumnCount(rows.getTableColumnCount()));
-          if (shardRows.size() != shards.size() || !hasOneVersion(shardRows)) {
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          return table
-              .getCuts()
-              .confirmCut(
-                  table,
-                  shards,
-                  earlierPositions,
-                  Lists.transform(shardRows, ShardRows::getTransactionPosition))
-              .thenApply(isCut ->
-                  isCut
-                      ? Optional.of(decodeRows(shardRows, projection, scan.limit(), memory))
-                      : Optional.empty());
+        .thenApply(results -> {
+          table
+              .client()
+              .recordGlobalIndexes(table.getTableId(), results.getFirst().getGlobalIndexesList());
+          return results.stream()
+              .flatMap(result -> result.getShardsList().stream())
+              .sorted(Comparator.comparingInt(ShardRows::getShard))
+              .toList();
         });
   }
 
@@ -90,15 +151,10 @@ final class IndexLookup {
         .anyMatch(values -> values.isPresent() && values.get().size() <= MAX_VALUE_COUNT);
   }
 
-  private static boolean hasOneVersion(List<ShardRows> shardRows) {
-    return shardRows.stream().mapToLong(ShardRows::getTableVersion).distinct().count() == 1;
-  }
-
-  private static List<Row> decodeRows(
-      List<ShardRows> shardRows, Projection projection, long limit, MemoryAccount memory) {
+  private List<Row> decodeRows(List<ShardRows> shardRows) {
     List<Row> rows = new ArrayList<>();
     for (RowChunk chunk : Iterables.concat(Lists.transform(shardRows, ShardRows::getChunksList))) {
-      int rowCount = (int) Math.min(chunk.getRowCount(), limit - rows.size());
+      int rowCount = (int) Math.min(chunk.getRowCount(), scan.limit() - rows.size());
       memory.reserveBytes(
           RowReader.estimateHeapBytes(chunk.getSerializedSize(), rowCount, projection));
       Iterables.addAll(rows, Iterables.limit(projection.decodeChunk(chunk), rowCount));

@@ -172,10 +172,15 @@ public final class Table {
   }
 
   /**
-   * Returns the result of {@link #scan} if indexes supply it in one round trip, and otherwise
+   * Returns the result of {@link #scan} if indexes supply it without a cursor, and otherwise
    * nothing.
    */
   public Optional<List<Row>> tryIndexLookup(Scan scan) {
+    return tryVersionedLookup(scan).map(LookupResult::rows);
+  }
+
+  /** Like {@link #tryIndexLookup}, with the version that a dependent write can require. */
+  public Optional<LookupResult> tryVersionedLookup(Scan scan) {
     return table.awaitPage(
         withCurrentMemory().followSplits(current -> IndexLookup.findRows(current, scan)));
   }

@@ -1,12 +1,16 @@
 package dev.fdrepair.client.table;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.GlobalIndexKey;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.Partitioner;
+import dev.fdrepair.client.table.wire.GlobalIndexes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
@@ -14,6 +18,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +35,8 @@ public final class TableClient {
   private final ControllerClient controller;
   private final AdminClient admin;
   private final Cache<Long, TransactionCuts> cutsByTableId =
+      CacheBuilder.newBuilder().maximumSize(MAX_TRACKED_TABLE_COUNT).build();
+  private final Cache<Long, List<GlobalIndexKey>> globalIndexesByTableId =
       CacheBuilder.newBuilder().maximumSize(MAX_TRACKED_TABLE_COUNT).build();
 
   /** Has only the tables that were split after a handle was opened. */
@@ -66,6 +73,16 @@ public final class TableClient {
 
   TransactionCuts getCuts(long tableId) {
     return cutsByTableId.asMap().computeIfAbsent(tableId, _ -> new TransactionCuts());
+  }
+
+  /** Returns the global indexes that a shard has last reported, or else those of the descriptor. */
+  List<GlobalIndexKey> getGlobalIndexes(TableDescriptor table) {
+    return requireNonNullElse(
+        globalIndexesByTableId.getIfPresent(table.getTableId()), GlobalIndexes.listKeys(table));
+  }
+
+  void recordGlobalIndexes(long tableId, List<GlobalIndexKey> globalIndexes) {
+    globalIndexesByTableId.put(tableId, globalIndexes);
   }
 
   Disk getDisk() {

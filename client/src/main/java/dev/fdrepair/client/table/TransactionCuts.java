@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Finds a <em>cut</em> of one table: a state of each of some shards, such that together they have
@@ -30,29 +31,53 @@ final class TransactionCuts {
   private static final Duration RENEWAL_INTERVAL = RowMethods.CUT_LEASE_DURATION.dividedBy(5);
 
   /** The latest transaction position that this client has seen of each shard. */
-  private final Map<Integer, Long> knownPositions = new ConcurrentHashMap<>();
+  private final Map<Integer, Observation> observations = new ConcurrentHashMap<>();
 
-  /** Returns the known positions of {@code shards}. The caller then starts a round. */
-  List<Long> copyKnownPositions(List<Integer> shards) {
-    return shards.stream().map(shard -> knownPositions.getOrDefault(shard, 0L)).toList();
+  private final AtomicLong observationCount = new AtomicLong();
+
+  /**
+   * {@code number} orders the first sight of {@code transactionPosition} among those of all shards.
+   */
+  private record Observation(long transactionPosition, long number) {}
+
+  /** Returns the argument for {@link #recordPosition} in a round that starts after this call. */
+  long startRound() {
+    return observationCount.get();
+  }
+
+  /**
+   * Notes a position that a shard has reported, and returns whether it was known before {@code
+   * round}.
+   */
+  boolean recordPosition(int shard, long transactionPosition, long round) {
+    return transactionPosition == 0
+        || observations
+                .compute(
+                    shard,
+                    (_, known) ->
+                        known != null && known.transactionPosition() == transactionPosition
+                            ? known
+                            : new Observation(
+                                transactionPosition, observationCount.incrementAndGet()))
+                .number()
+            <= round;
   }
 
   /** Yields the state of each of {@code shards} in a cut, which they retain for one lease. */
   CompletableFuture<List<CutState>> fetchCut(
       TableContext table, ViewSelector view, List<Integer> shards) {
     var search = new Search(table, view, shards);
-    return search
-        .runRound(1, copyKnownPositions(shards))
-        .whenComplete((_, _) -> search.releaseHold());
+    return search.runRound(1).whenComplete((_, _) -> search.releaseHold());
   }
 
   /** Yields whether a finished round of reads, which has seen {@code positions}, is a cut. */
   CompletableFuture<Boolean> confirmCut(
-      TableContext table, List<Integer> shards, List<Long> earlierPositions, List<Long> positions) {
-    return shards.size() <= 1 || positions.equals(earlierPositions)
+      TableContext table, List<Integer> shards, List<Long> positions) {
+    return shards.size() <= 1
         ? CompletableFuture.completedFuture(true)
         : fetchStates(table, PositionRequest.newBuilder().setView(table.createSelector()), shards)
-            .thenApply(states -> listPositions(states).equals(positions));
+            .thenApply(states ->
+                Lists.transform(states, CutState::getTransactionPosition).equals(positions));
   }
 
   /**
@@ -88,7 +113,7 @@ final class TransactionCuts {
         .build();
   }
 
-  private CompletableFuture<List<CutState>> fetchStates(
+  private static CompletableFuture<List<CutState>> fetchStates(
       TableContext table, PositionRequest.Builder request, List<Integer> shards) {
     return Futures.collectResults(
         shards.stream()
@@ -99,16 +124,8 @@ final class TransactionCuts {
                         shard,
                         RowMethods.OPEN_CUT,
                         request.setShard(shard).build(),
-                        table.getPageTimeout())
-                    .thenApply(state -> {
-                      knownPositions.put(shard, state.getTransactionPosition());
-                      return state;
-                    }))
+                        table.getPageTimeout()))
             .toList());
-  }
-
-  private static List<Long> listPositions(List<CutState> states) {
-    return Lists.transform(states, CutState::getTransactionPosition);
   }
 
   /** The rounds for one cut, of which one runs at a time. */
@@ -127,7 +144,7 @@ final class TransactionCuts {
       deadlineNanos = scheduler.getNanoTime() + table.getPageTimeout().toNanos();
     }
 
-    CompletableFuture<List<CutState>> runRound(int round, List<Long> earlierPositions) {
+    CompletableFuture<List<CutState>> runRound(int roundCount) {
       long startNanos = scheduler.getNanoTime();
       if (startNanos - deadlineNanos > 0) {
         throw new FdRepairException(
@@ -135,17 +152,24 @@ final class TransactionCuts {
             "the shards found no state between their transactions within %d ms"
                 .formatted(table.getPageTimeout().toMillis()));
       }
-      if (round == OPTIMISTIC_ROUND_COUNT + 1) {
+      if (roundCount == OPTIMISTIC_ROUND_COUNT + 1) {
         request.setHoldId(table.client().getRandom().nextLong() | 1);
       }
+      long round = startRound();
       return fetchStates(table, request, shards)
           .thenCompose(states -> {
+            boolean isCut = true;
+            for (int index = 0; index < shards.size(); index++) {
+              isCut &=
+                  recordPosition(
+                      shards.get(index), states.get(index).getTransactionPosition(), round);
+            }
             // After a slow round, the first shards' leases would end before their renewal.
             boolean isRecent =
                 scheduler.getNanoTime() - startNanos < RowMethods.CUT_LEASE_DURATION.toNanos() / 2;
-            return isRecent && listPositions(states).equals(earlierPositions)
+            return isRecent && isCut
                 ? CompletableFuture.completedFuture(states)
-                : runRound(round + 1, listPositions(states));
+                : runRound(roundCount + 1);
           });
     }
 

@@ -53,7 +53,7 @@ public final class WriteBatch {
   public WriteResult commit() {
     return groups.isEmpty()
         ? commitAsync().resultNow()
-        : groups.getFirst().table().awaitWrite(this::commitAsync);
+        : groups.getFirst().table().awaitWrite(() -> commitGroups(groups));
   }
 
   /** Has the timeout of the first table. */

@@ -21,6 +21,9 @@ public enum MemoryPool {
    * full loads, which wait for them.
    */
   FILES("file readers and writers", 0, 0.25),
+  /** The parts of global indexes. Lookups ask every shard if theirs does not fit. */
+  GLOBAL_INDEXES("global indexes", 0, 0.20),
+
   /** Passes, checks and verifications. */
   JOBS("jobs", 0.10, 0.75);
 

@@ -4,6 +4,7 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.VersionPin;
+import dev.fdrepair.client.table.wire.GlobalIndexes;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class VersionPins {
     return Retention.newBuilder()
         .setSequence(catalog.state().getPosition())
         .addAllIndexedColumns(IndexedColumns.listColumns(table))
+        .addAllGlobalIndexes(GlobalIndexes.listKeys(table.getTable()))
         .setOldestVersion(areAllPinsKnown ? table.getTable().getVersion() : 0)
         .addAllPinnedVersions(listPinnedVersions(table.getTable()))
         .addAllSnapshotOperationIds(new PassHistory(table).listRetainedOperationIds())

@@ -19,6 +19,7 @@ import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.raft.StateMachine;
+import dev.fdrepair.server.shard.index.GlobalIndexService;
 import dev.fdrepair.server.shard.review.ReviewService;
 import dev.fdrepair.server.shard.review.RewriteLogService;
 import dev.fdrepair.server.shard.scan.ScanService;
@@ -101,6 +102,7 @@ public final class ShardHost {
     new ReviewService(this::getReplica).registerHandlers(dispatcher, memory);
     new ParticipantService(environment.scheduler(), this::getReplica, controller)
         .registerHandlers(dispatcher);
+    new GlobalIndexService(environment, controller, this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
     new SplitService(environment.scheduler(), controller.getRouter(), nodeId, this::getReplica)
         .registerHandlers(dispatcher);

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.LookupResult;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
@@ -79,7 +80,10 @@ final class TableReader implements Relation {
     }
     Filter filter = selection.filter();
     if (changesByKey.isEmpty()) {
-      return getView().count(filter);
+      return tryIndexLookup(
+              new Scan(getColumns().getSchema().getKeyNames(), filter, Long.MAX_VALUE))
+          .map(rows -> (long) rows.size())
+          .orElseGet(() -> getView().count(filter));
     }
     TableView cut = openCut(filter);
     try (RowStream rows = scanChangedShards(cut, filter, List.of())) {
@@ -147,6 +151,18 @@ final class TableReader implements Relation {
     return cuts.getLast();
   }
 
+  /** A lookup names its version, so even the first read of a transaction needs no pin. */
+  private Optional<List<Row>> tryIndexLookup(Scan scan) {
+    if (view != null || transaction.keepsVersion(table)) {
+      return Optional.empty();
+    }
+    Optional<LookupResult> result = table.table().tryVersionedLookup(scan);
+    if (result.isPresent() && !transaction.isSingleStatement()) {
+      transaction.getVersions().recordRead(table, table.table().openView(result.get().version()));
+    }
+    return result.map(LookupResult::rows);
+  }
+
   private boolean allowsLiveRead() {
     return view == null && transaction.allowsLiveRead(table);
   }
@@ -164,8 +180,7 @@ final class TableReader implements Relation {
           .concatRows(streamRows(selectUnchangedShards(cut).scan(scan)))
           .limitRows(limit);
     }
-    Optional<List<Row>> rows =
-        allowsLiveRead() ? table.table().tryIndexLookup(scan) : Optional.empty();
+    Optional<List<Row>> rows = tryIndexLookup(scan);
     columnCheck.run();
     return rows.isPresent()
         ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values))

@@ -226,9 +226,13 @@ public final class Transaction {
   /** Whether a read of {@code table} that is atomic by itself needs no pinned version. */
   boolean allowsLiveRead(OpenTable table) {
     return isSingleStatement()
-        || (versions.findFirstView(table).isPresent()
-            && versions.findPinnedView(table).isEmpty()
-            && !settings.isEnabled(Setting.PIN_VERSION));
+        || (versions.findFirstView(table).isPresent() && !keepsVersion(table));
+  }
+
+  /** Whether all further reads of {@code table} must have one version. */
+  boolean keepsVersion(OpenTable table) {
+    return !isSingleStatement()
+        && (versions.findPinnedView(table).isPresent() || settings.isEnabled(Setting.PIN_VERSION));
   }
 
   @Nullable OpenTable findUsedTable(String name) {

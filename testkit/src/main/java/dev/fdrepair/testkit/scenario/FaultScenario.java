@@ -38,6 +38,9 @@ public final class FaultScenario {
   private static final HistoryTable TABLE = new HistoryTable("history", 8);
   private static final List<Integer> NODE_COUNTS = List.of(3, 3, 3, 4, 5);
 
+  /** An index is global from five nodes on. */
+  private static final List<Integer> TRANSACTION_NODE_COUNTS = List.of(3, 5, 5, 5);
+
   /** The small intervals make lagging replicas install snapshots. */
   private static final List<Integer> SNAPSHOT_INTERVALS = List.of(10, 40, 20_000);
 
@@ -70,7 +73,8 @@ public final class FaultScenario {
   private List<String> triggerMethodPrefixes = OPERATION_METHOD_PREFIXES;
   private long operationRequestCount;
 
-  private FaultScenario(Simulation simulation, List<SimulatedFault> possibleFaults) {
+  private FaultScenario(
+      Simulation simulation, List<SimulatedFault> possibleFaults, List<Integer> nodeCounts) {
     this.possibleFaults = possibleFaults;
     this.simulation = simulation;
     this.random = simulation.splitRandom();
@@ -78,7 +82,7 @@ public final class FaultScenario {
     this.cluster =
         new SimulatedCluster(
             simulation,
-            needsMoves ? NODE_COUNTS.getLast() : chooseElement(random, NODE_COUNTS),
+            needsMoves ? nodeCounts.getLast() : chooseElement(random, nodeCounts),
             chooseElement(random, SNAPSHOT_INTERVALS),
             NodeOptions.DEFAULT_RECENT_PASS_COUNT,
             needsMoves ? REBUILD_DELAYS.getFirst() : chooseElement(random, REBUILD_DELAYS));
@@ -90,7 +94,7 @@ public final class FaultScenario {
   }
 
   static ScenarioResult runSeed(long seed, List<SimulatedFault> possibleFaults) {
-    return runWorkload(seed, possibleFaults, FaultScenario::checkHistory);
+    return runWorkload(seed, possibleFaults, NODE_COUNTS, FaultScenario::checkHistory);
   }
 
   /**
@@ -98,7 +102,8 @@ public final class FaultScenario {
    * requests would trigger the faults that must interrupt that workload's operations.
    */
   public static ScenarioResult runLifecycleSeed(long seed) {
-    return runWorkload(seed, List.of(SimulatedFault.values()), FaultScenario::checkLifecycle);
+    return runWorkload(
+        seed, List.of(SimulatedFault.values()), NODE_COUNTS, FaultScenario::checkLifecycle);
   }
 
   /** Runs the transaction workload. Its faults interrupt the steps of transactions too. */
@@ -107,27 +112,31 @@ public final class FaultScenario {
   }
 
   static ScenarioResult runTransactionSeed(long seed, List<SimulatedFault> possibleFaults) {
-    return runWorkload(seed, possibleFaults, FaultScenario::checkTransactions);
+    return runWorkload(
+        seed, possibleFaults, TRANSACTION_NODE_COUNTS, FaultScenario::checkTransactions);
   }
 
   /** Runs the scenario on a virtual thread, where task switches are cheapest. */
   private static ScenarioResult runWorkload(
       long seed,
       List<SimulatedFault> possibleFaults,
+      List<Integer> nodeCounts,
       BiConsumer<FaultScenario, Consumer<PromiseViolation>> workload) {
     return CompletableFuture.supplyAsync(
-            () -> simulateSeed(seed, possibleFaults, workload), Thread::startVirtualThread)
+            () -> simulateSeed(seed, possibleFaults, nodeCounts, workload),
+            Thread::startVirtualThread)
         .join();
   }
 
   private static ScenarioResult simulateSeed(
       long seed,
       List<SimulatedFault> possibleFaults,
+      List<Integer> nodeCounts,
       BiConsumer<FaultScenario, Consumer<PromiseViolation>> workload) {
     List<String> failures = new ArrayList<>();
     try (var simulation = new Simulation(seed);
         var _ = new ErrorLogCollector(failures)) {
-      var scenario = new FaultScenario(simulation, possibleFaults);
+      var scenario = new FaultScenario(simulation, possibleFaults, nodeCounts);
       try {
         workload.accept(scenario, violation -> failures.add(violation.toString()));
       } catch (RuntimeException | AssertionError failure) {
@@ -189,7 +198,8 @@ public final class FaultScenario {
         List.of(
             SimulatedFaultInjector.COORDINATION_METHOD,
             "rows.write",
-            "shard.appendTransactionStep");
+            "shard.appendTransactionStep",
+            "globalIndex.");
     TransactionWorkload workload =
         TransactionWorkload.start(client, "accounts", random.nextLong(), null);
     injectFaults();

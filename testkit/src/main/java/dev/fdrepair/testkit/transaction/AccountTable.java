@@ -15,6 +15,7 @@ final class AccountTable {
   /** Passes rewrite it. */
   static final String CITY = "city";
 
+  /** It has an index, so a lookup finds the rows that one transaction has written last. */
   static final String TOKEN = "token";
 
   /** The token of a transaction, or the name of a later load. Every load writes all accounts. */

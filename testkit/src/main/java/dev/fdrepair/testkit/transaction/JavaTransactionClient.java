@@ -44,11 +44,9 @@ record JavaTransactionClient(Table table) implements TransactionClient {
   }
 
   @Override
-  public Map<String, Cells> lookUpAccounts(String zip) {
+  public Map<String, Cells> lookUpRows(String column, String value) {
     return decodeRows(
-        table
-            .scan(new Scan(List.of(), Filter.equalTo(AccountTable.ZIP, zip), Long.MAX_VALUE))
-            .toList());
+        table.scan(new Scan(List.of(), Filter.equalTo(column, value), Long.MAX_VALUE)).toList());
   }
 
   @Override

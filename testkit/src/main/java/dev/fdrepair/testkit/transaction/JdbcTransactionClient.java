@@ -54,8 +54,8 @@ record JdbcTransactionClient(JdbcConnectionPool pool, String tableName)
   }
 
   @Override
-  public Map<String, Cells> lookUpAccounts(String zip) {
-    return selectRows("zip = '" + zip + "'");
+  public Map<String, Cells> lookUpRows(String column, String value) {
+    return selectRows(column + " = '" + value + "'");
   }
 
   /** The shards evaluate this condition in the engine. */

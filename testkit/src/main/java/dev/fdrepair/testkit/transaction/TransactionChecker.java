@@ -10,6 +10,7 @@ import dev.fdrepair.testkit.history.PromiseViolation;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Cells;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Read;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Scope;
+import dev.fdrepair.testkit.transaction.TransactionHistory.TokenLookup;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Transaction;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,7 @@ final class TransactionChecker {
     history.transactions().forEach(transaction -> checkOutcome(transaction, finalRows));
     if (violations.isEmpty()) {
       history.reads().forEach(this::checkAtomicity);
+      history.lookups().forEach(this::checkLookup);
       AccountTable.ACCOUNTS.forEach(this::checkRealTimeOrder);
     }
     return violations.stream().limit(MAX_VIOLATION_COUNT).toList();
@@ -112,7 +114,8 @@ final class TransactionChecker {
     Stream<Transaction> candidates =
         read.scope() == Scope.KEYS
             ? read.rows().entrySet().stream()
-                .flatMap(row -> streamWriters(row.getKey(), row.getValue().token(), read))
+                .flatMap(
+                    row -> streamWriters(row.getKey(), row.getValue().token(), read.interval()))
             : history.transactions().stream();
     candidates
         .filter(transaction -> findEffects(transaction, read.rows(), read.scope()).size() > 1)
@@ -127,11 +130,11 @@ final class TransactionChecker {
    * Returns the writers of {@code account} after {@code token} that started before {@code read}
    * ended.
    */
-  private Stream<Transaction> streamWriters(String account, String token, Read read) {
+  private Stream<Transaction> streamWriters(String account, String token, Interval read) {
     List<String> tokens = requireNonNull(tokensByAccount.get(account));
     return tokens.subList(getIndex(account, token) + 1, tokens.size()).stream()
         .flatMap(later -> Stream.ofNullable(transactionsByToken.get(later)))
-        .takeWhile(writer -> writer.interval().startNanos() <= read.interval().endNanos());
+        .takeWhile(writer -> writer.interval().startNanos() <= read.endNanos());
   }
 
   /**
@@ -156,6 +159,31 @@ final class TransactionChecker {
       }
     }
     return effects;
+  }
+
+  /**
+   * A lookup finds all receipts or none, and with them each account whose next writer had not
+   * started.
+   */
+  private void checkLookup(TokenLookup lookup) {
+    Transaction writer = transactionsByToken.get(lookup.token());
+    boolean isAcknowledged =
+        writer != null
+            && writer.outcome() == Outcome.APPLIED
+            && writer.interval().endNanos() < lookup.interval().startNanos();
+    if (lookup.keys().isEmpty() ? isAcknowledged : writer == null || !isCommitted(writer)) {
+      addViolation(Promise.P1_WRITES_ARE_SAVED, "%s contradicts %s".formatted(lookup, writer));
+    } else if (!lookup.keys().isEmpty()) {
+      List<String> expectedKeys = new ArrayList<>(AccountTable.listReceipts(lookup.token()));
+      for (String account : requireNonNull(writer).expectedTokens().keySet()) {
+        if (streamWriters(account, lookup.token(), lookup.interval()).findAny().isEmpty()) {
+          expectedKeys.add(account);
+        }
+      }
+      if (!lookup.keys().containsAll(expectedKeys)) {
+        addViolation(Promise.WRITES_ARE_ATOMIC, "%s saw a part of %s".formatted(lookup, writer));
+      }
+    }
   }
 
   /** A request sees at least the token that any request before it has seen or written. */

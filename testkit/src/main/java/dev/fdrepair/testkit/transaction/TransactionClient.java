@@ -14,8 +14,8 @@ interface TransactionClient {
 
   Map<String, Cells> readAccounts(List<String> accounts);
 
-  /** Reads the accounts of {@code zip}, through an index. */
-  Map<String, Cells> lookUpAccounts(String zip);
+  /** Reads the rows that have {@code value} in an indexed {@code column}. */
+  Map<String, Cells> lookUpRows(String column, String value);
 
   Map<String, Cells> scanRows();
 }

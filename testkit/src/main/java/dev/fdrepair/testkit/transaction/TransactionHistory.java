@@ -7,12 +7,14 @@ import dev.fdrepair.testkit.history.Outcome;
 import dev.fdrepair.testkit.history.PromiseViolation;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the transaction workload sent and received. The last read is a scan after all other
  * requests.
  */
-public record TransactionHistory(List<Transaction> transactions, List<Read> reads) {
+public record TransactionHistory(
+    List<Transaction> transactions, List<Read> reads, List<TokenLookup> lookups) {
   /** {@code expectedTokens} has the accounts that it writes. */
   record Transaction(
       String token, Map<String, String> expectedTokens, Interval interval, Outcome outcome) {}
@@ -33,6 +35,9 @@ public record TransactionHistory(List<Transaction> transactions, List<Read> read
   /** A successful read. {@code rows} are by key. */
   record Read(String description, Scope scope, Interval interval, Map<String, Cells> rows) {}
 
+  /** The keys of the rows that a lookup has found with {@code token}. */
+  record TokenLookup(String token, Interval interval, Set<String> keys) {}
+
   public long getCommittedCount() {
     return transactions.stream()
         .filter(transaction -> transaction.outcome() == Outcome.APPLIED)
@@ -46,9 +51,10 @@ public record TransactionHistory(List<Transaction> transactions, List<Read> read
 
   @Override
   public String toString() {
-    return "transactions of several shards: %s; reads: %s"
+    return "transactions of several shards: %s; reads: %s; lookups by token: %d"
         .formatted(
             TreeMultiset.create(Lists.transform(transactions, Transaction::outcome)),
-            TreeMultiset.create(Lists.transform(reads, Read::description)));
+            TreeMultiset.create(Lists.transform(reads, Read::description)),
+            lookups.size());
   }
 }

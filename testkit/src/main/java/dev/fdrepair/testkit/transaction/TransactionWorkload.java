@@ -24,6 +24,7 @@ import dev.fdrepair.testkit.history.Retries;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Cells;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Read;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Scope;
+import dev.fdrepair.testkit.transaction.TransactionHistory.TokenLookup;
 import dev.fdrepair.testkit.transaction.TransactionHistory.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +52,8 @@ public final class TransactionWorkload {
   private static final int ZIP_COUNT = 3;
   private static final Duration MAX_REQUEST_DELAY = Duration.ofMillis(200);
   private static final Duration MAX_SCAN_DELAY = Duration.ofMillis(800);
+  private static final Duration MAX_OPERATION_DELAY = Duration.ofMillis(1_500);
+  private static final int RECENT_TOKEN_COUNT = 8;
   private static final Duration PASS_TIMEOUT = Duration.ofMinutes(2);
 
   private final FdRepairClient client;
@@ -59,6 +62,7 @@ public final class TransactionWorkload {
   private final Table table;
   private final List<TransactionClient> clients;
   private final Queue<Transaction> transactions = new ConcurrentLinkedQueue<>();
+  private final Queue<TokenLookup> lookups = new ConcurrentLinkedQueue<>();
   private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
   private final AtomicLong tokenCount = new AtomicLong();
@@ -73,6 +77,7 @@ public final class TransactionWorkload {
         AccountTable.COLUMNS,
         index -> List.of("zip-" + index % ZIP_COUNT, "city", AccountTable.INITIAL_TOKEN, "load"));
     client.getAdminClient().setRules(tableName, AccountTable.RULES);
+    client.getAdminClient().createIndex(tableName, AccountTable.TOKEN, tableName + "_token");
     table = client.openTable(tableName);
     var javaClient = new JavaTransactionClient(table);
     clients =
@@ -95,9 +100,10 @@ public final class TransactionWorkload {
       workload.startLoop(random.split(), MAX_REQUEST_DELAY, workload::runTransaction);
     }
     workload.startLoop(random.split(), MAX_REQUEST_DELAY, workload::lookUpAccounts);
+    workload.startLoop(random.split(), MAX_REQUEST_DELAY.dividedBy(2), workload::lookUpToken);
     workload.startLoop(random.split(), MAX_SCAN_DELAY, workload::scanRows);
     workload.startLoop(random.split(), MAX_SCAN_DELAY, workload::readChanges);
-    workload.startLoop(random.split(), MAX_SCAN_DELAY, workload::runOperation);
+    workload.startLoop(random.split(), MAX_OPERATION_DELAY, workload::runOperation);
     return workload;
   }
 
@@ -108,7 +114,8 @@ public final class TransactionWorkload {
     var _ =
         Retries.retryRequest(
             scheduler, () -> recordRead("final scan", Scope.TABLE, clients.getFirst()::scanRows));
-    return new TransactionHistory(List.copyOf(transactions), List.copyOf(reads));
+    return new TransactionHistory(
+        List.copyOf(transactions), List.copyOf(reads), List.copyOf(lookups));
   }
 
   /** A failed request other than a commit constrains nothing. */
@@ -155,7 +162,20 @@ public final class TransactionWorkload {
     recordRead(
         "lookup",
         Scope.KEYS,
-        () -> selectClient(random).lookUpAccounts("zip-" + random.nextInt(ZIP_COUNT)));
+        () ->
+            selectClient(random).lookUpRows(AccountTable.ZIP, "zip-" + random.nextInt(ZIP_COUNT)));
+  }
+
+  /** Prefers the transactions that are running. */
+  private void lookUpToken(RandomGenerator random) {
+    long number =
+        tokenCount.get()
+            + 1
+            - random.nextLong(random.nextBoolean() ? RECENT_TOKEN_COUNT : tokenCount.get() + 1);
+    String token = "t" + number;
+    long startNanos = scheduler.getNanoTime();
+    Map<String, Cells> rows = selectClient(random).lookUpRows(AccountTable.TOKEN, token);
+    lookups.add(new TokenLookup(token, endInterval(startNanos), rows.keySet()));
   }
 
   private void scanRows(RandomGenerator random) {

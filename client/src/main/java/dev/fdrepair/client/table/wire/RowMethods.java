@@ -5,6 +5,8 @@ import dev.fdrepair.client.table.proto.AbortRequest;
 import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
+import dev.fdrepair.client.table.proto.GlobalIndexRequest;
+import dev.fdrepair.client.table.proto.GlobalIndexResponse;
 import dev.fdrepair.client.table.proto.LookupRequest;
 import dev.fdrepair.client.table.proto.LookupResponse;
 import dev.fdrepair.client.table.proto.PageToken;
@@ -32,6 +34,13 @@ public final class RowMethods {
 
   public static final Method<LookupRequest, LookupResponse> LOOK_UP_ROWS =
       Method.of("rows.lookUp", Role.READER, LookupRequest.parser(), LookupResponse.parser());
+
+  public static final Method<GlobalIndexRequest, GlobalIndexResponse> FIND_SHARDS =
+      Method.of(
+          "rows.findShards",
+          Role.READER,
+          GlobalIndexRequest.parser(),
+          GlobalIndexResponse.parser());
 
   public static final Method<ScanRequest, ScanPage> START_SCAN =
       Method.of("rows.startScan", Role.READER, ScanRequest.parser(), ScanPage.parser())

@@ -51,6 +51,12 @@ public final class LookupService {
     return Futures.collectResults(results)
         .thenApply(shards ->
             LookupResponse.newBuilder()
+                .addAllGlobalIndexes(
+                    replicas
+                        .apply(scan.getShard())
+                        .findLeaderTable(scan.getView().getTableId())
+                        .map(table -> table.participant().getRetained().getGlobalIndexes())
+                        .orElse(List.of()))
                 .addAllShards(shards.stream().flatMap(Optional::stream).toList())
                 .build());
   }
@@ -64,7 +70,7 @@ public final class LookupService {
           ShardRows header =
               ShardRows.newBuilder()
                   .setShard(shard)
-                  .setTableVersion(table.store().getVersion())
+                  .setVersion(table.selectCurrentVersion(scan.getView().getTableId()))
                   .setTransactionPosition(
                       replica.getTransactionPosition(scan.getView().getTableId()))
                   .build();

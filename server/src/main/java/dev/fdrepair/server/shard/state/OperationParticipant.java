@@ -70,7 +70,7 @@ public final class OperationParticipant {
     return getLatestId() >= operationId;
   }
 
-  boolean isOperationOpen() {
+  public boolean isOperationOpen() {
     return latest.getPhase() != Phase.FINISHED;
   }
 

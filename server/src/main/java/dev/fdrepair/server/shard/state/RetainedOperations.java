@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import com.google.common.primitives.Longs;
+import dev.fdrepair.client.controller.proto.GlobalIndexKey;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
@@ -16,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /**
  * Releases one table's old versions, snapshots and rewrite logs as the controller directs.
@@ -32,6 +34,10 @@ public final class RetainedOperations {
   private final Map<Long, Long> startTimesByVersion;
   private final Map<Long, Long> startTimesByOperationId;
   private long sequence;
+  private volatile List<GlobalIndexKey> globalIndexes;
+
+  /** Other shards may use a dropped index until the version ends. */
+  private volatile List<GlobalIndexKey> announcedIndexes;
 
   RetainedOperations(TableStore store, StoredRetention stored) {
     this.store = store;
@@ -39,6 +45,8 @@ public final class RetainedOperations {
     this.snapshotOperationIds = new TreeSet<>(stored.getSnapshotOperationIdsList());
     this.replacementVersions = new TreeMap<>(stored.getReplacementVersionsMap());
     this.sequence = stored.getSequence();
+    this.globalIndexes = stored.getGlobalIndexesList();
+    this.announcedIndexes = stored.getAnnouncedIndexesList();
     this.startTimesByVersion = new ConcurrentSkipListMap<>(stored.getStartTimesByVersionMap());
     this.startTimesByOperationId =
         new ConcurrentSkipListMap<>(stored.getStartTimesByOperationIdMap());
@@ -58,6 +66,7 @@ public final class RetainedOperations {
     }
     if (decision.getOutcome() == Outcome.COMMITTED) {
       startTimesByVersion.put(decision.getTableVersion(), startTimeMillis);
+      announcedIndexes = globalIndexes;
     }
     if (hasSnapshot) {
       startTimesByOperationId.put(operation.getOperationId(), startTimeMillis);
@@ -75,6 +84,19 @@ public final class RetainedOperations {
     return operationId == latest.getOperationId()
         ? latest.getStartTimeMillis()
         : startTimesByOperationId.getOrDefault(operationId, 0L);
+  }
+
+  /** Returns the global indexes. Thread-safe. */
+  public List<GlobalIndexKey> getGlobalIndexes() {
+    return globalIndexes;
+  }
+
+  /**
+   * Returns those to which this shard announces its writes, at least until the version ends.
+   * Thread-safe.
+   */
+  public List<GlobalIndexKey> getAnnouncedIndexes() {
+    return announcedIndexes;
   }
 
   void addOperation(long operationId) {
@@ -107,6 +129,9 @@ public final class RetainedOperations {
       return;
     }
     sequence = retention.getSequence();
+    globalIndexes = retention.getGlobalIndexesList();
+    announcedIndexes =
+        Stream.concat(announcedIndexes.stream(), globalIndexes.stream()).distinct().toList();
     store.setIndexedColumns(retention.getIndexedColumnsList());
     store.releaseVersionsBefore(
         retention.getOldestVersion(), Longs.toArray(retention.getPinnedVersionsList()));
@@ -130,6 +155,8 @@ public final class RetainedOperations {
   StoredRetention toMessage() {
     return StoredRetention.newBuilder()
         .setSequence(sequence)
+        .addAllGlobalIndexes(globalIndexes)
+        .addAllAnnouncedIndexes(announcedIndexes)
         .putAllReplacementVersions(replacementVersions)
         .addAllSnapshotOperationIds(snapshotOperationIds)
         .putAllStartTimesByVersion(startTimesByVersion)

@@ -18,6 +18,7 @@ import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.raft.RaftGroup;
+import dev.fdrepair.server.shard.proto.Announcement;
 import dev.fdrepair.server.shard.proto.FinishStep;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
@@ -66,6 +67,7 @@ public final class ShardReplica {
   private final DecisionFetcher decisions;
   private final TransactionHolds holds;
   private final TransactionFinisher finisher;
+  private final Announcer announcer;
 
   /** {@code keys} are those whose locks the read waits for, or null for all of the table. */
   private record Read<T>(
@@ -85,7 +87,11 @@ public final class ShardReplica {
     this.decisions = decisions;
     this.holds = new TransactionHolds(scheduler);
     this.finisher = new TransactionFinisher(scheduler, controller, this);
-    stateMachine.setTransactionListener(finisher::scheduleCheck);
+    this.announcer = new Announcer(scheduler, controller, this);
+    stateMachine.setPendingWorkListener(() -> {
+      finisher.scheduleCheck();
+      announcer.scheduleCheck();
+    });
   }
 
   public static ViewSelector selectLiveTable(long tableId) {
@@ -115,6 +121,30 @@ public final class ShardReplica {
 
   ShardTransactions getTransactions() {
     return stateMachine.getState().getTransactions();
+  }
+
+  Announcements getAnnouncements() {
+    return stateMachine.getState().getAnnouncements();
+  }
+
+  Announcer getAnnouncer() {
+    return announcer;
+  }
+
+  /**
+   * Passes to {@code listener} the values that {@code table} gets after the calling reader, until
+   * the result is run. The reader must run on the Raft executor.
+   */
+  public Runnable watchValues(ShardTable table, long tableId, Consumer<Announcement> listener) {
+    for (ShardTransactions.Part part : getTransactions().listParts(tableId)) {
+      listener.accept(Announcements.collectValues(table, part.getRequest()).build());
+    }
+    return getAnnouncements()
+        .addListener(announcement -> {
+          if (announcement.getTableId() == tableId) {
+            listener.accept(announcement);
+          }
+        });
   }
 
   boolean isClosed() {
@@ -175,6 +205,16 @@ public final class ShardReplica {
           return delay.thenCompose(
               _ -> pollLocalTable(tableId, reader, timeout.minus(POLL_INTERVAL)));
         });
+  }
+
+  /**
+   * Like {@link #readTable}, and keeps the files mapped until the future of {@code reader} has
+   * completed.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+  public <T> CompletableFuture<T> readInLease(
+      ViewSelector view, Function<ShardTable, CompletableFuture<T>> reader) {
+    return withLease(() -> readTable(view, reader).thenCompose(Function.identity()));
   }
 
   /** Like {@link #readTable} for a long read: {@code taskFactory} returns a background task. */
@@ -457,6 +497,12 @@ public final class ShardReplica {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the memory budget for memtables and Raft logs is exhausted");
     }
+    if (getAnnouncements().isFull()
+        && group.getStatus().isLeader()
+        && Announcements.collectValues(table, request).getValuesCount() > 0) {
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED, "the indexes are behind the writes of " + group.getId());
+    }
     if (table.store().isWriteBacklogFull() && group.getStatus().isLeader()) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "compaction of " + group.getId() + " is behind its writes");
@@ -472,7 +518,10 @@ public final class ShardReplica {
             return resolveOperation(required.operation())
                 .thenCompose(operationId -> proposeWrite(write, operationId));
           }
-          return CompletableFuture.completedFuture(((CommandResult.Written) result).response());
+          WriteResponse response = ((CommandResult.Written) result).response();
+          return getAnnouncements().isEmpty()
+              ? CompletableFuture.completedFuture(response)
+              : announcer.announceWrite(response.getPosition()).thenApply(_ -> response);
         });
   }
 

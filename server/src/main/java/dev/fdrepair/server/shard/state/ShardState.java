@@ -36,8 +36,8 @@ import java.util.stream.Stream;
 
 /**
  * The replicated state of one shard: a deterministic function of its commands. It knows nothing of
- * Raft. Only {@link #findTable} and {@link #getTransactions} may be called outside the shard's Raft
- * executor.
+ * Raft. Only {@link #findTable}, {@link #getTransactions} and {@link #getAnnouncements} may be
+ * called outside the shard's Raft executor.
  */
 final class ShardState implements AutoCloseable {
   /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
@@ -51,6 +51,7 @@ final class ShardState implements AutoCloseable {
   private final NavigableSet<Long> droppedTableIds;
   private final WriteDeduplicator deduplicator;
   private final ShardTransactions transactions;
+  private final Announcements announcements;
   private final WriteExecutor writes;
   private final BackupCuts backupCuts = new BackupCuts();
   private final BackupCuts splitCuts = new BackupCuts();
@@ -76,7 +77,8 @@ final class ShardState implements AutoCloseable {
     }
     this.transactions =
         new ShardTransactions(manifest.getTransactions(), tableId -> getTable(tableId).getSchema());
-    this.writes = new WriteExecutor(this::findTable, deduplicator, transactions);
+    this.announcements = new Announcements(manifest.getAnnouncementsList());
+    this.writes = new WriteExecutor(this::findTable, deduplicator, transactions, announcements);
     latestTime =
         manifest.hasLatestTime()
             ? manifest.getLatestTime()
@@ -105,6 +107,10 @@ final class ShardState implements AutoCloseable {
     return switch (command.getCommandCase()) {
       case WRITE -> writes.applyWrite(position, command.getWrite(), version);
       case TRANSACTION -> writes.applyTransactionStep(position, command.getTransaction(), version);
+      case ANNOUNCED -> {
+        announcements.removeAnnouncements(command.getAnnounced().getPositionsList());
+        yield CommandResult.ACCEPTED;
+      }
       case OPERATION -> {
         CommandResult result = applyOperationStep(position, command.getOperation());
         yield command.getOperation().getFinish().getPrecedesRecovery()
@@ -133,6 +139,10 @@ final class ShardState implements AutoCloseable {
 
   Optional<ShardTable> findTable(long tableId) {
     return Optional.ofNullable(tables.get(tableId));
+  }
+
+  Announcements getAnnouncements() {
+    return announcements;
   }
 
   ShardTransactions getTransactions() {
@@ -198,6 +208,7 @@ final class ShardState implements AutoCloseable {
             .setLatestTime(latestTime)
             .setPositionOffset(positionOffset)
             .setTransactions(transactions.toMessage())
+            .addAllAnnouncements(announcements.listAnnouncements())
             .setSessions(deduplicator.toMessage());
     List<String> files = new ArrayList<>();
     List<CompletableFuture<Void>> flushes = new ArrayList<>();

@@ -58,7 +58,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   private final RetainedCuts cuts;
   private volatile ShardState state;
   private volatile boolean isClosed;
-  private volatile Runnable transactionListener = () -> {};
+  private volatile Runnable pendingWorkListener = () -> {};
   private int unmeasuredBytes;
   private Checkpoint durableCheckpoint = Checkpoint.EMPTY;
   private @Nullable StartedCheckpoint startedCheckpoint;
@@ -88,9 +88,12 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     return state.toShardPosition(appliedPosition);
   }
 
-  /** {@code listener} runs after each command or checkpoint that leaves a transaction open. */
-  void setTransactionListener(Runnable listener) {
-    transactionListener = listener;
+  /**
+   * {@code listener} runs after each command or checkpoint that leaves a transaction or an
+   * announcement pending.
+   */
+  void setPendingWorkListener(Runnable listener) {
+    pendingWorkListener = listener;
   }
 
   RetainedCuts getCuts() {
@@ -238,8 +241,8 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   private void observeState() {
     clock.observeTime(state.getLatestTime());
-    if (!state.getTransactions().isEmpty()) {
-      transactionListener.run();
+    if (!state.getTransactions().isEmpty() || !state.getAnnouncements().isEmpty()) {
+      pendingWorkListener.run();
     }
   }
 

@@ -94,6 +94,20 @@ public record ShardTable(
     return files.getSchema();
   }
 
+  /** Returns the selector of the current version. Thread-safe. */
+  public ViewSelector selectCurrentVersion(long tableId) {
+    ViewSelector.Builder view =
+        ViewSelector.newBuilder()
+            .setTableId(tableId)
+            .setVersion(store.getVersion())
+            .setShardCount(participant.getLatest().getShardCount());
+    return view.setStartTimeMillis(
+            participant
+                .getRetained()
+                .getStartTimeMillis(view.build(), participant.getLatest().getOperation()))
+        .build();
+  }
+
   /** Whether {@code view} selects the rows that {@link TableStore#getRow} reads. */
   public boolean isLive(ViewSelector view) {
     return view.getStateCase() == ViewSelector.StateCase.STATE_NOT_SET

@@ -64,10 +64,22 @@ public final class TransactionFinisher {
   public CompletableFuture<TransactionOutcome> appendStep(TransactionCommand command) {
     return replica
         .proposeCommand(ShardCommand.newBuilder().setTransaction(command), List.of())
-        .thenApply(result ->
+        .thenCompose(result ->
             result instanceof CommandResult.Decided decided
-                ? decided.outcome()
-                : TransactionOutcome.getDefaultInstance());
+                ? announceCommit(command.getCommitId()).thenApply(_ -> decided.outcome())
+                : CompletableFuture.completedFuture(TransactionOutcome.getDefaultInstance()));
+  }
+
+  /** A lookup that sees the commit on another shard must find this shard in the global index. */
+  private CompletableFuture<?> announceCommit(WriteId commitId) {
+    return replica
+        .getAnnouncer()
+        .announceWrite(
+            replica
+                .getTransactions()
+                .findCommitRecord(commitId)
+                .map(CommitRecord::getPosition)
+                .orElse(0L));
   }
 
   /** Discards the parts of a transaction whose client knows that it cannot commit. */
@@ -135,10 +147,12 @@ public final class TransactionFinisher {
             record.getCommitId(),
             TransactionOutcome.newBuilder().setCommitTime(record.getCommitTime()).build());
     CompletableFuture<?> finished =
-        Futures.collectResults(
-            record.getPreparedShardsList().stream()
-                .map(shard -> callShard(shard, finish))
-                .toList());
+        announceCommit(record.getCommitId())
+            .thenCompose(_ ->
+                Futures.collectResults(
+                    record.getPreparedShardsList().stream()
+                        .map(shard -> callShard(shard, finish))
+                        .toList()));
     var _ =
         finished.thenCompose(_ ->
             appendStep(

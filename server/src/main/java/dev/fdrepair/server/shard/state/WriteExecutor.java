@@ -31,7 +31,8 @@ import java.util.stream.IntStream;
 record WriteExecutor(
     LongFunction<Optional<ShardTable>> tables,
     WriteDeduplicator deduplicator,
-    ShardTransactions transactions) {
+    ShardTransactions transactions,
+    Announcements announcements) {
 
   CommandResult applyWrite(long position, WriteCommand command, ClusterVersion commandVersion) {
     WriteRequest request = command.getRequest();
@@ -145,6 +146,9 @@ record WriteExecutor(
     WriteRequest request = command.getRequest();
     WriteResponse response = AtomicWrite.executeWrite(table, command, position, commandVersion);
     boolean isApplied = response.getStatus() == WriteResponse.Status.APPLIED;
+    if (isApplied) {
+      announcements.addWrite(table, request, position);
+    }
     if (request.hasPrepare()) {
       if (isApplied) {
         transactions.addPart(
@@ -161,6 +165,7 @@ record WriteExecutor(
       transactions.addCommitRecord(
           CommitRecord.newBuilder()
               .setCommitId(request.getId())
+              .setPosition(position)
               .setCommitTime(command.getTimeMillis())
               .addAllPreparedShards(request.getCommit().getPreparedShardsList())
               .build());
