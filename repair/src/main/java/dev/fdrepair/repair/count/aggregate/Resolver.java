@@ -69,6 +69,9 @@ final class Resolver {
     for (int group = candidateGroups.nextSetBit(start);
         group >= 0 && group < end;
         group = candidateGroups.nextSetBit(group + 1)) {
+      if (!search.includesGroup(store, group)) {
+        continue;
+      }
       if (!hasSeveralTuples(group)
           || !search.examineGroup(
               store, group, summarizer.summarizeGroup(store, group), /* isSplit= */ false)) {

@@ -50,15 +50,17 @@ final class ViolationSearch {
     violatedColumns = new ColumnSummary[columns.size()];
   }
 
+  /** Whether the search must examine {@code group}. */
+  boolean includesGroup(GroupStore store, int group) {
+    return selection != RowSelection.NAMED_GROUPS || isComplete(store, group);
+  }
+
   /**
    * Selects among the variants of {@code group}, and returns false if it can violate no rule.
    *
    * @param isSplit whether every worker examines the group, each with its own variants
    */
   boolean examineGroup(GroupStore store, int group, ByteSlice encodedSummary, boolean isSplit) {
-    if (selection == RowSelection.NAMED_GROUPS && !isComplete(store, group)) {
-      return true;
-    }
     boolean countsGroup =
         !isSplit || channel.getOwner(store.getKey(group)) == channel.getContext().getWorkerIndex();
     GroupSummary summary = channel.getSummaryFormat().wrapSummary(encodedSummary);
