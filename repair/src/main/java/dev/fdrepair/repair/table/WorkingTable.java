@@ -515,10 +515,26 @@ public final class WorkingTable {
   public long hashPrimaryKey(RowCells cells) {
     long hash = 0;
     for (int column : schema.keyColumns()) {
-      byte[] bytes = Objects.requireNonNull(cells.getValue(column)).getBytes();
-      hash = Hashes.combineHashes(hash, Hashes.hashStable(bytes, 0, bytes.length));
+      hash = addKeyCell(hash, cells.getValue(column));
     }
     return hash;
+  }
+
+  /** Like {@link #hashPrimaryKey(int)}, with overlapping cache misses. */
+  public long[] hashPrimaryKeys(int[] rows) {
+    long[] hashes = new long[rows.length];
+    int[] columns = new int[rows.length];
+    for (int column : schema.keyColumns()) {
+      Arrays.fill(columns, column);
+      @Nullable Value[] cells = snapshot.getValues(rows, columns);
+      Arrays.setAll(hashes, index -> addKeyCell(hashes[index], cells[index]));
+    }
+    return hashes;
+  }
+
+  private static long addKeyCell(long hash, @Nullable Value cell) {
+    byte[] bytes = Objects.requireNonNull(cell).getBytes();
+    return Hashes.combineHashes(hash, Hashes.hashStable(bytes, 0, bytes.length));
   }
 
   private void addChange(

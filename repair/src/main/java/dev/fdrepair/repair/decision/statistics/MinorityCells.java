@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 public final class MinorityCells {
   private static final int GROUPS_PER_TASK = 1024;
 
-  private static final int ROWS_PER_TASK = 8192;
+  private static final int ROWS_PER_TASK = 2048;
 
   /**
    * An entry in the lists of the tasks, in their concatenation and its order, and in the result.
