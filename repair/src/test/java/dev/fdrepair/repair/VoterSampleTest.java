@@ -3,6 +3,7 @@ package dev.fdrepair.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.table.CellOrigin;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,5 +21,17 @@ class VoterSampleTest {
     table.runPass();
 
     assertThat(table.getRows()).allMatch(row -> row.startsWith("01907 Boston"));
+  }
+
+  /** A sample of expected size 2 would be empty in about one of eight of these groups. */
+  @Test
+  void everyMajorityThatIsReadHasAVoter() {
+    var table =
+        new VersionedTable("zip city", "zip -> city")
+            .addRows(
+                1000, row -> (10_000 + row / 5) + (row % 5 == 0 ? " Salem" : " Boston") + row / 5);
+    table.runPass();
+
+    assertThat(table.getRows()).allMatch(row -> row.contains("Boston"));
   }
 }

@@ -74,11 +74,16 @@ record EngineContext(
 
   /** Calls {@code action} for each index below {@code count}, on all cores. */
   void runInParallel(int count, IntConsumer action) {
+    runInParallel(count, ELEMENTS_PER_TASK, action);
+  }
+
+  /** Like {@link #runInParallel(int, IntConsumer)}, for an {@code action} that takes longer. */
+  void runInParallel(int count, int elementsPerTask, IntConsumer action) {
     scheduler.runInParallel(
-        Math.ceilDiv(count, ELEMENTS_PER_TASK),
+        Math.ceilDiv(count, elementsPerTask),
         task -> {
-          int end = Math.min(count, (task + 1) * ELEMENTS_PER_TASK);
-          for (int index = task * ELEMENTS_PER_TASK; index < end; index++) {
+          int end = Math.min(count, (task + 1) * elementsPerTask);
+          for (int index = task * elementsPerTask; index < end; index++) {
             action.accept(index);
           }
         });

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * cannot serve, or when it has finished, and answers the others' lookups meanwhile.
  */
 record SearchRunner(EngineContext context) {
+  private static final int SEARCHES_PER_TASK = 8;
+
   /** Lets other workers look up groups here, until the next round. */
   void serveLookups() {
     context.counter().serveLookups();
@@ -48,6 +50,7 @@ record SearchRunner(EngineContext context) {
   void advanceSearches(List<RowEvaluation> evaluations, Consumer<RowEvaluation> consumer) {
     context.runInParallel(
         evaluations.size(),
+        SEARCHES_PER_TASK,
         index -> {
           RowEvaluation evaluation = evaluations.get(index);
           if (!evaluation.isComplete()) {

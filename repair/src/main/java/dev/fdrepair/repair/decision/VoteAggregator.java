@@ -87,9 +87,12 @@ final class VoteAggregator implements AutoCloseable {
         VoteAggregator::selectTopVotes);
   }
 
-  /** Collective. There are about as many votes as sides, which {@code wereSidesGathered}. */
-  void countVotes(boolean wereSidesGathered) {
-    aggregation.sendRequests(new ReductionBatch(), wereSidesGathered);
+  /**
+   * Also runs {@code reduction}. Collective. There are about as many votes as sides, which {@code
+   * wereSidesGathered}.
+   */
+  void countVotes(ReductionBatch reduction, boolean wereSidesGathered) {
+    aggregation.sendRequests(reduction, wereSidesGathered);
     aggregation.receiveReplies(new ReductionBatch());
   }
 

@@ -38,18 +38,6 @@ final class VotingIteration implements AutoCloseable {
    */
   private static final int PROPAGATING_ITERATION_COUNT = 3;
 
-  /**
-   * Of a majority with more rows, about so many search and vote. The others only add support. The
-   * sample is empty with a probability of e^-32.
-   */
-  private static final int VOTER_SAMPLE_SIZE = 32;
-
-  /**
-   * After the first iteration, all rows of a majority of this size vote. Their searches take less
-   * time than the rounds of lookups after the vote.
-   */
-  private static final int MAX_LATE_UNSAMPLED_ROW_COUNT = 256;
-
   /** The support of so many selected rows nearly always fits into one reduction. */
   private static final int MAX_GATHERED_ROW_COUNT = 256;
 
@@ -59,7 +47,6 @@ final class VotingIteration implements AutoCloseable {
    * @param progress that of the previous iteration
    * @param hasNewChange whether a selected row has changed since the last pass
    * @param rulesWithNewValues the indexes of the rules under which a new value is conflicting
-   * @param hasNonVoter whether a selected row is outside the sample of its majorities
    */
   record Status(
       IterationProgress progress,
@@ -67,7 +54,6 @@ final class VotingIteration implements AutoCloseable {
       boolean hasExactViolation,
       boolean hasNewChange,
       BitSet rulesWithNewValues,
-      boolean hasNonVoter,
       int batchCount,
       long[] editFilter,
       Map<MajoritySamples.Majority, Long> sampledMajorities) {}
@@ -129,7 +115,6 @@ final class VotingIteration implements AutoCloseable {
     boolean hasViolation = false;
     boolean hasExactViolation = false;
     boolean hasNewChange = false;
-    boolean hasNonVoter = false;
     for (int batch = 0; batch < rows.getBatchCount(); batch++) {
       ViolationSet violations = loadBatch(batch);
       supports.addBatch(violations);
@@ -140,7 +125,6 @@ final class VotingIteration implements AutoCloseable {
           Iterables.any(
               violations.getViolations(), violation -> !violation.getRule().isApproximate());
       hasNewChange |= Iterables.any(violations.getRows(), row -> row.getTimeline().hasNewChange());
-      hasNonVoter |= !Iterables.all(violations.getRows(), this::isVoter);
     }
     var reduction = new ReductionBatch();
     Supplier<IterationProgress> anyProgress = progress.shareProgress(reduction);
@@ -148,7 +132,6 @@ final class VotingIteration implements AutoCloseable {
     Supplier<Boolean> anyExactViolation = reduction.addDisjunction(hasExactViolation);
     Supplier<Boolean> anyNewChange = reduction.addDisjunction(hasNewChange);
     Supplier<BitSet> rulesWithNewValues = supports.shareRulesWithNewValues(reduction);
-    Supplier<Boolean> anyNonVoter = reduction.addDisjunction(hasNonVoter);
     Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
     Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
     Supplier<Map<MajoritySamples.Majority, Long>> majorities = samples.shareMajorities(reduction);
@@ -159,7 +142,6 @@ final class VotingIteration implements AutoCloseable {
         anyExactViolation.get(),
         anyNewChange.get(),
         rulesWithNewValues.get(),
-        anyNonVoter.get(),
         (int) batchCount.get()[0],
         sharedFilter.get(),
         majorities.get());
@@ -174,16 +156,21 @@ final class VotingIteration implements AutoCloseable {
     var result = new Result(context);
     try (var votes = new VoteAggregator(context);
         var pending = new PendingRewrites(context)) {
+      var voters = new VoterSample(iteration);
       EvaluatedBatch onlyBatch = null;
+      boolean hasNonVoter = false;
       for (int batch = 0; batch < status.batchCount; batch++) {
         ViolationSet violations = loadSides(batch, result);
-        EvaluatedBatch evaluated = searchRows(violations, status, this::isVoter);
+        EvaluatedBatch evaluated = searchRows(violations, status, voters::containsRow);
+        hasNonVoter |= !Iterables.all(evaluated.evaluations, RowEvaluation::isComplete);
         votes.addBatch(violations, evaluated.evaluations);
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
       endPhase("search");
       rows.releaseBatch();
-      votes.countVotes(supports.getAggregation().isGathered());
+      var voteReduction = new ReductionBatch();
+      Supplier<Boolean> anyNonVoter = voteReduction.addDisjunction(hasNonVoter);
+      votes.countVotes(voteReduction, supports.getAggregation().isGathered());
       boolean defersColumns = appliesRepairs && iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
         ViolationSet violations =
@@ -193,11 +180,12 @@ final class VotingIteration implements AutoCloseable {
         EvaluatedBatch evaluated =
             onlyBatch != null
                 ? onlyBatch
-                : searchRows(violations, status, row -> isVoter(row) && hasLost(row, verdicts));
-        if (status.hasNonVoter) {
+                : searchRows(
+                    violations, status, row -> voters.containsRow(row) && hasLost(row, verdicts));
+        if (anyNonVoter.get()) {
           searches.serveLookups();
           List<RowEvaluation> losers =
-              selectRows(evaluated.evaluations, row -> !isVoter(row) && hasLost(row, verdicts));
+              selectRows(evaluated.evaluations, row -> hasLost(row, verdicts));
           searches.advanceSearches(losers, _ -> {});
           searches.completeSearches(losers, _ -> {});
         }
@@ -359,28 +347,6 @@ final class VotingIteration implements AutoCloseable {
         choice.plan().affectedGroups().forEach(result::addAffectedGroup);
       }
     }
-  }
-
-  /**
-   * Returns false if the row is in the majority of each of its violations, and outside the sample
-   * of each group. A sample has the least primary key hashes, which also win a tied vote.
-   */
-  private boolean isVoter(ViolatingRow row) {
-    for (Violation violation : row.getViolations()) {
-      Group group = violation.getGroup();
-      int column = violation.getColumn();
-      long rowCount = group.countRows(column, row.getValue(column));
-      if (rowCount <= (iteration == 0 ? VOTER_SAMPLE_SIZE : MAX_LATE_UNSAMPLED_ROW_COUNT)
-          || violation.getRule().referenceTable() != null
-          || group.getSummary().isMinority(column, row.getValue(column))
-          || Long.compareUnsigned(
-                  row.hashPrimaryKey() - Long.MIN_VALUE,
-                  Long.divideUnsigned(-1L, rowCount) * VOTER_SAMPLE_SIZE)
-              < 0) {
-        return true;
-      }
-    }
-    return row.getViolations().isEmpty();
   }
 
   private static boolean hasLost(ViolatingRow row, Violation.@Nullable Verdict[] verdicts) {

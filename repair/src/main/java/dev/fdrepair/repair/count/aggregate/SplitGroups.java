@@ -304,7 +304,7 @@ final class SplitGroups {
   void searchGroups(ViolationSearch search) {
     for (int group = 0; group < localVariants.getGroupCount(); group++) {
       if (search.includesGroup(localVariants, group)) {
-      var _ = search.examineGroup(localVariants, group, getSummary(group), /* isSplit= */ true);
+        var _ = search.examineGroup(localVariants, group, getSummary(group), /* isSplit= */ true);
       }
     }
   }
