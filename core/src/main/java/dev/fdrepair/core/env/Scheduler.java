@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -133,13 +134,29 @@ public interface Scheduler extends AutoCloseable {
             nextIndex.set(count);
           }
         };
-    var tasks = new CompletableFuture<?>[Math.max(0, taskCount - 1)];
-    Arrays.setAll(tasks, _ -> startBackgroundTask("parallel", Executors.callable(loop)));
+    // Set by a task when it starts, or by the caller, who then need not wait for it to get a core.
+    var claims = new AtomicIntegerArray(Math.max(0, taskCount - 1));
+    var tasks = new CompletableFuture<?>[claims.length()];
+    Arrays.setAll(
+        tasks,
+        task ->
+            startBackgroundTask(
+                "parallel",
+                Executors.callable(() -> {
+                  if (claims.getAndSet(task, 1) == 0) {
+                    loop.run();
+                  }
+                })));
     try {
       firstStep.run();
       loop.run();
     } finally {
       nextIndex.set(count);
+      for (int task = 0; task < tasks.length; task++) {
+        if (claims.getAndSet(task, 1) == 0) {
+          tasks[task] = CompletableFuture.allOf();
+        }
+      }
       await(CompletableFuture.allOf(tasks));
     }
   }

@@ -59,6 +59,14 @@ public interface RowBatch {
     return Equivalence.identity().wrap(getBase());
   }
 
+  /**
+   * Returns the same rows, read through the open files that {@code other}, which has the same base,
+   * has in common with them. Whoever verifies the reads of {@code other} then verifies those too.
+   */
+  default RowBatch withMappingsOf(RowBatch other) {
+    return this;
+  }
+
   /** Returns a new set of the rows whose cell may differ from that of {@link #getBase}. */
   default BitSet getOverlaidRows(int column) {
     return new BitSet();

@@ -4,17 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.repair.spill.SpillableStore.Slab;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import java.lang.foreign.MemorySegment;
-import java.util.zip.CRC32C;
 
 /** Reads the output of an {@link ArrayWriter}. Not thread-safe. */
 public final class ArrayReader {
-  /** Fits into the first-level cache. */
-  private static final int CHECKSUM_CHUNK_BYTES = 1 << 14;
 
   private final MemorySegment content;
   private long position;
@@ -24,30 +19,8 @@ public final class ArrayReader {
 
   private Slab slab = SpillableStore.EMPTY_SLAB;
 
-  /**
-   * Creates a reader of {@code content}, which the caller has {@linkplain #verifyChecksum
-   * verified}.
-   */
-  public ArrayReader(MemorySegment content) {
+  ArrayReader(MemorySegment content) {
     this.content = content;
-  }
-
-  /** Throws CORRUPT_DATA unless {@code content} is the whole and undamaged output of a writer. */
-  public static void verifyChecksum(MemorySegment content) {
-    long endOffset = content.byteSize() - Long.BYTES;
-    var checksum = new CRC32C();
-    // An unreadable page inside the checksum intrinsic would abort the JVM.
-    byte[] chunk = new byte[CHECKSUM_CHUNK_BYTES];
-    for (long offset = 0; offset < endOffset; offset += chunk.length) {
-      int length = (int) Math.min(chunk.length, endOffset - offset);
-      MemorySegment.copy(content, JAVA_BYTE, offset, chunk, 0, length);
-      checksum.update(chunk, 0, length);
-    }
-    if (endOffset < 0 || content.get(JAVA_LONG_UNALIGNED, endOffset) != checksum.getValue()) {
-      throw new FdRepairException(
-          ErrorCode.CORRUPT_DATA,
-          "an array file of %d bytes has a checksum mismatch".formatted(content.byteSize()));
-    }
   }
 
   public long readNumber() {

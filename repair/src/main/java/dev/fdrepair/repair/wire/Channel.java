@@ -86,6 +86,14 @@ public final class Channel {
     return !receivedMessages.isEmpty();
   }
 
+  public long countReceivedBytes() {
+    long byteCount = 0;
+    for (ReceivedMessage message : receivedMessages) {
+      byteCount += message.bytes().getLength();
+    }
+    return byteCount;
+  }
+
   /** Consumes the received messages, calling {@code messageReader} in order of the senders. */
   public void readMessages(ObjIntConsumer<MessageReader> messageReader) {
     List<ReceivedMessage> messages = receivedMessages;

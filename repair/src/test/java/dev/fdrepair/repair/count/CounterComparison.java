@@ -19,9 +19,9 @@ import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
 import dev.fdrepair.repair.count.index.IndexFormat;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
-import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.VerifiedContent;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -221,7 +221,7 @@ final class CounterComparison {
       if (index != null && (exchange.getWorkerIndex() + options.seed()) % 2 == 0) {
         index =
             IndexFormat.readIndex(
-                new ArrayReader(MemorySegment.ofArray(encodeIndex(index))),
+                new VerifiedContent(MemorySegment.ofArray(encodeIndex(index))).openReader(),
                 createIndexedTable(firstBatch),
                 exchange,
                 scheduler,

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
@@ -40,8 +41,7 @@ class ArrayFileTest {
               writer.writeNumber(-7);
             }));
 
-    ArrayReader.verifyChecksum(content);
-    var reader = new ArrayReader(content);
+    ArrayReader reader = new VerifiedContent(content).openReader();
     assertThat(reader.readInts()).isEqualTo(ints);
     assertThat(reader.readBytes()).isEqualTo(bytes);
     StoredArray stored = reader.readStoredArray(Integer.BYTES);
@@ -66,8 +66,23 @@ class ArrayFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, (4 << 20) - 1, 4 << 20, 5 << 20})
+  void damageAfterTheFirstCheckIsDetected(int offset) {
+    byte[] bytes = writeFile(writer -> writer.writeBytes(new byte[5 << 20]));
+    var content = new VerifiedContent(MemorySegment.ofArray(bytes));
+    try (var environment = Environment.createReal()) {
+      content.verifyAgain(environment.scheduler());
+
+      bytes[offset] ^= 1;
+
+      assertThatThrownBy(() -> content.verifyAgain(environment.scheduler()))
+          .hasMessageContaining("checksum mismatch");
+    }
+  }
+
   private static void assertCorrupt(byte[] content) {
-    assertThatThrownBy(() -> ArrayReader.verifyChecksum(MemorySegment.ofArray(content)))
+    assertThatThrownBy(() -> new VerifiedContent(MemorySegment.ofArray(content)))
         .hasMessageContaining("checksum mismatch");
   }
 

@@ -41,23 +41,20 @@ final class BaselineChanges {
             .map(part -> findBaseline(parameters, part, input.cancellation()))
             .toList();
     // A nightly pass would otherwise read every history, only to find that it has too many.
-    boolean hasTooManyChanges =
-        hasIndex
-            && !parameters.getIsScheduled()
-            && estimateChangedRowCount(
-                    parameters, input.parts(), input.cancellation(), MAX_ROW_COUNT_BESIDE_INDEX)
-                > MAX_ROW_COUNT_BESIDE_INDEX;
+    if (hasIndex && !parameters.getIsScheduled()) {
+      long estimate =
+          estimateChangedRowCount(
+              parameters, input.parts(), input.cancellation(), MAX_ROW_COUNT_BESIDE_INDEX);
+      if (input.context().exchange().sumLongs(estimate)[0] > MAX_ROW_COUNT_BESIDE_INDEX) {
+        return Optional.empty();
+      }
+    }
     List<BitSet> changedRows =
-        hasTooManyChanges
-            ? List.of()
-            : baselines.stream()
-                .flatMap(baseline ->
-                    baseline.snapshot().getRowsChangedAfter(baseline.markerPosition()).stream())
-                .toList();
-    long changedRowCount =
-        hasTooManyChanges
-            ? MAX_ROW_COUNT_BESIDE_INDEX + 1
-            : changedRows.stream().mapToLong(BitSet::cardinality).sum();
+        baselines.stream()
+            .flatMap(baseline ->
+                baseline.snapshot().getRowsChangedAfter(baseline.markerPosition()).stream())
+            .toList();
+    long changedRowCount = changedRows.stream().mapToLong(BitSet::cardinality).sum();
     if (!isIncrementalCheaper(input, changedRowCount, hasIndex)) {
       return Optional.empty();
     }

@@ -19,8 +19,8 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.index.IndexFormat;
 import dev.fdrepair.repair.count.index.RetainedIndex;
-import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.ArrayWriter;
+import dev.fdrepair.repair.spill.VerifiedContent;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
@@ -63,7 +63,7 @@ final class IndexPart {
   /** Null until a job needs the index of the file. */
   private @Nullable RetainedIndex index;
 
-  private record MappedFile(Arena arena, MemorySegment content) {
+  private record MappedFile(Arena arena, VerifiedContent content) {
     /** Throws CORRUPT_DATA unless the file is the whole output of an {@link ArrayWriter}. */
     @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
     static MappedFile mapFile(Disk disk, Path path) {
@@ -72,9 +72,7 @@ final class IndexPart {
       }
       Arena arena = Arena.ofShared();
       try {
-        var file = new MappedFile(arena, disk.mapFile(path, arena));
-        ArrayReader.verifyChecksum(file.content);
-        return file;
+        return new MappedFile(arena, new VerifiedContent(disk.mapFile(path, arena)));
       } catch (RuntimeException | Error failure) {
         arena.close();
         throw failure;
@@ -119,10 +117,11 @@ final class IndexPart {
   static IndexPart openPart(Environment environment, Path directory) {
     var content =
         MemorySegment.ofArray(environment.disk().readFile(directory.resolve(MANIFEST_FILE_NAME)));
-    ArrayReader.verifyChecksum(content);
+
     IndexManifest manifest =
         Messages.parseMessage(
-            IndexManifest.parser(), ByteString.copyFrom(new ArrayReader(content).readBytes()));
+            IndexManifest.parser(),
+            ByteString.copyFrom(new VerifiedContent(content).openReader().readBytes()));
     if (manifest.getFormatVersion() != IndexFormat.VERSION) {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED, "the index has format version " + manifest.getFormatVersion());
@@ -176,7 +175,7 @@ final class IndexPart {
       if (file == null) {
         file = MappedFile.mapFile(environment.disk(), directory.resolve(INDEX_FILE_NAME));
       }
-      index = withSavedRows(context).readRetainedIndex(new ArrayReader(file.content), memory);
+      index = withSavedRows(context).readRetainedIndex(file.content.openReader(), memory);
     }
     return index;
   }
@@ -205,11 +204,11 @@ final class IndexPart {
 
   /** Throws CORRUPT_DATA if the arrays, or the saved rows that have been read, are damaged. */
   void verifyReads() {
-    files.getCache().verifySharedReads();
+    files.getCache().verifySharedReads(environment.scheduler());
     if (scratchSpace != null) {
       scratchSpace.verifyChecksum();
     } else if (file != null) {
-      ArrayReader.verifyChecksum(file.content);
+      file.content.verifyAgain(environment.scheduler());
     }
   }
 

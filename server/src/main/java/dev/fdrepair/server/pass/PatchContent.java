@@ -38,14 +38,24 @@ public final class PatchContent {
   /** A chunk also ends at this size, because each rewrite decodes its own copy of a value. */
   private static final int VALUE_BYTES_PER_CHUNK = 256 << 10;
 
+  /** Each task ends a segment, and a point read probes every segment until the next compaction. */
+  private static final int MAX_TASK_COUNT = 4;
+
+  private static final int MIN_REWRITES_PER_TASK = 2048;
+
   /** Takes the place of a shard number in a message to a primary. */
   private static final int MORE_SEGMENTS = -1;
 
   private final TableFiles files;
+  private final SlabPool pool;
   private final SpillableStringList segments;
+
+  /** The output of each encoding task but the first. */
+  private final List<SpillableStringList> laterSegments = new ArrayList<>();
 
   public PatchContent(TableFiles files, SlabPool pool) {
     this.files = files;
+    this.pool = pool;
     segments = new SpillableStringList(pool);
   }
 
@@ -53,8 +63,55 @@ public final class PatchContent {
    * Encodes the rewrites that {@code rewritesByBatch} returns for each index of {@code batches}.
    */
   public void addRewrites(List<RowBatch> batches, IntFunction<List<Rewrite>> rewritesByBatch) {
+    listEncodingTasks(batches, rewritesByBatch).forEach(Runnable::run);
+    collectSegments();
+  }
+
+  /**
+   * Divides {@link #addRewrites} into tasks that may run concurrently, and must be followed by
+   * {@link #collectSegments}.
+   */
+  List<Runnable> listEncodingTasks(
+      List<RowBatch> batches, IntFunction<List<Rewrite>> rewritesByBatch) {
+    int[] counts =
+        IntStream.range(0, batches.size())
+            .map(index -> rewritesByBatch.apply(index).size())
+            .toArray();
+    int minTaskSize = Math.max(MIN_REWRITES_PER_TASK, IntStream.of(counts).sum() / MAX_TASK_COUNT);
+    List<Runnable> tasks = new ArrayList<>();
+    for (int end = 0; end < counts.length; ) {
+      int start = end;
+      for (int count = 0; end < counts.length && count < minTaskSize; end++) {
+        count += counts[end];
+      }
+      List<RowBatch> taskBatches = batches.subList(start, end);
+      var output = tasks.isEmpty() ? segments : new SpillableStringList(pool);
+      if (!tasks.isEmpty()) {
+        laterSegments.add(output);
+      }
+      tasks.add(
+          () -> encodeRewrites(taskBatches, index -> rewritesByBatch.apply(start + index), output));
+    }
+    return tasks;
+  }
+
+  /** Puts the segments of all tasks in the order of their batches. */
+  void collectSegments() {
+    for (SpillableStringList list : laterSegments) {
+      for (int index = 0; index < list.getSize(); index++) {
+        segments.addString(list.getString(index));
+      }
+      list.releaseMemory();
+    }
+    laterSegments.clear();
+  }
+
+  private void encodeRewrites(
+      List<RowBatch> batches,
+      IntFunction<List<Rewrite>> rewritesByBatch,
+      SpillableStringList output) {
     var encoder =
-        new PatchEncoder(files, segment -> segments.addString(ByteSlice.of(segment.toByteArray())));
+        new PatchEncoder(files, segment -> output.addString(ByteSlice.of(segment.toByteArray())));
     for (int index = 0; index < batches.size(); index++) {
       List<Rewrite> batchRewrites = rewritesByBatch.apply(index);
       var growthCheck =

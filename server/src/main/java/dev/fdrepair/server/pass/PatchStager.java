@@ -115,10 +115,7 @@ public final class PatchStager {
     PassStatistics.Builder awaitStatistics() {
       input.context().phaseListener().accept(Phase.STAGE);
       // The job ends with this verification, which then finds almost nothing left.
-      List<Part> parts = input.parts();
-      environment
-          .scheduler()
-          .runInParallel(parts.size(), index -> parts.get(index).snapshot().verifyReads());
+      input.parts().forEach(part -> part.snapshot().verifyReads(environment.scheduler()));
       input.cancellation().await(replication);
       return statistics;
     }
@@ -151,8 +148,9 @@ public final class PatchStager {
       }
       List<RowBatch> batches = part.snapshot().getBatches();
       int firstBatch = batchCount;
-      tasks.add(() ->
-          content.addRewrites(batches, index -> decisions.listPatchRewrites(firstBatch + index)));
+      tasks.addAll(
+          content.listEncodingTasks(
+              batches, index -> decisions.listPatchRewrites(firstBatch + index)));
       batchCount += batches.size();
     }
     long heapBytes = environment.memory().getHeapBytes();
@@ -160,6 +158,7 @@ public final class PatchStager {
     environment
         .scheduler()
         .runInParallel(tasks.size(), encoderCount, index -> tasks.get(index).run());
+    contentsByShard.values().forEach(PatchContent::collectSegments);
     Runnable transfer =
         () -> {
           if (input.share().hasSecondaries()) {
@@ -187,7 +186,8 @@ public final class PatchStager {
               .startBackgroundTask(
                   "stage-patch",
                   Executors.callable(() -> retryStaging(staging, input.cancellation()))));
-      if (HEAP_BYTES_PER_SEGMENT_BYTE * content.getMaxSegmentBytes() * tasks.size() > heapBytes) {
+      if (HEAP_BYTES_PER_SEGMENT_BYTE * content.getMaxSegmentBytes() * input.parts().size()
+          > heapBytes) {
         input.cancellation().await(firstWrite);
       }
     }

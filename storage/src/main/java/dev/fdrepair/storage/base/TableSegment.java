@@ -82,6 +82,18 @@ public record TableSegment(
   }
 
   @Override
+  public RowBatch withMappingsOf(RowBatch other) {
+    var otherSegment = (TableSegment) other;
+    int sharedCount = countSharedDeltas(otherSegment);
+    List<SegmentDelta> newDeltas =
+        Stream.concat(
+                otherSegment.deltas.stream().limit(sharedCount), deltas.stream().skip(sharedCount))
+            .toList();
+    return new TableSegment(
+        otherSegment.base, stamp, deletedRows, newDeltas, indexFiles, repairPosition, determinants);
+  }
+
+  @Override
   public ColumnVector getColumn(int column) {
     ColumnVector vector = base.getColumn(column);
     for (int i = 0; i < deltas.size(); i++) {
@@ -270,7 +282,9 @@ public record TableSegment(
     BitSet baseRows = base.getHistories().findRows(feature);
     BitSet rows = deltas.isEmpty() ? baseRows : (BitSet) baseRows.clone();
     for (SegmentDelta delta : deltas) {
-      BitSet matchingCells = delta.getHistories().findRows(feature);
+      boolean isAbsent =
+          (delta.getReference().getAbsentFeatureBits() & HistoryColumn.getFeatureBit(feature)) != 0;
+      BitSet matchingCells = isAbsent ? new BitSet() : delta.getHistories().findRows(feature);
       if (!rows.isEmpty() || !matchingCells.isEmpty()) {
         delta.getHistoryCells().assignSparseRows(rows, matchingCells);
       }
@@ -332,6 +346,21 @@ public record TableSegment(
     }
     rows.andNot(deletedRows);
     return rows;
+  }
+
+  /** Returns about how many rows changed after {@code position}, each once per delta. */
+  public long estimateRowsChangedAfter(long position) {
+    Predicate<HistoryColumn.Summary> isLater = summary -> summary.changePosition() > position;
+    long rowCount =
+        stamp.position() > position
+            ? base.getHistories().estimateRowCount(isLater, stamp.position())
+            : 0;
+    for (SegmentDelta delta : deltas) {
+      if (delta.getReference().getWritePosition() > position) {
+        rowCount += delta.getHistories().estimateRowCount(isLater, 0);
+      }
+    }
+    return Math.min(rowCount, getLiveRowCount());
   }
 
   /** See {@link TableSnapshot#getCellsWrittenAfter}. */

@@ -7,6 +7,7 @@ import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.DeltaReference;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -28,6 +29,9 @@ public final class DeltaBuilder {
   private long byteCount;
   private long writePosition;
 
+  /** A superset of the feature bits of the added histories. */
+  private int featureBits;
+
   private record Cells(IntArrayList rows, ColumnBuilder values) {}
 
   /** A delta's section, and its reference without a file. */
@@ -36,6 +40,10 @@ public final class DeltaBuilder {
   /** Adds a cell whose row is above those that {@code column} has so far. */
   public void addCell(int column, int row, @Nullable Value value) {
     addCell(getCells(column), row, value);
+    if (column == SegmentDelta.HISTORY_COLUMN && value != null) {
+      featureBits |=
+          HistoryColumn.readSummary(value.getBytes(), 0, value.getLength()).featureBits();
+    }
   }
 
   /** Notes that an added row was written at {@code position}. */
@@ -59,7 +67,7 @@ public final class DeltaBuilder {
                     .flatMap(delta -> Stream.ofNullable(delta.findCells(column)))
                     .toList(),
                 getCells(column)));
-    deltas.forEach(delta -> recordWritePosition(delta.getReference().getWritePosition()));
+    deltas.forEach(this::recordSource);
   }
 
   /**
@@ -79,7 +87,7 @@ public final class DeltaBuilder {
         }
       }
     }
-    recordWritePosition(delta.getReference().getWritePosition());
+    recordSource(delta);
   }
 
   /** Empties the builder and returns the delta, whose section is valid until the next call. */
@@ -123,10 +131,17 @@ public final class DeltaBuilder {
             .setHistoryByteCount(historyByteCount)
             .setCellByteCount(byteCount)
             .setWritePosition(writePosition)
+            .setAbsentFeatureBits(~featureBits)
             .build();
     byteCount = 0;
     writePosition = 0;
+    featureBits = 0;
     return new EncodedDelta(section, reference);
+  }
+
+  private void recordSource(SegmentDelta delta) {
+    recordWritePosition(delta.getReference().getWritePosition());
+    featureBits |= ~delta.getReference().getAbsentFeatureBits();
   }
 
   private void addCell(Cells cells, int row, @Nullable Value value) {

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Scheduler;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -96,11 +97,17 @@ public final class FileCache {
 
   /** Verifies the blocks that any thread has read outside a {@link ReadScope}. */
   public void verifySharedReads() {
-    List<Entry> entries;
-    synchronized (this) {
-      entries = List.copyOf(entriesByName.values());
-    }
-    entries.forEach(Entry::verifySharedReads);
+    listEntries().forEach(Entry::verifySharedReads);
+  }
+
+  /** Like {@link #verifySharedReads()}, on all cores. */
+  public void verifySharedReads(Scheduler scheduler) {
+    List<Entry> entries = listEntries();
+    scheduler.runInParallel(entries.size(), index -> entries.get(index).verifySharedReads());
+  }
+
+  private synchronized List<Entry> listEntries() {
+    return List.copyOf(entriesByName.values());
   }
 
   /** Unmaps all files at once, for an owner that knows all readers. A later read throws. */

@@ -12,6 +12,7 @@ import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
  * and only its leading fields. Immutable and thread-safe.
  */
 public final class HistoryColumn {
+  private static final int MAX_SAMPLED_ROW_COUNT = 64;
+
   private final ColumnVector cells;
   private final int rowCount;
   private final Supplier<List<BitSet>> rowsByFeature =
@@ -54,6 +57,11 @@ public final class HistoryColumn {
     return new FdRepairException(ErrorCode.CORRUPT_DATA, "a row history is malformed", cause);
   }
 
+  /** Returns the bit of {@code feature} in {@link Summary#featureBits}. */
+  public static int getFeatureBit(RowHistory.Feature feature) {
+    return 1 << CellRecord.FEATURES.indexOf(feature);
+  }
+
   /** Returns a shared set, which the caller must not modify. */
   public BitSet findRows(RowHistory.Feature feature) {
     return rowsByFeature.get().get(CellRecord.FEATURES.indexOf(feature));
@@ -69,6 +77,26 @@ public final class HistoryColumn {
         ColumnVector.NULL_CODE, isMatch.test(new Summary(loadPosition, loadPosition, 0)));
     visitSummaries((summary, code) -> matchingCodes.set(code, isMatch.test(summary)));
     return cells.findRows(matchingCodes, rowCount);
+  }
+
+  /** Returns about the size of {@link #findRows(Predicate, long)}, from evenly spaced rows. */
+  public long estimateRowCount(Predicate<Summary> isMatch, long loadPosition) {
+    int[] codes = new int[Math.min(rowCount, MAX_SAMPLED_ROW_COUNT)];
+    Arrays.setAll(codes, i -> cells.getCode((int) ((long) i * rowCount / codes.length)));
+    var loadedRow = new Summary(loadPosition, loadPosition, 0);
+    long[] matchCount = {0};
+    cells.visitValues(
+        codes,
+        codes.length,
+        (index, bytes, offset, length) -> {
+          if (isMatch.test(
+              codes[index] == ColumnVector.NULL_CODE
+                  ? loadedRow
+                  : readSummary(bytes, offset, length))) {
+            matchCount[0]++;
+          }
+        });
+    return matchCount[0] * rowCount / Math.max(1, codes.length);
   }
 
   /** Returns the latest edit time in the histories of format version 1, or 0. */
@@ -93,14 +121,17 @@ public final class HistoryColumn {
   }
 
   private void visitSummaries(ObjIntConsumer<Summary> visitor) {
-    cells.visitDictionary((code, bytes, offset, length) -> {
-      try {
-        var reader = new HistoryReader(bytes, offset, length);
-        visitor.accept(
-            new Summary(reader.writePosition, reader.changePosition, reader.featureBits), code);
-      } catch (IOException failure) {
-        throw createMalformedException(failure);
-      }
-    });
+    cells.visitDictionary(
+        (code, bytes, offset, length) -> visitor.accept(readSummary(bytes, offset, length), code));
+  }
+
+  /** Reads the leading fields of a cell that is not NULL. */
+  public static Summary readSummary(byte[] bytes, int offset, int length) {
+    try {
+      var reader = new HistoryReader(bytes, offset, length);
+      return new Summary(reader.writePosition, reader.changePosition, reader.featureBits);
+    } catch (IOException failure) {
+      throw createMalformedException(failure);
+    }
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
@@ -101,6 +102,11 @@ public final class TableSnapshot {
    */
   public void verifyReads() {
     files.getCache().verifySharedReads();
+  }
+
+  /** Like {@link #verifyReads()}, on all cores. */
+  public void verifyReads(Scheduler scheduler) {
+    files.getCache().verifySharedReads(scheduler);
   }
 
   /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
@@ -284,13 +290,8 @@ public final class TableSnapshot {
    * counting above {@code maxCount}.
    */
   public long estimateRowsChangedAfter(long position, long maxCount) {
-    return ReadScope.readVerified(() ->
-        estimateRows(
-            maxCount,
-            segment ->
-                segment
-                    .findRowsAfter(HistoryColumn.Summary::changePosition, position)
-                    .cardinality()));
+    return ReadScope.readVerified(
+        () -> estimateRows(maxCount, segment -> segment.estimateRowsChangedAfter(position)));
   }
 
   private long estimateRows(long maxCount, ToLongFunction<TableSegment> rowCounter) {

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,8 +23,11 @@ import java.util.function.Supplier;
  * such as a placeholder that a feed has loaded. {@link KeySample} finds those of the snapshot.
  */
 final class ChangeSample {
-  /** About so many changed rows of each grouping are sampled on each worker. */
+  /** At most about so many changed rows of each grouping are sampled on each worker. */
   private static final int SAMPLE_SIZE = 2048;
+
+  /** A worker need not sample more tuples of the smallest heavy key. */
+  private static final double HEAVY_KEY_SAMPLE_SIZE = 16;
 
   /** A worker does not report a key with fewer distinct tuples in its sample. */
   private static final int MIN_REPORTED_TUPLE_COUNT = 3;
@@ -53,10 +57,7 @@ final class ChangeSample {
             .map(counts -> batch.addRecord(SUM, counts))
             .toList();
     batch.reduceAll(context.exchange());
-    double minTupleCount =
-        Math.max(
-            KeySample.MIN_SPLIT_VARIANT_COUNT,
-            KeySample.MAX_VARIANT_SHARE * (double) context.maxWorkerRowCount());
+    double minTupleCount = getMinHeavyTupleCount(context);
     List<LongSet> heavyKeys = new ArrayList<>();
     for (Supplier<Long2LongMap> sum : sums) {
       Long2LongMap counts = sum.get();
@@ -66,16 +67,28 @@ final class ChangeSample {
     return heavyKeys;
   }
 
+  private static double getMinHeavyTupleCount(CountContext context) {
+    return Math.max(
+        KeySample.MIN_SPLIT_VARIANT_COUNT,
+        KeySample.MAX_VARIANT_SHARE * (double) context.maxWorkerRowCount());
+  }
+
   private static Long2LongMap countTuples(CountContext context, KeyIndex index) {
     int[] addedRows = index.listAddedRows();
-    int stride = Math.max(1, addedRows.length / SAMPLE_SIZE);
+    int stride =
+        (int)
+            Math.max(
+                Math.max(1, addedRows.length / SAMPLE_SIZE),
+                getMinHeavyTupleCount(context)
+                    / (HEAVY_KEY_SAMPLE_SIZE * context.getWorkerCount()));
+    int[] rows = new int[Math.ceilDiv(addedRows.length, stride)];
+    Arrays.setAll(rows, i -> addedRows[i * stride]);
     Grouping grouping = index.getGrouping();
-    TupleCursor cursor = context.openCachedCursor(grouping, addedRows);
+    TupleCursor cursor = context.openCachedCursor(grouping, rows);
     var fingerprints = new LongOpenHashSet();
     var counts = new Long2LongOpenHashMap();
     while (cursor.advanceRow()) {
-      if (cursor.getIndex() % stride == 0
-          && cursor.encodeTuple(ChangeLog.NO_CHANGE)
+      if (cursor.encodeTuple(ChangeLog.NO_CHANGE)
           && fingerprints.add(
               context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()))) {
         counts.addTo(context.hasher().hashKey(grouping, cursor.getKey()), stride);

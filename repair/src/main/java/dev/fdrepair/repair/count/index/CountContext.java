@@ -44,6 +44,22 @@ public record CountContext(
         maxWorkerRowCount);
   }
 
+  /** Returns the context for another view of the same rows. */
+  CountContext withTable(WorkingTable otherTable) {
+    return new CountContext(
+        otherTable,
+        exceptions,
+        exchange,
+        scheduler,
+        slabs,
+        tupleCache,
+        cellCache,
+        options,
+        hasher,
+        tableRowCount,
+        maxWorkerRowCount);
+  }
+
   /** Returns a cursor over rows that the pass reads several times, such as the changed ones. */
   public TupleCursor openCachedCursor(Grouping grouping, int[] rows) {
     return new TupleCursor(

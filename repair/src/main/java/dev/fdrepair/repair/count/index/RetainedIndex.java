@@ -2,13 +2,16 @@ package dev.fdrepair.repair.count.index;
 
 import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.GroupingCodec;
 import dev.fdrepair.repair.table.RowMapping;
 import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -86,7 +89,23 @@ public final class RetainedIndex {
         .map(mapping ->
             new Update(
                 passContext,
-                new SnapshotDifference(context, passContext, mapping, indexes.keySet())));
+                new SnapshotDifference(
+                    shareMappings(passContext, mapping), passContext, mapping, indexes.keySet())));
+  }
+
+  /** The pass reads nearly the same blocks of both snapshots, and would verify each twice. */
+  private CountContext shareMappings(CountContext passContext, RowMapping mapping) {
+    List<RowBatch> batches = new ArrayList<>();
+    for (int index = 0; index < context.getSnapshot().getBatchCount(); index++) {
+      RowBatch batch = context.getSnapshot().getBatch(index);
+      int newIndex = mapping.findNewBatchIndex(index);
+      batches.add(
+          newIndex == RowMapping.NO_BATCH
+              ? batch
+              : batch.withMappingsOf(passContext.getSnapshot().getBatch(newIndex)));
+    }
+    return context.withTable(
+        new WorkingTable(context.table().getSchema(), context.table().getRuleSet(), batches));
   }
 
   /** The index together with the changes that lead to one pass's snapshot. */
