@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Converts the URI of a backup command, and this process's AWS variables, to a location. */
-final class BackupLocations {
+public final class BackupLocations {
   static final String DESCRIPTION = "A directory that all nodes share, or s3://BUCKET/PREFIX.";
   static final String FOOTER =
       "%nS3 uses AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.";
@@ -19,7 +19,7 @@ final class BackupLocations {
 
   private BackupLocations() {}
 
-  static BackupLocation parseLocation(String uri) {
+  public static BackupLocation parseLocation(String uri) {
     if (!ObjectStore.isS3Uri(uri)) {
       String path = uri.startsWith(FILE_SCHEME + "/") ? uri.substring(FILE_SCHEME.length()) : uri;
       if (path.isEmpty() || path.contains("://")) {
