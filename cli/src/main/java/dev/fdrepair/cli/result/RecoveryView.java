@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  *
  * @param leaderlessGroups those that have no leader at the end of the command
  */
-public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> leaderlessGroups) {
+public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> leaderlessGroups, List<String> unrecoveredTables) {
   public record ReplicaJson(int node, int term, long position) {}
 
   /** {@code shard} is -1 for the controller. */
@@ -32,7 +32,7 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
       List<GroupJson> shards,
       List<Integer> shardsAtRisk,
       boolean executed,
-      List<Integer> leaderlessShards) {}
+      List<Integer> leaderlessShards, List<String> unrecoveredTables) {}
 
   public RecoveryJson toJson() {
     return new RecoveryJson(
@@ -47,8 +47,7 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
                     group.silentVoters(),
                     listSurvivors(group))),
         plan.listGroupsAtRisk(),
-        isExecuted,
-        leaderlessGroups);
+        isExecuted, leaderlessGroups, unrecoveredTables);
   }
 
   public String toText() {
@@ -85,7 +84,10 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
             : "Still without a leader: "
                 + String.join(", ", Lists.transform(leaderlessGroups, RecoveryView::formatGroup))
                 + ".";
-    if (plan.mayLoseData()) {
+    if (!unrecoveredTables.isEmpty()) {
+text += " The shards of the tables %s have no common version. If repeating the command does not help, drop and restore them.".formatted(unrecoveredTables);
+}
+if (plan.mayLoseData()) {
       text += " Repeat the last writes and loads, which may be lost.";
     }
     return plan.lostNodes().isEmpty()

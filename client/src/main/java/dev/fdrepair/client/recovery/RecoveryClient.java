@@ -3,7 +3,7 @@ package dev.fdrepair.client.recovery;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.protobuf.BoolValue;
+import dev.fdrepair.client.recovery.proto.TableNames;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
@@ -36,9 +36,7 @@ public final class RecoveryClient {
   public static final Method<DeclareLostRequest, Empty> DECLARE_LOST =
       Method.of("recovery.declareLost", Role.ADMIN, DeclareLostRequest.parser(), Empty.parser());
 
-  /** Whether the controller has given every table one version again, after the last promotion. */
-  public static final Method<Empty, BoolValue> ARE_TABLES_RECOVERED =
-      Method.of("recovery.areTablesRecovered", Role.ADMIN, Empty.parser(), BoolValue.parser());
+public static final Method<Empty, TableNames> LIST_UNRECOVERED_TABLES = Method.of("recovery.listUnrecoveredTables", Role.ADMIN, Empty.parser(), TableNames.parser());
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -113,7 +111,12 @@ public final class RecoveryClient {
     }
   }
 
-  private void sendRequests(Set<Integer> nodes, IntFunction<DeclareLostRequest> requestFactory) {
+  /** Returns the tables whose shards have no common version since a promotion. Needs the controller. */
+public List<String> listUnrecoveredTables() {
+return scheduler.await(requestUnrecoveredTables()).getNamesList();
+}
+
+private void sendRequests(Set<Integer> nodes, IntFunction<DeclareLostRequest> requestFactory) {
     scheduler.await(
         Futures.collectResults(
             nodes.stream()
@@ -122,12 +125,13 @@ public final class RecoveryClient {
                 .toList()));
   }
 
-  private boolean areTablesRecovered() {
-    return awaitAnswer(
-            controller.callLeader(ARE_TABLES_RECOVERED, Empty.getDefaultInstance(), CALL_TIMEOUT))
-        .filter(BoolValue::getValue)
-        .isPresent();
-  }
+private boolean areTablesRecovered() {
+return awaitAnswer(requestUnrecoveredTables()).filter(tables -> tables.getNamesCount() == 0).isPresent();
+}
+
+private CompletableFuture<TableNames> requestUnrecoveredTables() {
+return controller.callLeader(LIST_UNRECOVERED_TABLES, Empty.getDefaultInstance(), CALL_TIMEOUT);
+}
 
   /**
    * Whether the shard map, by which clients find the leaders, has every promotion of {@code plan}.

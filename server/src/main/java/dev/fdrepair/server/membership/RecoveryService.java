@@ -2,7 +2,7 @@ package dev.fdrepair.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.BoolValue;
+import dev.fdrepair.client.recovery.proto.TableNames;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -43,15 +43,7 @@ record RecoveryService(
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RecoveryClient.READ_LOGS, _ -> readLogs());
     dispatcher.register(RecoveryClient.DECLARE_LOST, this::declareLost);
-    dispatcher.register(
-        RecoveryClient.ARE_TABLES_RECOVERED,
-        _ ->
-            controller
-                .readCatalog()
-                .thenApply(catalog ->
-                    BoolValue.of(
-                        catalog.listTables().stream()
-                            .noneMatch(table -> table.getRecoveryVersion() > 0))));
+dispatcher.register(RecoveryClient.LIST_UNRECOVERED_TABLES, _ -> listUnrecoveredTables());
     dispatcher.register(RECORD_PROMOTION, this::writePromotion);
   }
 
@@ -81,7 +73,11 @@ record RecoveryService(
         });
   }
 
-  private CompletableFuture<Empty> declareLost(DeclareLostRequest request) {
+  private CompletableFuture<TableNames> listUnrecoveredTables() {
+return controller.readCatalog().thenApply(catalog -> TableNames.newBuilder().addAllNames(catalog.listTables().stream().filter(table -> table.getRecoveryVersion() > 0).map(table -> table.getTable().getName()).toList()).build());
+}
+
+private CompletableFuture<Empty> declareLost(DeclareLostRequest request) {
     Set<Integer> lostNodes = Set.copyOf(request.getLostNodesList());
     view.getControllerClient().updateShardMap(request.getShardMap());
     view.declareLost(lostNodes);

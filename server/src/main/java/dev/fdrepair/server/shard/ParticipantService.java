@@ -1,4 +1,6 @@
 package dev.fdrepair.server.shard;
+import java.util.function.Supplier;
+import dev.fdrepair.client.controller.proto.OperationKind;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -86,9 +88,10 @@ final class ParticipantService {
 
   private CompletableFuture<OperationCounts> appendCommand(CommandRequest request) {
     ShardReplica replica = replicas.apply(request.getShard());
-    CompletableFuture<CommandResult> applied =
-        replica.proposeCommand(request.getCommand().toBuilder(), List.of());
     OperationCommand step = request.getCommand().getOperation();
+Supplier<CompletableFuture<CommandResult>> proposal = () -> replica.proposeCommand(request.getCommand().toBuilder(), List.of());
+CompletableFuture<CommandResult> applied = step.hasBegin() && step.getOperation().getKind() == OperationKind.RECOVER
+  ? resolvePreparedOperation(replica, step.getOperation().getTableId()).thenCompose(_ -> proposal.get()) : proposal.get();
     if (!hasCounts(step) || step.getFinish().getPrecedesRecovery()) {
       return applied.thenApply(_ -> OperationCounts.getDefaultInstance());
     }
@@ -99,7 +102,12 @@ final class ParticipantService {
             table -> createCountTask(table, operation)));
   }
 
-  private static boolean hasCounts(OperationCommand step) {
+  /** A read applies a decision that a survivor has missed, if it can. Otherwise the RECOVER aborts it. */
+private static CompletableFuture<Boolean> resolvePreparedOperation(ShardReplica replica, long tableId) {
+return replica.readLiveTable(tableId, _ -> true).exceptionally(_ -> false);
+}
+
+private static boolean hasCounts(OperationCommand step) {
     Outcome outcome = step.getFinish().getDecision().getOutcome();
     return outcome == Outcome.COMMITTED
         ? OperationHandler.of(step.getOperation()).commitsPatch()

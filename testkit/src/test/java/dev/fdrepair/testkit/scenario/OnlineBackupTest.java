@@ -1,4 +1,5 @@
 package dev.fdrepair.testkit.scenario;
+import dev.fdrepair.client.table.Mutation;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -108,14 +109,16 @@ class OnlineBackupTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, none",
-    "2, shard.appendCommand",
-    "3, backup.transferShard",
-    "4, backup.transferShard",
-    "5, backup.pollJob"
+@CsvSource({
+    "1, none, false, 3",
+    "2, shard.appendCommand, false, 9",
+    "3, backup.transferShard, false, 3",
+    "4, backup.transferShard, false, 9",
+    "5, backup.pollJob, false, 5",
+    "6, shard.split, true, 3",
+    "7, backup.transferShard, true, 9"
   })
-  void backupUnderWritesAndFaultsIsOneCut(int seed, String faultMethod) {
+  void backupUnderWritesAndFaultsIsOneCut(int seed, String faultMethod, boolean isSplitting, int restoredNodeCount) {
     int clientCount = 4;
     int[] acknowledgedCounts = new int[clientCount];
     int[] countsAtStart;
@@ -125,8 +128,15 @@ class OnlineBackupTest {
         startWriter(original, client, acknowledgedCounts);
       }
       original.simulation.runFor(Duration.ofMillis(300));
-      var _ = original.passes.startRepair(TABLE, REPAIR);
-      int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() : 4;
+      if (isSplitting) {
+original.startSplit(20);
+while (original.cluster.getShardMap().getShardCount() < 20) {
+original.simulation.runFor(Duration.ofMillis(10));
+}
+} else {
+var _ = original.passes.startRepair(TABLE, REPAIR);
+}
+int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() : 4;
       original.runOnNextRequest(faultMethod, () -> original.cluster.getProcess(victim).losePower());
       // The shards take each step at different times.
       var random = new Random(seed);
@@ -142,7 +152,7 @@ class OnlineBackupTest {
       assertThat(acknowledgedCounts[0]).isGreaterThan(countsAtStart[0]);
     }
 
-    try (var copy = new ClusterFixture(-seed, 5)) {
+    try (var copy = new ClusterFixture(-seed, restoredNodeCount)) {
       restoreBackup(copy, LATEST);
 
       Set<String> keys = readRows(copy, TABLE).keySet();
@@ -152,6 +162,7 @@ class OnlineBackupTest {
         assertThat(rowCount).isGreaterThanOrEqualTo(countsAtStart[client]).isPositive();
         assertThat(keys)
             .containsAll(IntStream.range(0, rowCount).mapToObj(index -> prefix + index).toList());
+assertThat(keys.stream().filter(key -> key.startsWith("twin-" + prefix))).hasSize(client == 0 ? rowCount : 0);
       }
     }
   }
@@ -376,7 +387,29 @@ class OnlineBackupTest {
   }
 
   @Test
-  void restoreBesideATableWithFewerShardsSplitsThatTable() {
+void backupFromBeforeASplitIsRestoredBesideTheLiveTableAndSurvivesAnExpiry() {
+  try (var fixture = new ClusterFixture(1, 3)) {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    Map<String, String> rowsBeforeSplit = readRows(fixture, TABLE);
+    createBackup(fixture);
+    fixture.splitShards(12);
+    assertThat(fixture.passes.repairTable(TABLE, REPAIR).getState()).isEqualTo(Pass.State.COMMITTED);
+    Map<String, String> rowsAfterSplit = readRows(fixture, TABLE);
+
+    restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("before").build());
+    fixture.awaitBalance();
+    fixture.client.getBackupClient().createBackup(getLocation(), BackupOptions.newBuilder().setKeepCount(1).build(), _ -> {});
+    restoreBackup(fixture, RestoreOptions.newBuilder().addTables("before").setNewName("again").build());
+
+    assertThat(readRows(fixture, TABLE)).isEqualTo(rowsAfterSplit).isNotEqualTo(rowsBeforeSplit);
+    for (String copy : List.of("before", "again")) {
+      assertThat(fixture.client.openTable(copy).getShardCount()).isEqualTo(12);
+      assertThat(readRows(fixture, copy)).isEqualTo(rowsBeforeSplit);
+    }
+  }
+}
+
+@Test void restoreBesideATableWithFewerShardsSplitsThatTable() {
     var _ = backUpTwoTables();
 
     try (var fixture = new ClusterFixture(2, 1)) {
@@ -537,7 +570,7 @@ class OnlineBackupTest {
     return fixture.awaitPass(fixture.passes.startReject(TABLE, pass, List.of(entry.decisionId())));
   }
 
-  /** Inserts numbered rows one after the other, for as long as the simulation runs. */
+  /** Inserts numbered rows one after the other. Client 0 inserts a twin in the same transaction. */
   private static void startWriter(ClusterFixture fixture, int client, int[] acknowledgedCounts) {
     SimulatedProcess process = fixture.cluster.startClientProcess();
     Table table = fixture.cluster.connectClient(process).openTable(fixture.admin.getTable(TABLE));
@@ -548,7 +581,7 @@ class OnlineBackupTest {
             () -> {
               while (true) {
                 String key = "client" + client + "-" + acknowledgedCounts[client];
-                table.put(Key.of(key), Map.of("zip", key));
+                var _ = table.writeAll(Stream.of(key, "twin-" + key).limit(client == 0 ? 2 : 1).map(id -> Mutation.put(Key.of(id)).set("zip", id)).toList());
                 acknowledgedCounts[client]++;
               }
             });

@@ -1,4 +1,5 @@
 package dev.fdrepair.testkit.scenario;
+import dev.fdrepair.client.table.Mutation;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -304,7 +305,7 @@ class PermanentLossTest {
                   fixture,
                   (client, index) -> {
                     Key key = Key.of("write" + index);
-                    client.openTable(TABLE).put(key, Map.of("zip", "unique" + index));
+                    client.openTable(TABLE).writeAll(List.of(Mutation.put(key).set("zip", "unique" + index), Mutation.put(Key.of("other" + index % 3)).set("zip", "other" + index % 3)));
                     acknowledgedKeys.add(key);
                   }),
               startLoop(
@@ -367,7 +368,37 @@ class PermanentLossTest {
     }
   }
 
-  static IntStream listSeeds() {
+  /** One node stops at a random step of a split, and the others may complete it before the loss. */
+@ParameterizedTest
+@MethodSource("listSeeds")
+void survivorThatHasMissedASplitServesNoRowOfAnotherShard(int seed) {
+  var random = new Random(seed);
+  int nodeCount = 3 + 2 * random.nextInt(2);
+  List<Integer> nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+  Collections.shuffle(nodes, random);
+  try (var fixture = createCluster(nodeCount)) {
+    SimulatedProcess survivor = fixture.cluster.getProcess(nodes.getLast());
+    fixture.runOnNextRequest("shard.split", () -> fixture.simulation.schedule(Duration.ofMillis(random.nextInt(60)), survivor::losePower));
+    fixture.startSplit(4 * nodeCount);
+    while (survivor.isAlive()) {
+      fixture.simulation.runFor(Duration.ofMillis(1));
+    }
+    fixture.simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 20_000)));
+    nodes.subList(0, 2).forEach(node -> fixture.cluster.getProcess(node).losePower());
+    fixture.cluster.startNode(nodes.getLast());
+
+    RecoveryPlan plan = recoverFromSilentNodes(fixture);
+
+    if (!fixture.client.getRecoveryClient().listUnrecoveredTables().isEmpty()) {
+      assertThat(plan.listGroupsAtRisk()).contains(ShardMap.CONTROLLER_GROUP);
+      fixture.admin.dropTable(TABLE);
+    }
+    fixture.loadDirtyTable(GROUP_COUNT);
+    assertUsable(fixture);
+  }
+}
+
+static IntStream listSeeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("fdrepair.recoverySeeds", 4));
   }
 

@@ -241,7 +241,14 @@ final class ShardState implements AutoCloseable {
           ? CommandResult.ACCEPTED
           : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
     }
-    if (command.hasBegin() && !tables.containsKey(tableId)) {
+    int shardCountOrder = compareShardCountOfRecovery(command);
+if (shardCountOrder < 0) {
+return new Rejected(ErrorCode.FAILED_PRECONDITION, "the controller has lost a split of the table");
+} else if (shardCountOrder > 0) {
+// This shard has missed a split, so its rows belong to other shards.
+removeTable(tableId);
+}
+if (command.hasBegin() && !tables.containsKey(tableId)) {
       tables.put(
           tableId,
           tableOpener.apply(
@@ -289,7 +296,15 @@ final class ShardState implements AutoCloseable {
     }
   }
 
-  private CommandResult finishSplit(ShardTable oldTable, OperationCommand command, long position) {
+  /** If {@code command} begins a RECOVER, compares its shard count with the table's. Otherwise 0. */
+private int compareShardCountOfRecovery(OperationCommand command) {
+OperationAttempt operation = command.getOperation();
+return findTable(operation.getTableId()).map(ShardTable::participant)
+  .filter(participant -> command.hasBegin() && operation.getKind() == OperationKind.RECOVER && !participant.hasBegun(operation.getOperationId()) && participant.hasOtherShardCount(operation.getShardCount()))
+  .map(participant -> Integer.compare(operation.getShardCount(), participant.getLatest().getShardCount())).orElse(0);
+}
+
+private CommandResult finishSplit(ShardTable oldTable, OperationCommand command, long position) {
     long tableId = command.getOperation().getTableId();
     splitCuts.releaseCutBefore(tableId, command.getOperation().getOperationId() + 1);
     TableCut cut = oldTable.participant().findCommittedSplit(command).orElse(null);
@@ -345,6 +360,10 @@ final class ShardState implements AutoCloseable {
 
   private void dropTable(long tableId) {
     droppedTableIds.add(tableId);
+removeTable(tableId);
+}
+
+private void removeTable(long tableId) {
     transactions.removeTable(tableId);
     backupCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     ShardTable table = tables.remove(tableId);
