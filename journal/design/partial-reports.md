@@ -31,6 +31,9 @@ entirely, and the next one only after that replica has caught up. It checks that
 | 5 | 4 | 3 | 1 | Crash vectors and bound votes | 44,534,936 | Safe |
 | 6 | 4 | 2 | 1 | The same | 4,702,445 | Safe |
 
+The arguments are the first four columns and the rules. The two counterexamples below are the output of `4 3 3 1 CRASH_VECTORS`, in 10 s, and of
+`5 4 2 2 CRASH_VECTORS BIND_VOTES`, in 100 s. `RestartModelTest` checks the first.
+
 ## Two new counterexamples
 
 **Votes for a forgotten log.** With five replicas:
@@ -48,13 +51,35 @@ that a vote names the incarnation which requested it, and counts only for that o
 **A reporter that forgets.** B votes for A, loses its disk, and tells C, D and E its new incarnation. C later loses its own disk, and with it that
 vector. C then votes for A without superseding B's old vote, so A wins, and so does B in the same term. The remedy is that a restarted replica takes over the reporters' vectors.
 
+## A design without incarnations
+
+Both counterexamples need a forgotten vote or request in a term that no reporter has seen. So bound the terms instead:
+
+- `BOUND_TERMS`: a replica starts term t + 1 only once a majority has stored term t. If M is the highest reported term, the restarted replica can then have reached only M + 1.
+- `RAISE_TERMS`: it has the reporters store M, and then M + 1, and takes their logs only in that last round. No earlier leader can then complete a quorum with a
+  forgotten acknowledgement. It does not vote in M + 1.
+
+| Replicas | Reports | Terms | Losses | Rules | States | Result |
+|--:|--:|--:|--:|---|--:|---|
+| 5 | 4 | 2 | 1 | `RAISE_TERMS` | 1,224,631 | Two leaders of one term, in 19 steps |
+| 5 | 4 | 2 | 1 | `BOUND_TERMS` | 875,900 | Unsafe, in 12 steps |
+| 5 | 3 | 2 | 1 | Both | 2,549,776 | Unsafe, in 18 steps |
+| 4 | 3 | 3 | 1 | Both | 5,186,364 | Safe |
+| 4 | 3 | 3 | 2 | Both | 23,498,252 | Safe |
+| 5 | 4 | 2 | 1 | Both | 3,756,222 | Safe |
+| 5 | 4 | 2 | 2 | Both | 15,085,438 | Safe |
+| 6 | 4 | 2 | 1 | Both | 9,521,481 | Safe |
+| 5 | 4 | 3 | 1 | Both | | Not finished in 400 s |
+
+It needs no incarnation numbers, no vectors in messages, and no leader takes back an acknowledgement, so it is the better starting point.
+
 ## Decision
 
-The proposal is not built. With both remedies the model finds nothing within the bounds above, but it leaves out what is hardest in the real guard:
+Neither design is built, because neither is small:
 
-- Member changes. R must hold for every member list that may be current.
-- Choosing a new incarnation. The model takes it as given; an old disk has forgotten the last one, so this needs a round of its own.
-- Old copies other than empty ones, logs of several entries, and fences, which should not be combined with it in one group.
-- A leader must take back an acknowledgement that it has already counted, which means changing MicroRaft's match indexes and vote tallies.
+- The model leaves out member changes, for which R and the bound on terms must hold in every member list that may be current. It also leaves out old copies other than empty ones, logs of
+  several entries, and fences.
+- Every place that raises a term must obey the bound: MicroRaft's repeated election and its leadership transfer, and the guard's resume term. Stored data does not satisfy it before one start with all reports.
+- Four reports of five end only the wait after a power loss with one dead member. With a zone down, three of five members run, and three reports are unsafe. That needs a controller of six.
 
-Extend the model by the first two before building. The planned [`cluster declare-lost`](permanent-loss.md) would end the wait with one command.
+[`cluster declare-lost`](permanent-loss.md) ends both waits with one command. Extend the model by member changes before building.

@@ -46,6 +46,12 @@ A new table id, as in a restore, would have invalidated everything derived from 
 | A promoted controller's operation ids and table versions | Skip ten million, because the shards may have later ones |
 | A promoted controller's shard map | Replaced by the newest of any node, which would otherwise count as from an abandoned history |
 
+Splits came later, and a recovery at first gave a survivor that had missed one the new shard count with its parent's rows. Its own rows were in another shard's former store, which is gone, so it starts empty. In the
+opposite case the controller is behind all shards, and the same rule would erase the table, so the `RECOVER` is refused.
+
+**Mistake.** Before a `RECOVER`, a read lets a prepared survivor apply a decision that it has missed. Repeating that read after retryable failures seemed careful, but a split that was prepared in an earlier attempt can never be
+applied, and fails as `UNAVAILABLE`. Two of 40 seeds never recovered. The read is now tried once.
+
 ## Tests
 
 `PermanentLossTest` interrupts writes, loads and passes on 3, 5 or 7 nodes, loses two or three nodes, in half of the runs with a survivor that was down for up to 4 s, and lets
@@ -53,6 +59,5 @@ the lost nodes return. Only shards that the plan called at risk may lack an ackn
 
 ## Open
 
-- A survivor that was prepared for an operation which has since closed may discard it, although it could commit it.
 - A survivor that has missed a drop keeps that table's files.
 - A promoted controller that has missed a drop lists the table until it is dropped again. One that has missed the addition of a column is untested.

@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
       AuditCommand.class,
       ClientCommand.class,
       BackupBenchmark.class,
-ContinuousCommand.class,
+      ContinuousCommand.class,
       LookupCommand.class,
       QualityCommand.class,
       SoakCommand.class,

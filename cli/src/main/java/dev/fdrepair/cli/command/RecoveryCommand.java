@@ -34,13 +34,16 @@ abstract class RecoveryCommand extends ClientCommand {
         isExecuted
             ? recovery.executePlan(plan, ELECTION_TIMEOUT)
             : Lists.transform(plan.groups(), GroupRecovery::group);
-    List<String> unrecoveredTables = leaderlessGroups.isEmpty() ? recovery.listUnrecoveredTables() : List.of();
-var view = new RecoveryView(plan, isExecuted, leaderlessGroups, unrecoveredTables);
+    List<String> unrecoveredTables =
+        leaderlessGroups.isEmpty() ? recovery.listUnrecoveredTables() : List.of();
+    var view = new RecoveryView(plan, isExecuted, leaderlessGroups, unrecoveredTables);
     terminal.printResult(view.toJson(), view.toText());
     if (!isExecuted) {
       return ExitCodes.BAD_INPUT;
     }
-    return leaderlessGroups.isEmpty() && unrecoveredTables.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.ABORTED_OR_UNAVAILABLE;
+    return leaderlessGroups.isEmpty() && unrecoveredTables.isEmpty()
+        ? ExitCodes.SUCCESS
+        : ExitCodes.ABORTED_OR_UNAVAILABLE;
   }
 
   @Command(

@@ -16,7 +16,11 @@ import java.util.stream.Collectors;
  *
  * @param leaderlessGroups those that have no leader at the end of the command
  */
-public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> leaderlessGroups, List<String> unrecoveredTables) {
+public record RecoveryView(
+    RecoveryPlan plan,
+    boolean isExecuted,
+    List<Integer> leaderlessGroups,
+    List<String> unrecoveredTables) {
   public record ReplicaJson(int node, int term, long position) {}
 
   /** {@code shard} is -1 for the controller. */
@@ -32,7 +36,8 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
       List<GroupJson> shards,
       List<Integer> shardsAtRisk,
       boolean executed,
-      List<Integer> leaderlessShards, List<String> unrecoveredTables) {}
+      List<Integer> leaderlessShards,
+      List<String> unrecoveredTables) {}
 
   public RecoveryJson toJson() {
     return new RecoveryJson(
@@ -47,7 +52,9 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
                     group.silentVoters(),
                     listSurvivors(group))),
         plan.listGroupsAtRisk(),
-        isExecuted, leaderlessGroups, unrecoveredTables);
+        isExecuted,
+        leaderlessGroups,
+        unrecoveredTables);
   }
 
   public String toText() {
@@ -85,9 +92,11 @@ public record RecoveryView(RecoveryPlan plan, boolean isExecuted, List<Integer> 
                 + String.join(", ", Lists.transform(leaderlessGroups, RecoveryView::formatGroup))
                 + ".";
     if (!unrecoveredTables.isEmpty()) {
-text += " The shards of the tables %s have no common version. If repeating the command does not help, drop and restore them.".formatted(unrecoveredTables);
-}
-if (plan.mayLoseData()) {
+      text +=
+          " The shards of the tables %s have no common version. If repeating the command does not help, drop and restore them."
+              .formatted(unrecoveredTables);
+    }
+    if (plan.mayLoseData()) {
       text += " Repeat the last writes and loads, which may be lost.";
     }
     return plan.lostNodes().isEmpty()

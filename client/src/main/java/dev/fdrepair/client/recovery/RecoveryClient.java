@@ -3,12 +3,12 @@ package dev.fdrepair.client.recovery;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import dev.fdrepair.client.recovery.proto.TableNames;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.recovery.proto.DeclareLostRequest;
 import dev.fdrepair.client.recovery.proto.NodeLogs;
+import dev.fdrepair.client.recovery.proto.TableNames;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
@@ -36,7 +36,8 @@ public final class RecoveryClient {
   public static final Method<DeclareLostRequest, Empty> DECLARE_LOST =
       Method.of("recovery.declareLost", Role.ADMIN, DeclareLostRequest.parser(), Empty.parser());
 
-public static final Method<Empty, TableNames> LIST_UNRECOVERED_TABLES = Method.of("recovery.listUnrecoveredTables", Role.ADMIN, Empty.parser(), TableNames.parser());
+  public static final Method<Empty, TableNames> LIST_UNRECOVERED_TABLES =
+      Method.of("recovery.listUnrecoveredTables", Role.ADMIN, Empty.parser(), TableNames.parser());
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -111,12 +112,14 @@ public static final Method<Empty, TableNames> LIST_UNRECOVERED_TABLES = Method.o
     }
   }
 
-  /** Returns the tables whose shards have no common version since a promotion. Needs the controller. */
-public List<String> listUnrecoveredTables() {
-return scheduler.await(requestUnrecoveredTables()).getNamesList();
-}
+  /**
+   * Returns the tables whose shards have no common version since a promotion. Needs the controller.
+   */
+  public List<String> listUnrecoveredTables() {
+    return scheduler.await(requestUnrecoveredTables()).getNamesList();
+  }
 
-private void sendRequests(Set<Integer> nodes, IntFunction<DeclareLostRequest> requestFactory) {
+  private void sendRequests(Set<Integer> nodes, IntFunction<DeclareLostRequest> requestFactory) {
     scheduler.await(
         Futures.collectResults(
             nodes.stream()
@@ -125,13 +128,15 @@ private void sendRequests(Set<Integer> nodes, IntFunction<DeclareLostRequest> re
                 .toList()));
   }
 
-private boolean areTablesRecovered() {
-return awaitAnswer(requestUnrecoveredTables()).filter(tables -> tables.getNamesCount() == 0).isPresent();
-}
+  private boolean areTablesRecovered() {
+    return awaitAnswer(requestUnrecoveredTables())
+        .filter(tables -> tables.getNamesCount() == 0)
+        .isPresent();
+  }
 
-private CompletableFuture<TableNames> requestUnrecoveredTables() {
-return controller.callLeader(LIST_UNRECOVERED_TABLES, Empty.getDefaultInstance(), CALL_TIMEOUT);
-}
+  private CompletableFuture<TableNames> requestUnrecoveredTables() {
+    return controller.callLeader(LIST_UNRECOVERED_TABLES, Empty.getDefaultInstance(), CALL_TIMEOUT);
+  }
 
   /**
    * Whether the shard map, by which clients find the leaders, has every promotion of {@code plan}.

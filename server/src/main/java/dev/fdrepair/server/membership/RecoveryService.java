@@ -2,7 +2,6 @@ package dev.fdrepair.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fdrepair.client.recovery.proto.TableNames;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -13,6 +12,7 @@ import dev.fdrepair.client.recovery.RecoveryClient;
 import dev.fdrepair.client.recovery.proto.DeclareLostRequest;
 import dev.fdrepair.client.recovery.proto.NodeLogs;
 import dev.fdrepair.client.recovery.proto.Promotion;
+import dev.fdrepair.client.recovery.proto.TableNames;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -43,7 +43,7 @@ record RecoveryService(
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RecoveryClient.READ_LOGS, _ -> readLogs());
     dispatcher.register(RecoveryClient.DECLARE_LOST, this::declareLost);
-dispatcher.register(RecoveryClient.LIST_UNRECOVERED_TABLES, _ -> listUnrecoveredTables());
+    dispatcher.register(RecoveryClient.LIST_UNRECOVERED_TABLES, _ -> listUnrecoveredTables());
     dispatcher.register(RECORD_PROMOTION, this::writePromotion);
   }
 
@@ -74,10 +74,19 @@ dispatcher.register(RecoveryClient.LIST_UNRECOVERED_TABLES, _ -> listUnrecovered
   }
 
   private CompletableFuture<TableNames> listUnrecoveredTables() {
-return controller.readCatalog().thenApply(catalog -> TableNames.newBuilder().addAllNames(catalog.listTables().stream().filter(table -> table.getRecoveryVersion() > 0).map(table -> table.getTable().getName()).toList()).build());
-}
+    return controller
+        .readCatalog()
+        .thenApply(catalog ->
+            TableNames.newBuilder()
+                .addAllNames(
+                    catalog.listTables().stream()
+                        .filter(table -> table.getRecoveryVersion() > 0)
+                        .map(table -> table.getTable().getName())
+                        .toList())
+                .build());
+  }
 
-private CompletableFuture<Empty> declareLost(DeclareLostRequest request) {
+  private CompletableFuture<Empty> declareLost(DeclareLostRequest request) {
     Set<Integer> lostNodes = Set.copyOf(request.getLostNodesList());
     view.getControllerClient().updateShardMap(request.getShardMap());
     view.declareLost(lostNodes);

@@ -1,9 +1,8 @@
 package dev.fdrepair.server.shard;
-import java.util.function.Supplier;
-import dev.fdrepair.client.controller.proto.OperationKind;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Serves the calls of {@link ShardOperations}. Handlers run on network threads. */
 final class ParticipantService {
@@ -89,9 +89,13 @@ final class ParticipantService {
   private CompletableFuture<OperationCounts> appendCommand(CommandRequest request) {
     ShardReplica replica = replicas.apply(request.getShard());
     OperationCommand step = request.getCommand().getOperation();
-Supplier<CompletableFuture<CommandResult>> proposal = () -> replica.proposeCommand(request.getCommand().toBuilder(), List.of());
-CompletableFuture<CommandResult> applied = step.hasBegin() && step.getOperation().getKind() == OperationKind.RECOVER
-  ? resolvePreparedOperation(replica, step.getOperation().getTableId()).thenCompose(_ -> proposal.get()) : proposal.get();
+    Supplier<CompletableFuture<CommandResult>> proposal =
+        () -> replica.proposeCommand(request.getCommand().toBuilder(), List.of());
+    CompletableFuture<CommandResult> applied =
+        step.hasBegin() && step.getOperation().getKind() == OperationKind.RECOVER
+            ? resolvePreparedOperation(replica, step.getOperation().getTableId())
+                .thenCompose(_ -> proposal.get())
+            : proposal.get();
     if (!hasCounts(step) || step.getFinish().getPrecedesRecovery()) {
       return applied.thenApply(_ -> OperationCounts.getDefaultInstance());
     }
@@ -102,12 +106,16 @@ CompletableFuture<CommandResult> applied = step.hasBegin() && step.getOperation(
             table -> createCountTask(table, operation)));
   }
 
-  /** A read applies a decision that a survivor has missed, if it can. Otherwise the RECOVER aborts it. */
-private static CompletableFuture<Boolean> resolvePreparedOperation(ShardReplica replica, long tableId) {
-return replica.readLiveTable(tableId, _ -> true).exceptionally(_ -> false);
-}
+  /**
+   * A read applies a decision that a survivor has missed, if it can. Otherwise the RECOVER aborts
+   * it.
+   */
+  private static CompletableFuture<Boolean> resolvePreparedOperation(
+      ShardReplica replica, long tableId) {
+    return replica.readLiveTable(tableId, _ -> true).exceptionally(_ -> false);
+  }
 
-private static boolean hasCounts(OperationCommand step) {
+  private static boolean hasCounts(OperationCommand step) {
     Outcome outcome = step.getFinish().getDecision().getOutcome();
     return outcome == Outcome.COMMITTED
         ? OperationHandler.of(step.getOperation()).commitsPatch()

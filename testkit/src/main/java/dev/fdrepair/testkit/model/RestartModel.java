@@ -36,19 +36,19 @@ public record RestartModel(
     RECOVER_VECTORS,
     /** A vote counts only for the incarnation that has requested it. */
     BIND_VOTES,
-/** A replica starts a term only if a majority has had the previous one. */
-BOUND_TERMS,
-/**
- * A restarted replica learns the highest reported term, has the reporters enter it and then the
- * next one, and takes their logs only then. It does not vote in that next term.
- */
-RAISE_TERMS
-}
+    /** A replica starts a term only if a majority has had the previous one. */
+    BOUND_TERMS,
+    /**
+     * A restarted replica learns the highest reported term, has the reporters enter it and then the
+     * next one, and takes their logs only then. It does not vote in that next term.
+     */
+    RAISE_TERMS
+  }
 
-private static final int RAISING_ROUND_COUNT = 2;
+  private static final int RAISING_ROUND_COUNT = 2;
 
-/** A value of {@link Field#VOTE} that names no candidate. */
-private static final int SPENT_VOTE = 15;
+  /** A value of {@link Field#VOTE} that names no candidate. */
+  private static final int SPENT_VOTE = 15;
 
   /** {@code counterexample} is a shortest list of steps that breaks safety, or empty. */
   public record Result(long stateCount, List<String> counterexample) {}
@@ -130,10 +130,16 @@ private static final int SPENT_VOTE = 15;
       if (role == Role.AWAITING_REPORTS) {
         IntStream.range(0, replicaCount)
             .filter(other -> other != replica && state.getField(other, Field.HAS_REPORTED) == 0)
-            .forEach(
-                other -> addStep("gets the report of " + other, next -> {
-if (rules.contains(Rule.RAISE_TERMS)) { takeReportOfRound(next, other); } else { takeReport(next, other); }
-}));
+            .forEach(other ->
+                addStep(
+                    "gets the report of " + other,
+                    next -> {
+                      if (rules.contains(Rule.RAISE_TERMS)) {
+                        takeReportOfRound(next, other);
+                      } else {
+                        takeReport(next, other);
+                      }
+                    }));
         return;
       }
       if (state.lossCount < maxLossCount && isEveryReplicaActive()) {
@@ -142,13 +148,14 @@ if (rules.contains(Rule.RAISE_TERMS)) { takeReportOfRound(next, other); } else {
       if (replica < RestartState.CANDIDATE_COUNT
           && role != Role.CATCHING_UP
           && role != Role.LEADER
-          && term < maxTerm && canStartTerm(term + 1)) {
-addStep("campaigns", this::startCampaign);
-}
-if (rules.contains(Rule.BOUND_TERMS) && term < maxTerm && canStartTerm(term + 1)) {
-// As for a pre-vote, or for the restart of a replica with an intact disk.
-addStep("enters the next term", next -> enterTerm(next, replica, term + 1));
-}
+          && term < maxTerm
+          && canStartTerm(term + 1)) {
+        addStep("campaigns", this::startCampaign);
+      }
+      if (rules.contains(Rule.BOUND_TERMS) && term < maxTerm && canStartTerm(term + 1)) {
+        // As for a pre-vote, or for the restart of a replica with an intact disk.
+        addStep("enters the next term", next -> enterTerm(next, replica, term + 1));
+      }
       for (VoteRequest request : state.getVoteRequests()) {
         if (request.candidate() != replica && request.term() >= term) {
           addStep("receives " + request, next -> answerVoteRequest(next, request));
@@ -171,17 +178,24 @@ addStep("enters the next term", next -> enterTerm(next, replica, term + 1));
     private void addStep(String action, Consumer<RestartState> change) {
       var next = new RestartState(state);
       change.accept(next);
-for (int other = 0; rules.contains(Rule.BOUND_TERMS) && other < replicaCount; other++) {
-next.setField(other, Field.PEAK_TERM, Math.max(next.getField(other, Field.PEAK_TERM), next.getField(other, Field.TERM)));
-}
+      for (int other = 0; rules.contains(Rule.BOUND_TERMS) && other < replicaCount; other++) {
+        next.setField(
+            other,
+            Field.PEAK_TERM,
+            Math.max(next.getField(other, Field.PEAK_TERM), next.getField(other, Field.TERM)));
+      }
       consumer.accept(new Step(next, action, replica, origin));
     }
 
     private boolean canStartTerm(int newTerm) {
-return !rules.contains(Rule.BOUND_TERMS) || IntStream.range(0, replicaCount).filter(other -> state.getField(other, Field.PEAK_TERM) >= newTerm - 1).count() > replicaCount / 2;
-}
+      return !rules.contains(Rule.BOUND_TERMS)
+          || IntStream.range(0, replicaCount)
+                  .filter(other -> state.getField(other, Field.PEAK_TERM) >= newTerm - 1)
+                  .count()
+              > replicaCount / 2;
+    }
 
-private boolean isEveryReplicaActive() {
+    private boolean isEveryReplicaActive() {
       return IntStream.range(0, replicaCount)
           .mapToObj(state::getRole)
           .noneMatch(other -> other == Role.AWAITING_REPORTS || other == Role.CATCHING_UP);
@@ -199,58 +213,67 @@ private boolean isEveryReplicaActive() {
     private void takeReport(RestartState next, int reporter) {
       next.setField(replica, Field.TERM, Math.max(term, state.getField(reporter, Field.TERM)));
       raiseLogFloor(next, reporter);
-if (rules.contains(Rule.RECOVER_VECTORS)) {
+      if (rules.contains(Rule.RECOVER_VECTORS)) {
         addLosses(next, replica, state.getField(reporter, Field.VECTOR));
       }
       if (rules.contains(Rule.CRASH_VECTORS)) {
         addLosses(next, reporter, state.getField(replica, Field.OWN_LOSSES));
       }
-if (completesRound(next, reporter)) {
-next.setField(replica, Field.TERM, next.getField(replica, Field.TERM) + 1);
-resumeReplica(next);
-}
-}
+      if (completesRound(next, reporter)) {
+        next.setField(replica, Field.TERM, next.getField(replica, Field.TERM) + 1);
+        resumeReplica(next);
+      }
+    }
 
-private void takeReportOfRound(RestartState next, int reporter) {
-int round = state.getField(replica, Field.ROUND);
-if (round == 0) {
-next.setField(replica, Field.TERM, Math.max(term, state.getField(reporter, Field.TERM)));
-} else {
-enterTerm(next, reporter, term);
-}
-if (round == RAISING_ROUND_COUNT) {
-raiseLogFloor(next, reporter);
-}
-if (!completesRound(next, reporter)) {
-return;
-}
-next.setField(replica, Field.ROUND, (round + 1) % (RAISING_ROUND_COUNT + 1));
-if (round == RAISING_ROUND_COUNT) {
-next.setField(replica, Field.VOTE, SPENT_VOTE);
-resumeReplica(next);
-} else if (round > 0) {
-next.setField(replica, Field.TERM, term + 1);
-}
-}
+    private void takeReportOfRound(RestartState next, int reporter) {
+      int round = state.getField(replica, Field.ROUND);
+      if (round == 0) {
+        next.setField(replica, Field.TERM, Math.max(term, state.getField(reporter, Field.TERM)));
+      } else {
+        enterTerm(next, reporter, term);
+      }
+      if (round == RAISING_ROUND_COUNT) {
+        raiseLogFloor(next, reporter);
+      }
+      if (!completesRound(next, reporter)) {
+        return;
+      }
+      next.setField(replica, Field.ROUND, (round + 1) % (RAISING_ROUND_COUNT + 1));
+      if (round == RAISING_ROUND_COUNT) {
+        next.setField(replica, Field.VOTE, SPENT_VOTE);
+        resumeReplica(next);
+      } else if (round > 0) {
+        next.setField(replica, Field.TERM, term + 1);
+      }
+    }
 
-private void raiseLogFloor(RestartState next, int reporter) {
-next.setField(replica, Field.LOG_FLOOR, Math.max(state.getField(replica, Field.LOG_FLOOR), state.getField(reporter, Field.LOG_TERM)));
-}
+    private void raiseLogFloor(RestartState next, int reporter) {
+      next.setField(
+          replica,
+          Field.LOG_FLOOR,
+          Math.max(
+              state.getField(replica, Field.LOG_FLOOR), state.getField(reporter, Field.LOG_TERM)));
+    }
 
-/** Counts the report, and forgets all reporters if it is the last one needed. */
-private boolean completesRound(RestartState next, int reporter) {
-next.setField(reporter, Field.HAS_REPORTED, 1);
-int otherCount = IntStream.range(0, replicaCount).map(other -> next.getField(other, Field.HAS_REPORTED)).sum();
-if (1 + otherCount < reportCount) {
-return false;
-}
-IntStream.range(0, replicaCount).forEach(other -> next.setField(other, Field.HAS_REPORTED, 0));
-return true;
-}
+    /** Counts the report, and forgets all reporters if it is the last one needed. */
+    private boolean completesRound(RestartState next, int reporter) {
+      next.setField(reporter, Field.HAS_REPORTED, 1);
+      int otherCount =
+          IntStream.range(0, replicaCount)
+              .map(other -> next.getField(other, Field.HAS_REPORTED))
+              .sum();
+      if (1 + otherCount < reportCount) {
+        return false;
+      }
+      IntStream.range(0, replicaCount)
+          .forEach(other -> next.setField(other, Field.HAS_REPORTED, 0));
+      return true;
+    }
 
-private void resumeReplica(RestartState next) {
-next.setRole(replica, next.getField(replica, Field.LOG_FLOOR) == 0 ? Role.FOLLOWER : Role.CATCHING_UP);
-}
+    private void resumeReplica(RestartState next) {
+      next.setRole(
+          replica, next.getField(replica, Field.LOG_FLOOR) == 0 ? Role.FOLLOWER : Role.CATCHING_UP);
+    }
 
     private void startCampaign(RestartState next) {
       next.setField(replica, Field.TERM, term + 1);
@@ -282,10 +305,10 @@ next.setRole(replica, next.getField(replica, Field.LOG_FLOOR) == 0 ? Role.FOLLOW
       enterTerm(next, replica, leaderTerm);
       next.setField(replica, Field.LOG_TERM, leaderTerm);
       next.setField(replica, Field.VALUE, state.valuesByTerm[leaderTerm]);
-if (leaderTerm >= state.getField(replica, Field.LOG_FLOOR)) {
-next.setField(replica, Field.LOG_FLOOR, 0);
-}
-resumeReplica(next);
+      if (leaderTerm >= state.getField(replica, Field.LOG_FLOOR)) {
+        next.setField(replica, Field.LOG_FLOOR, 0);
+      }
+      resumeReplica(next);
       sendResponse(next, leader, Role.LEADER);
     }
 
@@ -305,13 +328,14 @@ resumeReplica(next);
       next.setRole(replica, Role.FOLLOWER);
     }
 
-private void enterTerm(RestartState next, int target, int newTerm) {
-if (newTerm > state.getField(target, Field.TERM)) {
-next.setField(target, Field.TERM, newTerm);
-next.setField(target, Field.VOTE, 0);
-next.setRole(target, state.getRole(target) == Role.CATCHING_UP ? Role.CATCHING_UP : Role.FOLLOWER);
-}
-}
+    private void enterTerm(RestartState next, int target, int newTerm) {
+      if (newTerm > state.getField(target, Field.TERM)) {
+        next.setField(target, Field.TERM, newTerm);
+        next.setField(target, Field.VOTE, 0);
+        next.setRole(
+            target, state.getRole(target) == Role.CATCHING_UP ? Role.CATCHING_UP : Role.FOLLOWER);
+      }
+    }
 
     /** A response to another role or term would be ignored. */
     private void sendResponse(RestartState next, int receiver, Role expectedRole) {

@@ -35,10 +35,10 @@ final class RestartState {
     LOG_FLOOR,
     /** 1 if it has reported to the replica that awaits reports. */
     HAS_REPORTED,
-/** The highest term of any incarnation, which a delayed response may still show. */
-PEAK_TERM,
-/** While it awaits reports, the number of complete rounds. */
-ROUND,
+    /** The highest term of any incarnation, which a delayed response may still show. */
+    PEAK_TERM,
+    /** While it awaits reports, the number of complete rounds. */
+    ROUND,
     /**
      * For each candidate, the set of the vectors of this replica's responses that are in flight.
      */

@@ -21,6 +21,18 @@ class RestartModelTest {
   }
 
   @Test
+  void boundTermsAreSafeOnlyIfTheRestartedReplicaRaisesThem() {
+    assertThat(
+            new RestartModel(5, 4, 1, 1, Set.of(Rule.BOUND_TERMS)).checkSafety().counterexample())
+        .isNotEmpty();
+    assertThat(
+            new RestartModel(5, 4, 1, 1, Set.of(Rule.BOUND_TERMS, Rule.RAISE_TERMS))
+                .checkSafety()
+                .counterexample())
+        .isEmpty();
+  }
+
+  @Test
   void crashVectorsLetARestartedReplicaWinWithVotesForItsFormerLog() {
     assertThat(
             new RestartModel(4, 3, 3, 1, Set.of(Rule.CRASH_VECTORS)).checkSafety().counterexample())

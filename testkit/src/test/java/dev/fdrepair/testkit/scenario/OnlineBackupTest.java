@@ -1,5 +1,4 @@
 package dev.fdrepair.testkit.scenario;
-import dev.fdrepair.client.table.Mutation;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -23,6 +22,7 @@ import dev.fdrepair.client.backup.proto.BackupSchedule;
 import dev.fdrepair.client.backup.proto.BackupSummary;
 import dev.fdrepair.client.backup.proto.RestoreOptions;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
@@ -109,7 +109,7 @@ class OnlineBackupTest {
   }
 
   @ParameterizedTest
-@CsvSource({
+  @CsvSource({
     "1, none, false, 3",
     "2, shard.appendCommand, false, 9",
     "3, backup.transferShard, false, 3",
@@ -118,7 +118,8 @@ class OnlineBackupTest {
     "6, shard.split, true, 3",
     "7, backup.transferShard, true, 9"
   })
-  void backupUnderWritesAndFaultsIsOneCut(int seed, String faultMethod, boolean isSplitting, int restoredNodeCount) {
+  void backupUnderWritesAndFaultsIsOneCut(
+      int seed, String faultMethod, boolean isSplitting, int restoredNodeCount) {
     int clientCount = 4;
     int[] acknowledgedCounts = new int[clientCount];
     int[] countsAtStart;
@@ -129,14 +130,14 @@ class OnlineBackupTest {
       }
       original.simulation.runFor(Duration.ofMillis(300));
       if (isSplitting) {
-original.startSplit(20);
-while (original.cluster.getShardMap().getShardCount() < 20) {
-original.simulation.runFor(Duration.ofMillis(10));
-}
-} else {
-var _ = original.passes.startRepair(TABLE, REPAIR);
-}
-int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() : 4;
+        original.startSplit(20);
+        while (original.cluster.getShardMap().getShardCount() < 20) {
+          original.simulation.runFor(Duration.ofMillis(10));
+        }
+      } else {
+        var _ = original.passes.startRepair(TABLE, REPAIR);
+      }
+      int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() : 4;
       original.runOnNextRequest(faultMethod, () -> original.cluster.getProcess(victim).losePower());
       // The shards take each step at different times.
       var random = new Random(seed);
@@ -162,7 +163,8 @@ int victim = seed % 2 == 0 ? original.cluster.getStatus().getControllerLeader() 
         assertThat(rowCount).isGreaterThanOrEqualTo(countsAtStart[client]).isPositive();
         assertThat(keys)
             .containsAll(IntStream.range(0, rowCount).mapToObj(index -> prefix + index).toList());
-assertThat(keys.stream().filter(key -> key.startsWith("twin-" + prefix))).hasSize(client == 0 ? rowCount : 0);
+        assertThat(keys.stream().filter(key -> key.startsWith("twin-" + prefix)))
+            .hasSize(client == 0 ? rowCount : 0);
       }
     }
   }
@@ -387,29 +389,35 @@ assertThat(keys.stream().filter(key -> key.startsWith("twin-" + prefix))).hasSiz
   }
 
   @Test
-void backupFromBeforeASplitIsRestoredBesideTheLiveTableAndSurvivesAnExpiry() {
-  try (var fixture = new ClusterFixture(1, 3)) {
-    fixture.loadDirtyTable(GROUP_COUNT);
-    Map<String, String> rowsBeforeSplit = readRows(fixture, TABLE);
-    createBackup(fixture);
-    fixture.splitShards(12);
-    assertThat(fixture.passes.repairTable(TABLE, REPAIR).getState()).isEqualTo(Pass.State.COMMITTED);
-    Map<String, String> rowsAfterSplit = readRows(fixture, TABLE);
+  void backupFromBeforeASplitIsRestoredBesideTheLiveTableAndSurvivesAnExpiry() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      Map<String, String> rowsBeforeSplit = readRows(fixture, TABLE);
+      createBackup(fixture);
+      fixture.splitShards(12);
+      assertThat(fixture.passes.repairTable(TABLE, REPAIR).getState())
+          .isEqualTo(Pass.State.COMMITTED);
+      Map<String, String> rowsAfterSplit = readRows(fixture, TABLE);
 
-    restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("before").build());
-    fixture.awaitBalance();
-    fixture.client.getBackupClient().createBackup(getLocation(), BackupOptions.newBuilder().setKeepCount(1).build(), _ -> {});
-    restoreBackup(fixture, RestoreOptions.newBuilder().addTables("before").setNewName("again").build());
+      restoreBackup(fixture, RestoreOptions.newBuilder().setNewName("before").build());
+      fixture.awaitBalance();
+      fixture
+          .client
+          .getBackupClient()
+          .createBackup(getLocation(), BackupOptions.newBuilder().setKeepCount(1).build(), _ -> {});
+      restoreBackup(
+          fixture, RestoreOptions.newBuilder().addTables("before").setNewName("again").build());
 
-    assertThat(readRows(fixture, TABLE)).isEqualTo(rowsAfterSplit).isNotEqualTo(rowsBeforeSplit);
-    for (String copy : List.of("before", "again")) {
-      assertThat(fixture.client.openTable(copy).getShardCount()).isEqualTo(12);
-      assertThat(readRows(fixture, copy)).isEqualTo(rowsBeforeSplit);
+      assertThat(readRows(fixture, TABLE)).isEqualTo(rowsAfterSplit).isNotEqualTo(rowsBeforeSplit);
+      for (String copy : List.of("before", "again")) {
+        assertThat(fixture.client.openTable(copy).getShardCount()).isEqualTo(12);
+        assertThat(readRows(fixture, copy)).isEqualTo(rowsBeforeSplit);
+      }
     }
   }
-}
 
-@Test void restoreBesideATableWithFewerShardsSplitsThatTable() {
+  @Test
+  void restoreBesideATableWithFewerShardsSplitsThatTable() {
     var _ = backUpTwoTables();
 
     try (var fixture = new ClusterFixture(2, 1)) {
@@ -581,7 +589,12 @@ void backupFromBeforeASplitIsRestoredBesideTheLiveTableAndSurvivesAnExpiry() {
             () -> {
               while (true) {
                 String key = "client" + client + "-" + acknowledgedCounts[client];
-                var _ = table.writeAll(Stream.of(key, "twin-" + key).limit(client == 0 ? 2 : 1).map(id -> Mutation.put(Key.of(id)).set("zip", id)).toList());
+                var _ =
+                    table.writeAll(
+                        Stream.of(key, "twin-" + key)
+                            .limit(client == 0 ? 2 : 1)
+                            .map(id -> Mutation.put(Key.of(id)).set("zip", id))
+                            .toList());
                 acknowledgedCounts[client]++;
               }
             });

@@ -1,5 +1,4 @@
 package dev.fdrepair.testkit.scenario;
-import dev.fdrepair.client.table.Mutation;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import dev.fdrepair.client.recovery.RecoveryPlan;
 import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.FdRepairException;
@@ -305,7 +305,13 @@ class PermanentLossTest {
                   fixture,
                   (client, index) -> {
                     Key key = Key.of("write" + index);
-                    client.openTable(TABLE).writeAll(List.of(Mutation.put(key).set("zip", "unique" + index), Mutation.put(Key.of("other" + index % 3)).set("zip", "other" + index % 3)));
+                    client
+                        .openTable(TABLE)
+                        .writeAll(
+                            List.of(
+                                Mutation.put(key).set("zip", "unique" + index),
+                                Mutation.put(Key.of("other" + index % 3))
+                                    .set("zip", "other" + index % 3)));
                     acknowledgedKeys.add(key);
                   }),
               startLoop(
@@ -369,36 +375,41 @@ class PermanentLossTest {
   }
 
   /** One node stops at a random step of a split, and the others may complete it before the loss. */
-@ParameterizedTest
-@MethodSource("listSeeds")
-void survivorThatHasMissedASplitServesNoRowOfAnotherShard(int seed) {
-  var random = new Random(seed);
-  int nodeCount = 3 + 2 * random.nextInt(2);
-  List<Integer> nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
-  Collections.shuffle(nodes, random);
-  try (var fixture = createCluster(nodeCount)) {
-    SimulatedProcess survivor = fixture.cluster.getProcess(nodes.getLast());
-    fixture.runOnNextRequest("shard.split", () -> fixture.simulation.schedule(Duration.ofMillis(random.nextInt(60)), survivor::losePower));
-    fixture.startSplit(4 * nodeCount);
-    while (survivor.isAlive()) {
-      fixture.simulation.runFor(Duration.ofMillis(1));
-    }
-    fixture.simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 20_000)));
-    nodes.subList(0, 2).forEach(node -> fixture.cluster.getProcess(node).losePower());
-    fixture.cluster.startNode(nodes.getLast());
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void survivorThatHasMissedASplitServesNoRowOfAnotherShard(int seed) {
+    var random = new Random(seed);
+    int nodeCount = 3 + 2 * random.nextInt(2);
+    List<Integer> nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+    Collections.shuffle(nodes, random);
+    try (var fixture = createCluster(nodeCount)) {
+      SimulatedProcess survivor = fixture.cluster.getProcess(nodes.getLast());
+      fixture.runOnNextRequest(
+          "shard.split",
+          () ->
+              fixture.simulation.schedule(
+                  Duration.ofMillis(random.nextInt(60)), survivor::losePower));
+      fixture.startSplit(4 * nodeCount);
+      while (survivor.isAlive()) {
+        fixture.simulation.runFor(Duration.ofMillis(1));
+      }
+      fixture.simulation.runFor(
+          Duration.ofMillis(random.nextInt(random.nextBoolean() ? 30 : 20_000)));
+      nodes.subList(0, 2).forEach(node -> fixture.cluster.getProcess(node).losePower());
+      fixture.cluster.startNode(nodes.getLast());
 
-    RecoveryPlan plan = recoverFromSilentNodes(fixture);
+      RecoveryPlan plan = recoverFromSilentNodes(fixture);
 
-    if (!fixture.client.getRecoveryClient().listUnrecoveredTables().isEmpty()) {
-      assertThat(plan.listGroupsAtRisk()).contains(ShardMap.CONTROLLER_GROUP);
-      fixture.admin.dropTable(TABLE);
+      if (!fixture.client.getRecoveryClient().listUnrecoveredTables().isEmpty()) {
+        assertThat(plan.listGroupsAtRisk()).contains(ShardMap.CONTROLLER_GROUP);
+        fixture.admin.dropTable(TABLE);
+      }
+      fixture.loadDirtyTable(GROUP_COUNT);
+      assertUsable(fixture);
     }
-    fixture.loadDirtyTable(GROUP_COUNT);
-    assertUsable(fixture);
   }
-}
 
-static IntStream listSeeds() {
+  static IntStream listSeeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("fdrepair.recoverySeeds", 4));
   }
 

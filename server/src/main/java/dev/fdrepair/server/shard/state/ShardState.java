@@ -242,13 +242,14 @@ final class ShardState implements AutoCloseable {
           : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
     }
     int shardCountOrder = compareShardCountOfRecovery(command);
-if (shardCountOrder < 0) {
-return new Rejected(ErrorCode.FAILED_PRECONDITION, "the controller has lost a split of the table");
-} else if (shardCountOrder > 0) {
-// This shard has missed a split, so its rows belong to other shards.
-removeTable(tableId);
-}
-if (command.hasBegin() && !tables.containsKey(tableId)) {
+    if (shardCountOrder < 0) {
+      return new Rejected(
+          ErrorCode.FAILED_PRECONDITION, "the controller has lost a split of the table");
+    } else if (shardCountOrder > 0) {
+      // This shard has missed a split, so its rows belong to other shards.
+      removeTable(tableId);
+    }
+    if (command.hasBegin() && !tables.containsKey(tableId)) {
       tables.put(
           tableId,
           tableOpener.apply(
@@ -296,15 +297,24 @@ if (command.hasBegin() && !tables.containsKey(tableId)) {
     }
   }
 
-  /** If {@code command} begins a RECOVER, compares its shard count with the table's. Otherwise 0. */
-private int compareShardCountOfRecovery(OperationCommand command) {
-OperationAttempt operation = command.getOperation();
-return findTable(operation.getTableId()).map(ShardTable::participant)
-  .filter(participant -> command.hasBegin() && operation.getKind() == OperationKind.RECOVER && !participant.hasBegun(operation.getOperationId()) && participant.hasOtherShardCount(operation.getShardCount()))
-  .map(participant -> Integer.compare(operation.getShardCount(), participant.getLatest().getShardCount())).orElse(0);
-}
+  /**
+   * If {@code command} begins a RECOVER, compares its shard count with the table's. Otherwise 0.
+   */
+  private int compareShardCountOfRecovery(OperationCommand command) {
+    OperationAttempt operation = command.getOperation();
+    return findTable(operation.getTableId())
+        .map(ShardTable::participant)
+        .filter(participant ->
+            command.hasBegin()
+                && operation.getKind() == OperationKind.RECOVER
+                && !participant.hasBegun(operation.getOperationId())
+                && participant.hasOtherShardCount(operation.getShardCount()))
+        .map(participant ->
+            Integer.compare(operation.getShardCount(), participant.getLatest().getShardCount()))
+        .orElse(0);
+  }
 
-private CommandResult finishSplit(ShardTable oldTable, OperationCommand command, long position) {
+  private CommandResult finishSplit(ShardTable oldTable, OperationCommand command, long position) {
     long tableId = command.getOperation().getTableId();
     splitCuts.releaseCutBefore(tableId, command.getOperation().getOperationId() + 1);
     TableCut cut = oldTable.participant().findCommittedSplit(command).orElse(null);
@@ -360,10 +370,10 @@ private CommandResult finishSplit(ShardTable oldTable, OperationCommand command,
 
   private void dropTable(long tableId) {
     droppedTableIds.add(tableId);
-removeTable(tableId);
-}
+    removeTable(tableId);
+  }
 
-private void removeTable(long tableId) {
+  private void removeTable(long tableId) {
     transactions.removeTable(tableId);
     backupCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     ShardTable table = tables.remove(tableId);
