@@ -3,6 +3,7 @@ package dev.fdrepair.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.ErrorCode;
@@ -13,7 +14,9 @@ import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.rpc.exchange.LogicalWorkers;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.rpc.exchange.WorkerPlan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -56,33 +59,38 @@ class NetworkExchangeTest {
     int hostCount = Collections.max(hostsByWorker) + 1;
     try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", hostCount)) {
       Scheduler scheduler = cluster.environment.scheduler();
-      List<CompletableFuture<List<Integer>>> tasks =
+      Function<Exchange, byte[]> function =
+          exchange -> {
+            checkRounds(exchange);
+            checkRequests(exchange);
+            return new byte[] {(byte) exchange.getWorkerIndex()};
+          };
+      List<CompletableFuture<LogicalWorkers.Result>> tasks =
           openExchanges(cluster).stream()
               .map(host ->
                   scheduler.startTask(
                       "host",
                       () ->
                           host.runLogicalWorkers(
-                              hostsByWorker,
-                              exchange -> {
-                                checkRounds(exchange);
-                                checkRequests(exchange);
-                                return hostsByWorker.get(exchange.getWorkerIndex());
-                              })))
+                              createPlan(hostsByWorker), function, Bytes::concat)))
               .toList();
 
-      for (int host = 0; host < hostCount; host++) {
-        assertThat(scheduler.await(tasks.get(host)))
-            .isEqualTo(Collections.nCopies(Collections.frequency(hostsByWorker, host), host));
+      for (CompletableFuture<LogicalWorkers.Result> task : tasks) {
+        assertThat(scheduler.await(task).combined())
+            .containsExactly(IntStream.range(0, hostsByWorker.size()).toArray());
       }
     }
+  }
+
+  private static WorkerPlan createPlan(List<Integer> nodesByWorker) {
+    return new WorkerPlan(Lists.transform(nodesByWorker, List::of), _ -> 1, 0, () -> false);
   }
 
   @Test
   void corruptionIsReportedInsteadOfTheFailureThatItCausedInAnotherLogicalWorker()
       throws IOException {
     try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 1)) {
-      Function<Exchange, long[]> function =
+      Function<Exchange, byte[]> function =
           exchange -> {
             if (exchange.getWorkerIndex() == 0) {
               throw new IllegalStateException("malformed value");
@@ -91,8 +99,10 @@ class NetworkExchangeTest {
             throw new FdRepairException(ErrorCode.CORRUPT_DATA, "checksum mismatch");
           };
 
-      assertThatThrownBy(
-              () -> openExchanges(cluster).getFirst().runLogicalWorkers(List.of(0, 0), function))
+      assertThatThrownBy(() ->
+              openExchanges(cluster)
+                  .getFirst()
+                  .runLogicalWorkers(createPlan(List.of(0, 0)), function, Bytes::concat))
           .hasMessage("checksum mismatch");
     }
   }

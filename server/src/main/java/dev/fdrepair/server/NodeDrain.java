@@ -23,8 +23,11 @@ final class NodeDrain {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeDrain.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
 
-  /** With the other steps, a shutdown stays within the 30 s that supervisors commonly allow. */
-  private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(23);
+  /**
+   * Longer than a pass, which a rolling restart would otherwise interrupt again and again. A
+   * supervisor that kills the process sooner causes only what an earlier exit would.
+   */
+  private static final Duration WORKER_TIMEOUT = Duration.ofMinutes(10);
 
   /** Also the time in which the last responses of a former leader leave. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);

@@ -2,6 +2,7 @@ package dev.fdrepair.core.exchange;
 
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 
 /**
@@ -25,9 +26,20 @@ public interface PeerRequests {
    * handler} has ended.
    *
    * @param handler may receive a request again, at any time in the interval. If it throws, this
-   *     worker fails with that exception.
+   *     worker fails with that exception. A replay repeats the requests in another order, so that
+   *     order should affect neither a response nor a later message.
    */
   void serveRequests(Service service, UnaryOperator<byte[]> handler);
+
+  /**
+   * For a {@code handler} whose responses depend on timing. When a lost worker is replayed, {@code
+   * replayHandler} first receives each request that it had answered in the interval, with that
+   * response. It must have the same effect, and compute the same response again.
+   */
+  default void serveRequests(
+      Service service, UnaryOperator<byte[]> handler, BinaryOperator<byte[]> replayHandler) {
+    serveRequests(service, handler);
+  }
 
   /**
    * Waits for the end of all handlers. A failing worker calls it before it frees what they read.

@@ -54,7 +54,10 @@ public final class RequestServer {
     return interval;
   }
 
-  /** Yields the response, or fails with UNAVAILABLE if {@code requestInterval} ends before that. */
+  /**
+   * Yields the response. It fails with FENCED if {@code requestInterval} ends before that, and with
+   * UNAVAILABLE if the worker fails.
+   */
   public synchronized CompletableFuture<byte[]> submitRequest(
       int requestInterval, Service service, byte[] message) {
     var response = new CompletableFuture<byte[]>();
@@ -148,8 +151,9 @@ public final class RequestServer {
         : -1;
   }
 
-  private static FdRepairException createRefusal() {
-    return new FdRepairException(
-        ErrorCode.UNAVAILABLE, "the worker has failed, or has left the interval of the request");
+  private synchronized FdRepairException createRefusal() {
+    return isClosed
+        ? new FdRepairException(ErrorCode.UNAVAILABLE, "the worker has failed")
+        : new FdRepairException(ErrorCode.FENCED, "the worker has left the request's interval");
   }
 }

@@ -18,6 +18,8 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -177,11 +179,18 @@ public final class TaskQueue {
   private void serveRequests() {
     if (servedRoundCount != exchange.getRoundCount()) {
       servedRoundCount = exchange.getRoundCount();
-      exchange.getRequests().serveRequests(PeerRequests.Service.TASKS, this::answerRequest);
+      exchange
+          .getRequests()
+          .serveRequests(
+              PeerRequests.Service.TASKS,
+              request -> answerRequest(request, this::takeLastTasks),
+              (request, response) -> answerRequest(request, _ -> retakeTasks(response)));
     }
   }
 
-  private byte[] answerRequest(byte[] request) {
+  /** {@code taskSelector} takes tasks of at most the given bytes, and returns those of each. */
+  private byte[] answerRequest(
+      byte[] request, LongFunction<SortedMap<Integer, Long>> taskSelector) {
     var reader = new MessageReader(request);
     if (!reader.readBoolean()) {
       while (reader.hasRemaining()) {
@@ -194,17 +203,19 @@ public final class TaskQueue {
     // Nobody awaits the response to an earlier request than the last.
     Response response = lastResponsesByThief.get(thief);
     if (response == null || response.requestNumber < requestNumber) {
-      response = new Response(requestNumber, ByteSlice.of(giveTasks(reader.readVarint())));
+      long maxBytes = reader.readVarint();
+      response =
+          new Response(requestNumber, ByteSlice.of(giveTasks(() -> taskSelector.apply(maxBytes))));
       lastResponsesByThief.put(thief, response);
     }
     return response.message.array();
   }
 
-  private byte[] giveTasks(long maxBytes) {
+  private byte[] giveTasks(Supplier<SortedMap<Integer, Long>> taskSelector) {
     var end = new CompletableFuture<Boolean>();
     encoding = end;
     try {
-      SortedMap<Integer, Long> bytesByTask = takeLastTasks(maxBytes);
+      SortedMap<Integer, Long> bytesByTask = taskSelector.get();
       Iterator<byte[]> inputs =
           scheduler.mapInParallel(List.copyOf(bytesByTask.keySet()), tasks::encodeInput).iterator();
       var writer = new MessageWriter();
@@ -225,6 +236,17 @@ public final class TaskQueue {
 
   private synchronized OptionalInt takeFirstTask() {
     return firstTask < taskLimit ? OptionalInt.of(firstTask++) : OptionalInt.empty();
+  }
+
+  /** Takes the tasks that a lost run of this worker has given away in {@code response}. */
+  private synchronized SortedMap<Integer, Long> retakeTasks(byte[] response) {
+    SortedMap<Integer, Long> bytesByTask = new TreeMap<>();
+    for (var reader = new MessageReader(response); reader.hasRemaining(); ) {
+      bytesByTask.put(reader.readInt(), reader.readVarint());
+      var _ = reader.readSlice();
+      taskLimit = Math.min(taskLimit, bytesByTask.firstKey());
+    }
+    return bytesByTask;
   }
 
   /** Takes an equal share for each thief and this worker, as far as it fits in {@code maxBytes}. */

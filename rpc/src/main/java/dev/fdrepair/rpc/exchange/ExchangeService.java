@@ -88,6 +88,7 @@ public final class ExchangeService {
     var chunks = new ChunkSender(scheduler, transport, mailbox);
     var exchange =
         new NetworkExchange(
+            this,
             scheduler,
             transport,
             workers,
@@ -118,11 +119,9 @@ public final class ExchangeService {
     return mailboxes.computeIfAbsent(
         exchangeId,
         _ -> {
-          var mailbox =
-              new Mailbox(
-                  scheduler,
-                  memory.openAccount(MemoryPool.JOBS),
-                  () -> scheduler.schedule(CLOSED_RETENTION, () -> mailboxes.remove(exchangeId)));
+          var mailbox = new Mailbox(scheduler, memory.openAccount(MemoryPool.JOBS));
+          mailbox.addCloseListener(
+              _ -> scheduler.schedule(CLOSED_RETENTION, () -> mailboxes.remove(exchangeId)));
           scheduler.schedule(OPEN_TIMEOUT, mailbox::closeIfUnopened);
           return mailbox;
         });

@@ -1,45 +1,78 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.memory.MemoryAccount;
-import java.util.Optional;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 
-/** The exchange of one of the {@link LogicalWorkers}. It passes each round to the host's task. */
+/**
+ * The exchange of one of the {@link LogicalWorkers}. The worker's task enters each round, and the
+ * host's task runs and completes it.
+ */
 final class LogicalExchange implements Exchange {
   private static final byte[] NO_BYTES = {};
 
-  private final Scheduler scheduler;
-  private final Mailbox mailbox;
-  private final WorkerPlacement placement;
+  private final HostContext host;
   private final int workerIndex;
-  private final NetworkRequests requests;
-  private volatile CompletableFuture<Optional<RoundEntry>> nextEntry = new CompletableFuture<>();
+  private final WorkerLog log;
+  private final LogicalRequests requests;
+  private volatile CompletableFuture<RoundEntry> entry = new CompletableFuture<>();
+
+  // Owned by the worker's task.
   private int roundCount;
   private long waitNanos;
+  private long roundEndNanos;
+  private long roundEndRequestNanos;
 
-  /** A round in which the worker waits for {@code result}. */
-  record RoundEntry(SharedRound.Input input, CompletableFuture<RoundResult> result) {}
+  /**
+   * A round in which the worker waits for {@code result}.
+   *
+   * @param busyNanos the time since the previous round for which the worker has not waited
+   * @param isLast whether the worker has ended, and contributes its result
+   */
+  record RoundEntry(
+      SharedRound.Input input,
+      long digest,
+      long busyNanos,
+      boolean isLast,
+      CompletableFuture<RoundResult> result) {}
 
-  LogicalExchange(
-      Scheduler scheduler,
-      Mailbox mailbox,
-      WorkerPlacement placement,
-      int workerIndex,
-      NetworkRequests requests) {
-    this.scheduler = scheduler;
-    this.mailbox = mailbox;
-    this.placement = placement;
+  LogicalExchange(HostContext host, int workerIndex) {
+    this.host = host;
     this.workerIndex = workerIndex;
-    this.requests = requests;
+    log = new WorkerLog(workerIndex, host.plan().maxLogBytes(), getMemory());
+    requests = new LogicalRequests(host, workerIndex, log);
+    roundEndNanos = host.scheduler().getNanoTime();
   }
 
-  /** Yields the next round that the worker enters, or nothing if it ends instead. */
-  CompletableFuture<Optional<RoundEntry>> getNextEntry() {
-    return nextEntry;
+  WorkerLog getLog() {
+    return log;
+  }
+
+  /** Yields the worker's first incomplete round, once it has entered that. */
+  CompletableFuture<RoundEntry> getEntry() {
+    return entry;
+  }
+
+  /** Logs the round of {@link #getEntry}, and lets the worker continue with {@code result}. */
+  void completeRound(RoundResult result, long totalDigest) {
+    RoundEntry completed = entry.resultNow();
+    // Workers of one node are lost together, and then repeat their messages to each other.
+    byte[][] outgoing = completed.input.outgoing().clone();
+    Arrays.setAll(
+        outgoing,
+        worker ->
+            host.locations().getNode(worker) == host.localNode() ? NO_BYTES : outgoing[worker]);
+    log.addRound(new WorkerLog.Round(outgoing, completed.digest, result.reduced(), totalDigest));
+    entry = new CompletableFuture<>();
+    completed.result.complete(result);
+  }
+
+  /** Contributes the result of the worker, which has ended, to the job's last round. */
+  void enterLastRound(byte[] result, BinaryOperator<byte[]> combiner) {
+    var _ = enterRound(new SharedRound.Input(new byte[0][], result, combiner), true);
   }
 
   @Override
@@ -49,12 +82,13 @@ final class LogicalExchange implements Exchange {
 
   @Override
   public int getWorkerCount() {
-    return placement.getWorkerCount();
+    return host.plan().getWorkerCount();
   }
 
+  /** A replay must get the same results, so this ignores the moves. */
   @Override
   public boolean sharesNodeWith(int worker) {
-    return placement.getHost(worker) == placement.getHost(workerIndex);
+    return host.plan().getInitialNode(worker) == host.plan().getInitialNode(workerIndex);
   }
 
   @Override
@@ -70,22 +104,20 @@ final class LogicalExchange implements Exchange {
   @Override
   public RoundResult exchangeAndReduce(
       byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
-    long startNanos = scheduler.getNanoTime();
-    var entry =
-        new RoundEntry(
-            new SharedRound.Input(outgoing, contribution, combiner), new CompletableFuture<>());
-    CompletableFuture<Optional<RoundEntry>> currentEntry = nextEntry;
-    nextEntry = new CompletableFuture<>();
-    currentEntry.complete(Optional.of(entry));
-    RoundResult result = mailbox.awaitConcurrently(entry.result);
-    waitNanos += scheduler.getNanoTime() - startNanos;
+    CompletableFuture<RoundResult> completion =
+        enterRound(new SharedRound.Input(outgoing, contribution, combiner), false);
+    long startNanos = host.scheduler().getNanoTime();
+    RoundResult result = host.mailbox().awaitConcurrently(completion);
+    roundEndNanos = host.scheduler().getNanoTime();
+    roundEndRequestNanos = requests.getWaitNanos();
+    waitNanos += roundEndNanos - startNanos;
     roundCount++;
     requests.getServer().finishInterval();
     return result;
   }
 
   @Override
-  public PeerRequests getRequests() {
+  public LogicalRequests getRequests() {
     return requests;
   }
 
@@ -101,11 +133,33 @@ final class LogicalExchange implements Exchange {
 
   @Override
   public void throwIfCancelled() {
-    mailbox.checkOpen();
+    host.mailbox().checkOpen();
   }
 
   @Override
   public MemoryAccount getMemory() {
-    return mailbox.getMemory();
+    return host.mailbox().getMemory();
+  }
+
+  private CompletableFuture<RoundResult> enterRound(SharedRound.Input input, boolean isLast) {
+    requests.checkLoggedCalls();
+    long digest = log.isDropped() ? 0 : computeDigest(input);
+    long requestNanos = requests.getWaitNanos() - roundEndRequestNanos;
+    long busyNanos = host.scheduler().getNanoTime() - roundEndNanos - requestNanos;
+    var result = new CompletableFuture<RoundResult>();
+    entry.complete(new RoundEntry(input, digest, busyNanos, isLast, result));
+    return result;
+  }
+
+  private long computeDigest(SharedRound.Input input) {
+    long digest = Hashes.combineHashes(workerIndex, hashBytes(input.contribution()));
+    for (byte[] payload : input.outgoing()) {
+      digest = Hashes.combineHashes(digest, hashBytes(payload));
+    }
+    return Hashes.mixBits(digest);
+  }
+
+  private static long hashBytes(byte[] bytes) {
+    return Hashes.hashStable(bytes, 0, bytes.length);
   }
 }

@@ -1,104 +1,242 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
 import dev.fdrepair.rpc.exchange.LogicalExchange.RoundEntry;
+import dev.fdrepair.rpc.proto.RoundTotals;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs one host's <em>logical workers</em>, whose indexes do not depend on the nodes that run them.
- * Each has a task of its own. The host's task waits until all of them have entered a round, and
- * runs that as a {@link SharedRound}.
+ * Runs one node's <em>logical workers</em>, whose indexes do not depend on the nodes that host
+ * them. Each has a task of its own. The host's task waits until all of them have entered a round,
+ * and runs that as a {@link SharedRound} on an exchange of the hosts.
+ *
+ * <p>When a host is lost, the others replace that exchange and run a {@link Replay}. Their own
+ * workers only see a long round. A host whose machine has become slow fails, so that it is replayed
+ * too. Any thread may call {@link #excludeNodes}.
  */
-final class LogicalWorkers {
-  private final Scheduler scheduler;
-  private final NetworkExchange hosts;
-  private final Mailbox mailbox;
-  private final WorkerPlacement placement;
-  private final List<LogicalExchange> exchanges;
+public final class LogicalWorkers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogicalWorkers.class);
+
+  private final NetworkExchange job;
+  private final HostContext host;
+  private final Function<Exchange, byte[]> function;
+  private final BinaryOperator<byte[]> combiner;
+  private final SortedMap<Integer, LogicalExchange> workers = new TreeMap<>();
+  private final List<CompletableFuture<?>> tasks = new ArrayList<>();
+  private final HostPace pace = new HostPace();
+  private volatile @Nullable NetworkExchange hosts;
+
+  /**
+   * The outcome of the job.
+   *
+   * @param combined the combination of all workers' results
+   * @param relativeSpeed that of this node, at which the mean host has 1; empty for a short job
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record Result(byte[] combined, OptionalDouble relativeSpeed) {}
 
   LogicalWorkers(
-      Scheduler scheduler, NetworkExchange hosts, Mailbox mailbox, WorkerPlacement placement) {
-    this.scheduler = scheduler;
-    this.hosts = hosts;
-    this.mailbox = mailbox;
-    this.placement = placement;
-    exchanges =
-        placement.getWorkers(hosts.getWorkerIndex()).stream()
-            .mapToObj(worker ->
-                new LogicalExchange(
-                    scheduler, mailbox, placement, worker, hosts.createRequests(placement, worker)))
-            .toList();
+      NetworkExchange job,
+      WorkerPlan plan,
+      Function<Exchange, byte[]> function,
+      BinaryOperator<byte[]> combiner) {
+    this.job = job;
+    this.function = function;
+    this.combiner = combiner;
+    var locations = new WorkerLocations(Lists.transform(plan.nodesByWorker(), List::getFirst));
+    host = job.createHostContext(plan, locations, this::pingNode);
   }
 
   /** See {@link NetworkExchange#runLogicalWorkers}. */
-  <R> List<R> runWorkers(Function<Exchange, R> function) {
-    List<CompletableFuture<Optional<RoundEntry>>> entries =
-        new ArrayList<>(Lists.transform(exchanges, LogicalExchange::getNextEntry));
-    List<CompletableFuture<R>> tasks =
-        exchanges.stream()
-            .map(exchange ->
-                scheduler.startBackgroundTask(
-                    "logical-worker", () -> runWorker(function, exchange)))
-            .toList();
+  Result runWorkers() {
     try {
-      while (runRound(entries)) {}
-      return scheduler.await(Futures.collectResults(tasks));
+      startWorkers();
+      return new Result(runRounds(), pace.estimateRelativeSpeed());
     } catch (RuntimeException | Error failure) {
-      hosts.abort(FdRepairException.from(failure));
-      scheduler.await(
-          CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new))
-              .handle((_, _) -> true));
-      for (CompletableFuture<R> task : tasks) {
+      job.abort(FdRepairException.from(failure));
+      host.scheduler()
+          .await(
+              CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new))
+                  .handle((_, _) -> true));
+      for (CompletableFuture<?> task : tasks) {
         // Damaged data, which a worker finds only at its end, can have made another one fail.
         if (task.state() == Future.State.FAILED
             && FdRepairException.from(task.exceptionNow()).getCode() == ErrorCode.CORRUPT_DATA) {
-          scheduler.await(task);
+          host.scheduler().await(task);
         }
       }
       throw failure;
     }
   }
 
-  private <R> R runWorker(Function<Exchange, R> function, LogicalExchange exchange) {
-    try {
-      R result = function.apply(exchange);
-      exchange.getNextEntry().complete(Optional.empty());
-      return result;
-    } catch (RuntimeException | Error failure) {
-      hosts.abort(FdRepairException.from(failure));
-      throw failure;
+  /** Continues without {@code nodes}, which may include those of earlier calls. */
+  void excludeNodes(Collection<Integer> nodes) {
+    host.locations().addLostNodes(nodes);
+    abortIfLost(hosts);
+  }
+
+  int countLostNodes() {
+    return host.locations().countLostNodes();
+  }
+
+  private void abortIfLost(@Nullable NetworkExchange exchange) {
+    if (exchange != null && hasLostNode(exchange)) {
+      exchange.abort(new FdRepairException(ErrorCode.UNAVAILABLE, "the job has lost a node"));
     }
   }
 
-  /** Replaces {@code entries} with those of the next round. Returns false if all have ended. */
-  private boolean runRound(List<CompletableFuture<Optional<RoundEntry>>> entries) {
-    List<RoundEntry> entered =
-        mailbox.awaitConcurrently(Futures.collectResults(List.copyOf(entries))).stream()
-            .flatMap(Optional::stream)
-            .toList();
-    if (entered.isEmpty()) {
-      return false;
+  private boolean hasLostNode(NetworkExchange exchange) {
+    return exchange.listNodes().stream().anyMatch(host.locations()::isLost);
+  }
+
+  private void pingNode(int node) {
+    NetworkExchange exchange = hosts;
+    if (exchange != null) {
+      exchange.pingNode(node);
     }
-    if (entered.size() < entries.size()) {
+  }
+
+  private byte[] runRounds() {
+    List<Integer> nodes = host.locations().listNodes();
+    for (boolean needsReplay = false; ; needsReplay = true) {
+      NetworkExchange exchange = job.openSubset(nodes, host.plan().speedsByNode());
+      hosts = exchange;
+      abortIfLost(exchange);
+      try {
+        WorkerPlacement placement = needsReplay ? replayWorkers(exchange) : getPlacement(nodes);
+        while (true) {
+          Optional<byte[]> result = runRound(exchange, placement);
+          if (result.isPresent()) {
+            return result.get();
+          }
+        }
+      } catch (FdRepairException failure) {
+        job.throwIfCancelled();
+        if (!hasLostNode(exchange) || host.locations().isLost(host.localNode())) {
+          throw failure;
+        }
+        nodes = nodes.stream().filter(node -> !host.locations().isLost(node)).toList();
+      }
+    }
+  }
+
+  private WorkerPlacement replayWorkers(NetworkExchange exchange) {
+    long startNanos = host.scheduler().getNanoTime();
+    var replay = new Replay(exchange, host, workers.values());
+    int oldWorkerCount = workers.size();
+    host.locations().moveWorkers(replay.getNodesByWorker());
+    startWorkers();
+    WorkerPlacement placement = getPlacement(exchange.listNodes());
+    replay.repeatRounds(placement, List.copyOf(workers.values()));
+    if (workers.size() > oldWorkerCount) {
+      LOGGER.info(
+          "Replayed {} rounds of {} lost workers in {} ms",
+          replay.getRoundCount(),
+          workers.size() - oldWorkerCount,
+          (host.scheduler().getNanoTime() - startNanos) / 1_000_000);
+    }
+    return placement;
+  }
+
+  private WorkerPlacement getPlacement(List<Integer> nodes) {
+    return new WorkerPlacement(
+        IntStream.range(0, host.plan().getWorkerCount())
+            .mapToObj(worker -> Collections.binarySearch(nodes, host.locations().getNode(worker)))
+            .toList(),
+        nodes.size());
+  }
+
+  /** Starts the workers of this node that do not run yet. */
+  private void startWorkers() {
+    for (int worker = 0; worker < host.plan().getWorkerCount(); worker++) {
+      if (host.locations().getNode(worker) == host.localNode() && !workers.containsKey(worker)) {
+        var exchange = new LogicalExchange(host, worker);
+        workers.put(worker, exchange);
+        CompletableFuture<?> task =
+            host.scheduler()
+                .startBackgroundTask("logical-worker", () -> function.apply(exchange))
+                .thenAccept(result -> exchange.enterLastRound(result, combiner));
+        tasks.add(task);
+        Futures.onCompletion(
+            task,
+            (_, failure) -> {
+              if (failure != null) {
+                job.abort(failure);
+              }
+            });
+      }
+    }
+  }
+
+  /** Returns the combined results after the last round. */
+  private Optional<byte[]> runRound(NetworkExchange exchange, WorkerPlacement placement) {
+    List<LogicalExchange> localWorkers = List.copyOf(workers.values());
+    List<RoundEntry> entries =
+        exchange.awaitLocalStep(
+            Futures.collectResults(localWorkers.stream().map(LogicalExchange::getEntry).toList()));
+    boolean isLast = entries.getFirst().isLast();
+    if (entries.stream().anyMatch(entry -> entry.isLast() != isLast)) {
       throw new IllegalStateException("a logical worker has ended while another runs a round");
     }
-    List<RoundResult> results =
-        new SharedRound(hosts, placement, Lists.transform(entered, RoundEntry::input)).runRound();
-    for (int index = 0; index < entries.size(); index++) {
-      entries.set(index, exchanges.get(index).getNextEntry());
-      entered.get(index).result().complete(results.get(index));
+    long busyNanos = entries.stream().mapToLong(RoundEntry::busyNanos).max().orElseThrow();
+    RoundTotals totals =
+        RoundTotals.newBuilder()
+            .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())
+            .setBusyNanos(busyNanos)
+            .setBusyNanosPerWorker(busyNanos / entries.size())
+            .setDroppedLogCount(
+                Iterables.size(
+                    Iterables.filter(localWorkers, worker -> worker.getLog().isDropped())))
+            .build();
+    SharedRound.Result result =
+        new SharedRound(exchange, placement, Lists.transform(entries, RoundEntry::input))
+            .runRound(totals);
+    pace.recordRound(totals, result.totals(), placement.getHostCount());
+    if (isLast) {
+      return Optional.of(result.reduced());
     }
-    return true;
+    for (int index = 0; index < localWorkers.size(); index++) {
+      localWorkers
+          .get(index)
+          .completeRound(
+              new RoundResult(result.incoming()[index], result.reduced()),
+              result.totals().getDigest());
+    }
+    // More work, such as a large group, also causes a delay, but would do so on any node.
+    if (pace.pollDelay()
+        && result.totals().getDroppedLogCount() == 0
+        && canReplayElsewhere(exchange.listNodes())
+        && host.plan().slowdownTest().getAsBoolean()) {
+      job.abort(new SlowHostException(host.localNode()));
+    }
+    return Optional.empty();
+  }
+
+  private boolean canReplayElsewhere(List<Integer> nodes) {
+    return workers.keySet().stream()
+        .allMatch(worker ->
+            host.plan().nodesByWorker().get(worker).stream()
+                .anyMatch(node -> node != host.localNode() && nodes.contains(node)));
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -17,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ final class Mailbox {
 
   private final Scheduler scheduler;
   private final MemoryAccount memory;
-  private final Runnable closeAction;
+  private final CompletableFuture<FdRepairException> closure = new CompletableFuture<>();
   private final Map<Integer, RequestServer> serversByWorker = new HashMap<>();
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
   private int minimumTag;
@@ -43,10 +45,9 @@ final class Mailbox {
   private record MessageId(int tag, int senderIndex) {}
 
   /** {@code memory} is the worker's account, which is revoked when the mailbox closes. */
-  Mailbox(Scheduler scheduler, MemoryAccount memory, Runnable closeAction) {
+  Mailbox(Scheduler scheduler, MemoryAccount memory) {
     this.memory = memory;
     this.scheduler = scheduler;
-    this.closeAction = closeAction;
   }
 
   /** Returns the server of a logical worker, or of {@link #HOST}. */
@@ -57,6 +58,11 @@ final class Mailbox {
       server.close();
     }
     return server;
+  }
+
+  /** Calls {@code listener} with the reason, when the mailbox closes. It must not block. */
+  void addCloseListener(Consumer<FdRepairException> listener) {
+    Futures.onCompletion(closure, (reason, _) -> listener.accept(reason));
   }
 
   MemoryAccount getMemory() {
@@ -177,7 +183,7 @@ final class Mailbox {
     List.copyOf(serversByWorker.values()).forEach(RequestServer::close);
     memory.revoke(reason);
     List.copyOf(awaitedFutures.values()).forEach(future -> future.completeExceptionally(reason));
-    closeAction.run();
+    closure.complete(reason);
   }
 
   private static void checkBounds(ExchangeChunk chunk) {

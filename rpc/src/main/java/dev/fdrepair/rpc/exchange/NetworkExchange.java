@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.PeerRequests;
@@ -13,10 +14,17 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +41,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   private static final byte[] NO_BYTES = {};
 
+  private final ExchangeService service;
   private final Scheduler scheduler;
   private final Transport transport;
   private final Mailbox mailbox;
@@ -40,7 +49,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private final RoundTimes roundTimes;
 
   private final NetworkRequests requests;
-  private WorkerGroup workers;
+  private final List<NetworkExchange> subsets = new CopyOnWriteArrayList<>();
+  private volatile @Nullable LogicalWorkers logicalWorkers;
+  private volatile WorkerGroup workers;
   private volatile MessageSender sender;
   private BundleRouter router;
   private HubRouter hubs;
@@ -49,12 +60,14 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private int roundTag;
 
   NetworkExchange(
+      ExchangeService service,
       Scheduler scheduler,
       Transport transport,
       WorkerGroup workers,
       MessageSender sender,
       Mailbox mailbox,
       PayloadCodec codec) {
+    this.service = service;
     this.codec = codec;
     this.roundTimes = new RoundTimes(scheduler);
     this.scheduler = scheduler;
@@ -64,7 +77,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     this.router = new BundleRouter(workers, sender, mailbox);
     this.hubs = new HubRouter(workers, sender, mailbox, _ -> 0);
     this.transport = transport;
-    this.requests = createRequests(null, Mailbox.HOST);
+    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, () -> this.sender);
   }
 
   @Override
@@ -84,7 +97,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public int getRoundCount() {
-    return roundTimes.getRoundCount();
+    return roundTimes.getRoundCount()
+        + subsets.stream().mapToInt(NetworkExchange::getRoundCount).sum();
   }
 
   @Override
@@ -104,7 +118,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public long getWaitNanos() {
-    return mailbox.getWaitNanos() + requests.getWaitNanos();
+    return mailbox.getWaitNanos()
+        + requests.getWaitNanos()
+        + subsets.stream().mapToLong(NetworkExchange::getWaitNanos).sum();
   }
 
   /**
@@ -128,22 +144,95 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   /**
-   * Calls {@code function} for each logical worker of this host, on a task of its own, and returns
-   * the results in order. The first failure aborts this exchange, and is thrown once all have
-   * ended. Every worker calls it, at most once.
+   * Calls {@code function} for each logical worker of this node, on a task of its own, and combines
+   * the results of all workers in order. The first failure aborts this exchange, and is thrown once
+   * all tasks have ended. The nodes on which a worker starts call it, instead of a further round.
    *
-   * @param hostsByWorker the worker of this exchange that runs each logical worker. Every one
-   *     occurs.
+   * @param function may run again on another node after a {@linkplain #excludeNodes loss}. That
+   *     saves the job only if what it sends is a function of what it has received.
    */
-  public <R> List<R> runLogicalWorkers(
-      List<Integer> hostsByWorker, Function<Exchange, R> function) {
-    var placement = new WorkerPlacement(hostsByWorker, getWorkerCount());
-    return new LogicalWorkers(scheduler, this, mailbox, placement).runWorkers(function);
+  public LogicalWorkers.Result runLogicalWorkers(
+      WorkerPlan plan, Function<Exchange, byte[]> function, BinaryOperator<byte[]> combiner) {
+    var started = new LogicalWorkers(this, plan, function, combiner);
+    logicalWorkers = started;
+    return started.runWorkers();
   }
 
-  NetworkRequests createRequests(@Nullable WorkerPlacement placement, int worker) {
-    return new NetworkRequests(
-        scheduler, transport, mailbox, codec, () -> sender, placement, worker);
+  /** Whether this node hosts logical workers, and so ends with the result of all of them. */
+  public boolean hasLogicalWorkers() {
+    return logicalWorkers != null;
+  }
+
+  /**
+   * Replays the logical workers of the lost {@code nodes} on the others, or else aborts this
+   * exchange. Every remaining node must be told of each loss. Any thread may call it.
+   */
+  public void excludeNodes(Collection<Integer> nodes) {
+    LogicalWorkers current = logicalWorkers;
+    if (current != null) {
+      current.excludeNodes(nodes);
+    } else if (!Collections.disjoint(nodes, listNodes())) {
+      abort(new FdRepairException(ErrorCode.UNAVAILABLE, "its work cannot be replayed"));
+    }
+  }
+
+  /** Calls {@code listener}, which must not block, with the reason for an abort or the close. */
+  public void addCloseListener(Consumer<FdRepairException> listener) {
+    mailbox.addCloseListener(listener);
+  }
+
+  /** Returns the number of nodes that have been excluded so far. Any thread may call it. */
+  public int countLostNodes() {
+    LogicalWorkers current = logicalWorkers;
+    return current == null ? 0 : current.countLostNodes();
+  }
+
+  HostContext createHostContext(WorkerPlan plan, WorkerLocations locations, IntConsumer pinger) {
+    return new HostContext(
+        scheduler,
+        transport,
+        mailbox,
+        codec,
+        workers.exchangeId(),
+        getNodeId(getWorkerIndex()),
+        plan,
+        locations,
+        pinger);
+  }
+
+  /**
+   * Opens an exchange among some of the nodes, which closes with this one. Each of them calls it,
+   * at most once for the same {@code nodes}.
+   */
+  NetworkExchange openSubset(List<Integer> nodes, IntToDoubleFunction speedsByNode) {
+    long exchangeId = workers.exchangeId();
+    for (int node : nodes) {
+      exchangeId = Hashes.combineHashes(exchangeId, node + 1L);
+    }
+    NetworkExchange subset =
+        service.openExchange(exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())));
+    subset.retainWorkers(
+        IntStream.range(0, nodes.size()).boxed().toList(),
+        nodes.stream().mapToDouble(speedsByNode::applyAsDouble).toArray());
+    subsets.add(subset);
+    mailbox.addCloseListener(subset::abort);
+    return subset;
+  }
+
+  /** Blocks until {@code step} completes or this exchange closes. The time counts as busy. */
+  <T> T awaitLocalStep(CompletableFuture<T> step) {
+    return mailbox.awaitConcurrently(step.copy());
+  }
+
+  /** Fails this exchange if {@code node} belongs to it and stays unreachable. */
+  void pingNode(int node) {
+    if (listNodes().contains(node)) {
+      sender.pingWorker(listNodes().indexOf(node));
+    }
+  }
+
+  List<Integer> listNodes() {
+    return workers.nodeIds();
   }
 
   /** Returns the node of a worker. */
@@ -153,7 +242,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   /** Returns the number and the times of the rounds so far, for a log. */
   public String formatRoundTimes() {
-    return roundTimes.formatTimes();
+    return subsets.isEmpty() ? roundTimes.formatTimes() : subsets.getLast().formatRoundTimes();
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.fdrepair.core.exchange.Exchange.RoundResult;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.proto.ExchangeBundle;
 import dev.fdrepair.rpc.proto.PartialReduction;
+import dev.fdrepair.rpc.proto.RoundTotals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,6 +35,13 @@ final class SharedRound {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Input(byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {}
 
+  /**
+   * @param incoming by local worker and sender
+   * @param totals the sums over all hosts
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Result(byte[][][] incoming, byte[] reduced, RoundTotals totals) {}
+
   /** {@code inputs} are those of the local workers, of which there is at least one, in order. */
   SharedRound(Exchange hosts, WorkerPlacement placement, List<Input> inputs) {
     this.hosts = hosts;
@@ -42,28 +50,24 @@ final class SharedRound {
     localWorkers = placement.getWorkers(hosts.getWorkerIndex());
   }
 
-  /** Returns the result of each local worker. Every host calls it. */
-  List<RoundResult> runRound() {
+  /** Every host calls it. */
+  Result runRound(RoundTotals localTotals) {
     List<PartialReduction.Range> ranges = new ArrayList<>();
     for (int index = 0; index < inputs.size(); index++) {
       int worker = localWorkers.get(index);
       ranges.add(createRange(worker, worker + 1, inputs.get(index).contribution));
     }
-    byte[] contribution = combineRanges(ranges);
-    BinaryOperator<byte[]> combiner =
-        (left, right) -> {
-          List<PartialReduction.Range> bothRanges = new ArrayList<>(parseRanges(left));
-          bothRanges.addAll(parseRanges(right));
-          return combineRanges(bothRanges);
-        };
+    byte[] contribution = combineRanges(ranges, localTotals);
+    BinaryOperator<byte[]> combiner = this::combineReductions;
     RoundResult result =
         inputs.getFirst().outgoing.length == 0
             ? new RoundResult(new byte[0][], hosts.reduceAll(contribution, combiner))
             : hosts.exchangeAndReduce(joinPayloads(), contribution, combiner);
-    byte[] reduced = parseRanges(result.reduced()).getFirst().getValue().toByteArray();
-    return Arrays.stream(splitPayloads(result.incoming()))
-        .map(incoming -> new RoundResult(incoming, reduced))
-        .toList();
+    PartialReduction reduction = parseReduction(result.reduced());
+    return new Result(
+        splitPayloads(result.incoming()),
+        reduction.getRanges(0).getValue().toByteArray(),
+        reduction.getTotals());
   }
 
   /** A host's message has the payloads by sender and then by receiver, or is empty if all are. */
@@ -113,8 +117,25 @@ final class SharedRound {
     return incoming;
   }
 
+  private byte[] combineReductions(byte[] leftBytes, byte[] rightBytes) {
+    PartialReduction left = parseReduction(leftBytes);
+    PartialReduction right = parseReduction(rightBytes);
+    List<PartialReduction.Range> ranges = new ArrayList<>(left.getRangesList());
+    ranges.addAll(right.getRangesList());
+    return combineRanges(ranges, addTotals(left.getTotals(), right.getTotals()));
+  }
+
+  private static RoundTotals addTotals(RoundTotals left, RoundTotals right) {
+    return RoundTotals.newBuilder()
+        .setDigest(left.getDigest() + right.getDigest())
+        .setBusyNanos(left.getBusyNanos() + right.getBusyNanos())
+        .setBusyNanosPerWorker(left.getBusyNanosPerWorker() + right.getBusyNanosPerWorker())
+        .setDroppedLogCount(left.getDroppedLogCount() + right.getDroppedLogCount())
+        .build();
+  }
+
   /** A combiner need not be commutative, so only adjacent ranges of workers are combined. */
-  private byte[] combineRanges(List<PartialReduction.Range> ranges) {
+  private byte[] combineRanges(List<PartialReduction.Range> ranges, RoundTotals totals) {
     ranges.sort(Comparator.comparingInt(PartialReduction.Range::getStartWorker));
     List<PartialReduction.Range> combined = new ArrayList<>();
     for (PartialReduction.Range range : ranges) {
@@ -130,7 +151,11 @@ final class SharedRound {
         combined.add(createRange(left.getStartWorker(), range.getEndWorker(), value));
       }
     }
-    return PartialReduction.newBuilder().addAllRanges(combined).build().toByteArray();
+    return PartialReduction.newBuilder()
+        .addAllRanges(combined)
+        .setTotals(totals)
+        .build()
+        .toByteArray();
   }
 
   private static PartialReduction.Range createRange(int startWorker, int endWorker, byte[] value) {
@@ -141,8 +166,7 @@ final class SharedRound {
         .build();
   }
 
-  private static List<PartialReduction.Range> parseRanges(byte[] bytes) {
-    return Messages.parseMessage(PartialReduction.parser(), UnsafeByteOperations.unsafeWrap(bytes))
-        .getRangesList();
+  private static PartialReduction parseReduction(byte[] bytes) {
+    return Messages.parseMessage(PartialReduction.parser(), UnsafeByteOperations.unsafeWrap(bytes));
   }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MailboxTest {
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
-  private final Mailbox mailbox = new Mailbox(scheduler, MemoryAccount.createUnlimited(), () -> {});
+  private final Mailbox mailbox = new Mailbox(scheduler, MemoryAccount.createUnlimited());
 
   @Test
   void reorderedAndRepeatedChunksFormOneMessage() {

@@ -1,16 +1,23 @@
 package dev.fdrepair.server.balance;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.rpc.exchange.WorkerPlan;
 import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
 import dev.fdrepair.server.pass.proto.PartDescriptor;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The host that runs the logical worker of each part in one job. A part runs on its first
@@ -57,32 +64,51 @@ public final class PartPlacement {
     return hasProbes() && shardCountsByHost[host] > initialShardCountsByHost[host];
   }
 
-  /**
-   * Returns the result of {@code function} for each part of this host, in order. The hosts without
-   * a part leave {@code exchange} instead of calling it. A worker owns keys in proportion to its
-   * shards.
-   */
-  public <R> List<R> runWorkers(NetworkExchange exchange, Function<Exchange, R> function) {
-    List<Integer> hosts = hostsByPart.stream().distinct().sorted().toList();
-    exchange.retainWorkers(hosts, speeds);
-    double[] weights = parts.stream().mapToDouble(PartDescriptor::getShardsCount).toArray();
-    boolean areWeightsEqual = Arrays.stream(weights).distinct().count() == 1;
-    return exchange.runLogicalWorkers(
-        hostsByPart.stream().map(hosts::indexOf).toList(),
-        worker -> function.apply(areWeightsEqual ? worker : new WeightedExchange(worker, weights)));
+  /** Returns the number of parts that start on the same host as {@code part}, including it. */
+  public int countSiblings(PartDescriptor part) {
+    return Collections.frequency(hostsByPart, hostsByPart.get(part.getNumber()));
   }
 
-  boolean hasProbes() {
+  /** Returns the exchange of a logical worker, in which each owns keys by its number of shards. */
+  public Exchange weightKeys(Exchange exchange) {
+    double[] weights = parts.stream().mapToDouble(PartDescriptor::getShardsCount).toArray();
+    return Arrays.stream(weights).distinct().count() == 1
+        ? exchange
+        : new WeightedExchange(exchange, weights);
+  }
+
+  /** Returns this placement in terms of the nodes of {@code hosts}. */
+  WorkerPlan createPlan(NetworkExchange hosts, long maxLogBytes, BooleanSupplier slowdownTest) {
+    Map<Integer, Double> speedsByNode = new HashMap<>();
+    for (int host = 0; host < speeds.length; host++) {
+      speedsByNode.put(hosts.getNodeId(host), speeds[host]);
+    }
+    return new WorkerPlan(
+        IntStream.range(0, parts.size())
+            .mapToObj(part ->
+                Stream.concat(Stream.of(hostsByPart.get(part)), candidatesByPart.get(part).stream())
+                    .distinct()
+                    .map(hosts::getNodeId)
+                    .toList())
+            .toList(),
+        node -> requireNonNull(speedsByNode.get(node)),
+        maxLogBytes,
+        slowdownTest);
+  }
+
+  private boolean hasProbes() {
     return estimates.stream().anyMatch(estimate -> estimate.probeSpeed() > 0);
+  }
+
+  /** Returns 0 if no host has been probed. */
+  double computeMedianProbeSpeed() {
+    return hasProbes()
+        ? RelativeSpeeds.computeMedian(estimates.stream().mapToDouble(Estimate::probeSpeed))
+        : 0;
   }
 
   Estimate getEstimate(int host) {
     return estimates.get(host);
-  }
-
-  /** Returns the shards of {@code host}, relative to the mean. */
-  double computeLoad(int host) {
-    return shardCountsByHost[host] / Arrays.stream(shardCountsByHost).average().orElseThrow();
   }
 
   private boolean tryMoveFromSlowestHost() {

@@ -82,6 +82,12 @@ final class SpeedEstimator {
     return last;
   }
 
+  /** Whether two probes in a row are below {@code probeSpeed}. Blocks for them. */
+  boolean isSlowerThan(double probeSpeed) {
+    return probe.applyAsDouble(SHORT_PROBE_DURATION) < probeSpeed
+        && probe.applyAsDouble(PROBE_DURATION) < probeSpeed;
+  }
+
   /** Records a job that started at {@code estimate} and then ran at {@code jobSpeed}. */
   synchronized void recordJob(Estimate estimate, double jobSpeed, boolean isPass) {
     isWarm |= isPass;

@@ -7,9 +7,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.rpc.exchange.WorkerPlan;
 import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.job.JobContext;
@@ -90,18 +90,21 @@ public final class WorkBalancer {
             .getReportsList());
   }
 
-  /**
-   * Starts to measure a logical worker of {@code hostIndex}, unless the job is too small for
-   * probes. Its first one stands for the host.
-   */
-  public Optional<SpeedMeter> startMeter(
-      PartPlacement placement, int hostIndex, Exchange exchange, boolean isFirst) {
-    Estimate estimate = isFirst ? placement.getEstimate(hostIndex) : Estimate.UNKNOWN;
-    return placement.hasProbes()
-        ? Optional.of(
-            new SpeedMeter(
-                scheduler, estimator, exchange, estimate, placement.computeLoad(hostIndex)))
-        : Optional.empty();
+  /** Returns the plan of this node's logical workers. See {@link WorkerPlan#maxLogBytes}. */
+  public WorkerPlan planWorkers(JobContext job, PartPlacement placement, long maxLogBytes) {
+    double minProbeSpeed = RelativeSpeeds.MIN_WORKER_SPEED * placement.computeMedianProbeSpeed();
+    return placement.createPlan(
+        job.exchange(),
+        maxLogBytes,
+        () -> minProbeSpeed > 0 && estimator.isSlowerThan(minProbeSpeed));
+  }
+
+  /** Records the speed at which this node has run its parts, if it was probed before. */
+  public void recordSpeed(PartPlacement placement, int hostIndex, double speed, boolean isPass) {
+    Estimate estimate = placement.getEstimate(hostIndex);
+    if (estimate.probeSpeed() > 0) {
+      estimator.recordJob(estimate, speed, isPass);
+    }
   }
 
   /** Records that this node has no work in a job. */

@@ -5,6 +5,7 @@ import dev.fdrepair.core.Progress;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Leadership;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
  *
  * @param seriesId unique in the cluster, and shared by all attempts of the same work
  * @param number counts from 1
+ * @param lockedTableId present if {@code seriesId} is the operation that has the lock of that table
  * @param shardCount that of the job's table
  * @param progressListener receives what the job is doing or waiting for, on any thread
  */
@@ -19,6 +21,7 @@ public record JobAttempt(
     Leadership leadership,
     long seriesId,
     int number,
+    OptionalLong lockedTableId,
     int shardCount,
     Availability availability,
     Cancellation cancellation,

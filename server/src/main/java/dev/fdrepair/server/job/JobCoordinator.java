@@ -13,12 +13,12 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.NodeLiveness;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerOutput;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -73,8 +74,8 @@ public final class JobCoordinator {
 
   /**
    * Waits until every shard can be read, runs the job once and returns every worker's result. The
-   * first failure cancels all workers and is thrown; it is retryable if a node was lost or read a
-   * corrupt file.
+   * first failure cancels all workers and is thrown, unless they replay the work of a lost node. It
+   * is retryable if a node was lost or read a corrupt file.
    */
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
@@ -101,7 +102,8 @@ public final class JobCoordinator {
             .setJobType(type.name())
             .setParameters(parameters.toByteString())
             .build();
-    List<WorkerMonitor> monitors = createMonitors(List.copyOf(shardsByNode.keySet()), attempt);
+    JobMonitor job = createMonitor(type, List.copyOf(shardsByNode.keySet()), attempt);
+    List<WorkerMonitor> monitors = job.getMonitors();
     List<List<Integer>> shards = List.copyOf(shardsByNode.values());
     FanOut.startCalls(
         monitors.size(),
@@ -109,7 +111,7 @@ public final class JobCoordinator {
             monitors
                 .get(index)
                 .startWorker(sharedRequest.toBuilder().addAllShards(shards.get(index)).build()));
-    return awaitWorkers(type, monitors, attempt);
+    return awaitWorkers(type, job, attempt);
   }
 
   /**
@@ -139,9 +141,10 @@ public final class JobCoordinator {
 
   private <R extends MessageLite> JobResult<R> adoptWorkers(
       JobType<?, R> type, StartJobRequest request, JobAttempt attempt) {
-    List<WorkerMonitor> monitors = createMonitors(JobMethods.listWorkerNodes(request), attempt);
+    JobMonitor job = createMonitor(type, JobMethods.listWorkerNodes(request), attempt);
+    List<WorkerMonitor> monitors = job.getMonitors();
     FanOut.startCalls(monitors.size(), index -> monitors.get(index).startPolling());
-    return awaitWorkers(type, monitors, attempt);
+    return awaitWorkers(type, job, attempt);
   }
 
   private StartJobRequest.Builder createRequest(JobAttempt attempt, Set<Integer> workerNodes) {
@@ -154,6 +157,7 @@ public final class JobCoordinator {
             .setShardCount(attempt.shardCount())
             .setCoordinatorNode(nodeId)
             .setNodeCount(nodeIdCount);
+    attempt.lockedTableId().ifPresent(request::setLockedTableId);
     IntStream.range(0, nodeIdCount)
         .filter(node -> !workerNodes.contains(node))
         .forEach(request::addExcludedNodes);
@@ -161,14 +165,23 @@ public final class JobCoordinator {
   }
 
   private <R extends MessageLite> JobResult<R> awaitWorkers(
-      JobType<?, R> type, List<WorkerMonitor> monitors, JobAttempt attempt) {
+      JobType<?, R> type, JobMonitor job, JobAttempt attempt) {
+    List<WorkerMonitor> monitors = job.getMonitors();
     Cancellation cancellation = attempt.cancellation();
     monitorsByJob.put(attempt.getJobId(), monitors);
     try {
+      cancellation.await(job.getEnd());
+      List<WorkerMonitor> ended =
+          monitors.stream()
+              .filter(monitor -> monitor.getOutput().state() == Future.State.SUCCESS)
+              .toList();
+      monitors.stream()
+          .filter(monitor -> !monitor.getOutput().isDone())
+          .forEach(WorkerMonitor::cancelWorker);
       List<WorkerOutput> outputs =
-          cancellation.awaitAll(monitors.stream().map(WorkerMonitor::getOutput).toList());
+          ended.stream().map(monitor -> monitor.getOutput().resultNow()).toList();
       List<WorkerTraffic> traffic =
-          cancellation.awaitAll(monitors.stream().map(WorkerMonitor::finishWorker).toList());
+          cancellation.awaitAll(ended.stream().map(WorkerMonitor::finishWorker).toList());
       return JobResult.combineOutputs(type.resultParser(), outputs, traffic);
     } catch (FdRepairException failure) {
       monitors.stream()
@@ -240,13 +253,17 @@ public final class JobCoordinator {
     return Futures.findFirstResult(calls);
   }
 
-  private List<WorkerMonitor> createMonitors(List<Integer> nodes, JobAttempt attempt) {
-    var context =
-        new WorkerMonitor.Context(scheduler, transport, attempt.leadership().getLiveness(), nodeId);
-    List<WorkerMonitor> monitors = new ArrayList<>();
-    for (int node : nodes) {
-      monitors.add(new WorkerMonitor(context, node, attempt, monitors.isEmpty()));
-    }
-    return monitors;
+  private JobMonitor createMonitor(JobType<?, ?> type, List<Integer> nodes, JobAttempt attempt) {
+    NodeLiveness liveness = attempt.leadership().getLiveness();
+    return new JobMonitor(
+        scheduler,
+        type.kind() == JobType.Kind.ANY_REPLICA && !attempt.availability().requireAllNodes(),
+        nodes,
+        job -> {
+          var context = new WorkerMonitor.Context(scheduler, transport, liveness, nodeId, job);
+          return nodes.stream()
+              .map(node -> new WorkerMonitor(context, node, attempt, node.equals(nodes.getFirst())))
+              .toList();
+        });
   }
 }

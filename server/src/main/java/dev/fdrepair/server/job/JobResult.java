@@ -11,22 +11,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The outcome of a successful job.
  *
- * @param workerResults in order of worker index
+ * @param workerResults in order of worker index, or only one that includes all
  * @param statistics has the worker count, the rounds, the phases and the traffic
  */
 public record JobResult<R extends MessageLite>(List<R> workerResults, PassStatistics statistics) {
   static <R extends MessageLite> JobResult<R> combineOutputs(
       Parser<R> parser, List<WorkerOutput> allOutputs, List<WorkerTraffic> traffic) {
     List<WorkerOutput> outputs = allOutputs.stream().filter(WorkerOutput::hasResult).toList();
+    Optional<WorkerOutput> wholeOutput =
+        outputs.stream().filter(WorkerOutput::getIsWhole).findFirst();
     List<PhaseTime> phases = averagePhases(outputs);
     LongSummaryStatistics receivedBytes =
         traffic.stream().mapToLong(WorkerTraffic::getReceivedBytes).summaryStatistics();
     return new JobResult<>(
-        outputs.stream().map(output -> Messages.parseMessage(parser, output.getResult())).toList(),
+        (wholeOutput.isPresent() ? wholeOutput.stream() : outputs.stream())
+            .map(output -> Messages.parseMessage(parser, output.getResult()))
+            .toList(),
         PassStatistics.newBuilder()
             .setWorkerCount(outputs.size())
             .addAllPhases(phases)

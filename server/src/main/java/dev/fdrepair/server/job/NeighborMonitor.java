@@ -10,6 +10,7 @@ import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.UnreachableHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -28,30 +29,43 @@ final class NeighborMonitor {
 
   private final Scheduler scheduler;
   private final Transport transport;
-  private final List<Neighbor> neighbors;
+  private final StartJobRequest job;
+  private final int localNode;
+  private volatile List<Neighbor> neighbors;
 
   private volatile int coordinatorNode;
   private volatile boolean isStopped;
 
   private record Neighbor(UnreachableHost report, AtomicInteger unansweredProbeCount) {}
 
-  NeighborMonitor(Scheduler scheduler, Transport transport, StartJobRequest job, int workerIndex) {
+  NeighborMonitor(Scheduler scheduler, Transport transport, StartJobRequest job, int localNode) {
     this.scheduler = scheduler;
     this.transport = transport;
     coordinatorNode = job.getCoordinatorNode();
-    List<Integer> nodes = JobMethods.listWorkerNodes(job);
-    var report =
-        UnreachableHost.newBuilder()
-            .setJobId(job.getJobId())
-            .setReporterNode(nodes.get(workerIndex));
-    neighbors =
-        IntStream.of(workerIndex - 1, workerIndex + 1)
-            .map(index -> Math.floorMod(index, nodes.size()))
-            .filter(index -> index != workerIndex)
-            .distinct()
-            .mapToObj(index ->
-                new Neighbor(report.setNode(nodes.get(index)).build(), new AtomicInteger()))
+    this.job = job;
+    this.localNode = localNode;
+    neighbors = findNeighbors(Set.of());
+  }
+
+  /** Probes the next nodes in place of lost ones. */
+  void excludeNodes(Set<Integer> lostNodes) {
+    neighbors = findNeighbors(lostNodes);
+  }
+
+  private List<Neighbor> findNeighbors(Set<Integer> lostNodes) {
+    List<Integer> nodes =
+        JobMethods.listWorkerNodes(job).stream()
+            .filter(node -> node == localNode || !lostNodes.contains(node))
             .toList();
+    int workerIndex = nodes.indexOf(localNode);
+    var report = UnreachableHost.newBuilder().setJobId(job.getJobId()).setReporterNode(localNode);
+    return IntStream.of(workerIndex - 1, workerIndex + 1)
+        .map(index -> Math.floorMod(index, nodes.size()))
+        .filter(index -> index != workerIndex)
+        .distinct()
+        .mapToObj(
+            index -> new Neighbor(report.setNode(nodes.get(index)).build(), new AtomicInteger()))
+        .toList();
   }
 
   void start() {

@@ -10,6 +10,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.rpc.exchange.SlowHostException;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerFailure;
@@ -19,7 +20,9 @@ import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +45,11 @@ final class Worker {
   private final Cancellation cancellation;
   private final PhaseTimer phaseTimer;
   private final CompletableFuture<WorkerStatus> finalStatus = new CompletableFuture<>();
+  private final Set<Integer> lostNodes = new ConcurrentSkipListSet<>();
+
+  /** The final status, or earlier that of a slow node, whose task can take long to end. */
+  private final CompletableFuture<WorkerStatus> reportedStatus = finalStatus.copy();
+
   private final PollLease lease;
   private final NeighborMonitor neighbors;
 
@@ -53,7 +61,9 @@ final class Worker {
     this.initialTraffic = transport.getTrafficCount(TrafficClass.PASS);
     this.cancellation = new Cancellation(scheduler);
     this.lease = new PollLease(scheduler, LEASE_CHECK_INTERVAL);
-    this.neighbors = new NeighborMonitor(scheduler, transport, request, exchange.getWorkerIndex());
+    this.neighbors =
+        new NeighborMonitor(
+            scheduler, transport, request, exchange.getNodeId(exchange.getWorkerIndex()));
     this.phaseTimer =
         new PhaseTimer(
             Phase.OPEN,
@@ -63,12 +73,24 @@ final class Worker {
                     exchange.getWaitNanos(),
                     transport.getTrafficCount(TrafficClass.PASS).sentBytes(),
                     exchange.getRoundCount()));
+    exchange.addCloseListener(reason -> {
+      if (reason instanceof SlowHostException) {
+        reportedStatus.complete(createLossStatus(reason.getCode(), reason.getMessage()));
+      }
+    });
   }
 
   static WorkerStatus createFailureStatus(ErrorCode code, String message) {
     return WorkerStatus.newBuilder()
         .setFailure(WorkerFailure.newBuilder().setCode(code.name()).setMessage(message))
         .build();
+  }
+
+  /** Returns the status of a worker whose work other nodes can do. */
+  static WorkerStatus createLossStatus(ErrorCode code, String message) {
+    WorkerStatus.Builder status = createFailureStatus(code, message).toBuilder();
+    status.getFailureBuilder().setIsNodeLost(true);
+    return status.build();
   }
 
   StartJobRequest getRequest() {
@@ -93,7 +115,7 @@ final class Worker {
           Lists.transform(phases, Worker::formatPhase),
           exchange.formatRoundTimes());
     }
-    return output.addAllPhases(phases).build();
+    return output.addAllPhases(phases).setIsWhole(exchange.hasLogicalWorkers()).build();
   }
 
   private static String formatPhase(PhaseTime phase) {
@@ -106,7 +128,10 @@ final class Worker {
       finalStatus.complete(WorkerStatus.newBuilder().setOutput(output).build());
     } else {
       ErrorCode code = cancellation.isCancelled() ? ErrorCode.UNAVAILABLE : failure.getCode();
-      finalStatus.complete(createFailureStatus(code, failure.getMessage()));
+      finalStatus.complete(
+          code == ErrorCode.IO_ERROR
+              ? createLossStatus(code, failure.getMessage())
+              : createFailureStatus(code, failure.getMessage()));
     }
   }
 
@@ -121,13 +146,24 @@ final class Worker {
       return CompletableFuture.completedFuture(getStatus());
     }
     return scheduler
-        .withTimeout(finalStatus, holdTime, "the worker poll")
+        .withTimeout(reportedStatus, holdTime, "the worker poll")
         .exceptionally(_ -> getStatus());
   }
 
   private WorkerStatus getStatus() {
-    return finalStatus.getNow(
-        WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase().name()).build());
+    return reportedStatus.getNow(
+        WorkerStatus.newBuilder()
+            .setPhase(phaseTimer.getCurrentPhase().name())
+            .addAllLostNodes(lostNodes)
+            .build());
+  }
+
+  /** Continues without {@code nodes}, or fails. Earlier calls may have had some of them. */
+  void excludeNodes(List<Integer> nodes) {
+    if (lostNodes.addAll(nodes) && !finalStatus.isDone()) {
+      neighbors.excludeNodes(lostNodes);
+      exchange.excludeNodes(nodes);
+    }
   }
 
   NeighborMonitor getNeighbors() {

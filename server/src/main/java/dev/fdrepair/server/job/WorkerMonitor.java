@@ -63,10 +63,15 @@ final class WorkerMonitor {
   private @Nullable StartJobRequest unacknowledgedRequest;
   private long lastResponseNanos;
   private int consecutiveFailureCount;
+  private volatile boolean isNodeLost;
 
   /** What a job's monitors share. */
   record Context(
-      Scheduler scheduler, Transport transport, NodeLiveness liveness, int coordinatorNode) {}
+      Scheduler scheduler,
+      Transport transport,
+      NodeLiveness liveness,
+      int coordinatorNode,
+      JobMonitor job) {}
 
   /** Workers advance in lockstep, so only the first one is polled often for its phase. */
   WorkerMonitor(Context context, int nodeId, JobAttempt attempt, boolean isFirst) {
@@ -100,6 +105,18 @@ final class WorkerMonitor {
   boolean hasFailedWith(ErrorCode code) {
     return output.state() == Future.State.FAILED
         && FdRepairException.from(output.exceptionNow()).getCode() == code;
+  }
+
+  /** Whether the worker has failed only because of its node. */
+  boolean isNodeLost() {
+    return isNodeLost;
+  }
+
+  /** Reports a loss before the next poll does. */
+  void sendLostNodes() {
+    if (!output.isDone()) {
+      context.transport().send(nodeId, JobMethods.POLL, createPoll(Duration.ZERO));
+    }
   }
 
   void stopPolling() {
@@ -154,14 +171,9 @@ final class WorkerMonitor {
     if (output.isDone()) {
       return output;
     }
-    var poll =
-        PollRequest.newBuilder()
-            .setJobId(jobId.getId())
-            .setCoordinatorNode(context.coordinatorNode())
-            .setHoldMillis(pollHoldTime.toMillis());
     CompletableFuture<WorkerStatus> response =
         unacknowledgedRequest == null
-            ? callWorker(JobMethods.POLL, poll.build(), pollHoldTime)
+            ? callWorker(JobMethods.POLL, createPoll(pollHoldTime), pollHoldTime)
             : sendStartRequest(unacknowledgedRequest);
     Futures.onCompletion(
         response,
@@ -173,6 +185,15 @@ final class WorkerMonitor {
           }
         });
     return response;
+  }
+
+  private PollRequest createPoll(Duration pollHoldTime) {
+    return PollRequest.newBuilder()
+        .setJobId(jobId.getId())
+        .setCoordinatorNode(context.coordinatorNode())
+        .setHoldMillis(pollHoldTime.toMillis())
+        .addAllLostNodes(context.job().listLostNodes())
+        .build();
   }
 
   /** All copies of the request name the same process, so that the worker starts at most once. */
@@ -216,11 +237,13 @@ final class WorkerMonitor {
     if (status.hasOutput()) {
       output.complete(status.getOutput());
     } else if (status.hasFailure()) {
+      isNodeLost = status.getFailure().getIsNodeLost();
       output.completeExceptionally(recordWorkerFailure(status.getFailure()));
     } else {
       if (!output.isDone()) {
         progressListener.accept(Phase.valueOf(status.getPhase()));
       }
+      context.job().addLostNodes(status.getLostNodesList());
       pollWorker(holdTime);
     }
   }
@@ -251,6 +274,7 @@ final class WorkerMonitor {
 
   private void failWorker(int timeoutCount, String cause) {
     if (!output.isDone()) {
+      isNodeLost = true;
       context.liveness().setTimeoutCount(nodeId, timeoutCount);
       context.liveness().markDown(nodeId);
       output.completeExceptionally(

@@ -133,9 +133,8 @@ public final class WorkerService {
     }
     for (Worker worker : List.copyOf(workers.values())) {
       StartJobRequest other = worker.getRequest();
-      boolean isSuperseded =
-          other.getSeriesId() == request.getSeriesId() && other.getAttempt() < request.getAttempt();
-      if (isSuperseded || (isBackground(other) && other.getJobId() != request.getJobId())) {
+      if (isSuperseded(other, request)
+          || (isBackground(other) && other.getJobId() != request.getJobId())) {
         finishWorker(other.getJobId());
       }
     }
@@ -152,6 +151,17 @@ public final class WorkerService {
             .setJobId(jobId)
             .setCoordinatorNode(request.getCoordinatorNode())
             .build());
+  }
+
+  /** A node that was cut off still runs the worker of a pass that has ended without it. */
+  private static boolean isSuperseded(StartJobRequest other, StartJobRequest request) {
+    if (other.getSeriesId() == request.getSeriesId()) {
+      return other.getAttempt() < request.getAttempt();
+    }
+    return other.hasLockedTableId()
+        && request.hasLockedTableId()
+        && other.getLockedTableId() == request.getLockedTableId()
+        && other.getSeriesId() < request.getSeriesId();
   }
 
   private NetworkExchange openExchange(StartJobRequest request) {
@@ -177,15 +187,15 @@ public final class WorkerService {
     Worker worker = workers.get(poll.getJobId());
     if (worker == null) {
       return CompletableFuture.completedFuture(
-          Worker.createFailureStatus(
+          Worker.createLossStatus(
               ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
     }
     if (diskHangDetector.getAsBoolean()) {
       return CompletableFuture.completedFuture(
-          Worker.createFailureStatus(
-              ErrorCode.UNAVAILABLE, "the disk of node " + nodeId + " hangs"));
+          Worker.createLossStatus(ErrorCode.UNAVAILABLE, "the disk of node " + nodeId + " hangs"));
     }
     worker.getNeighbors().setCoordinatorNode(poll.getCoordinatorNode());
+    worker.excludeNodes(poll.getLostNodesList());
     return worker.pollStatus(scheduler, Duration.ofMillis(poll.getHoldMillis()));
   }
 

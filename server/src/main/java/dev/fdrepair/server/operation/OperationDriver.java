@@ -1,5 +1,7 @@
 package dev.fdrepair.server.operation;
 
+import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
@@ -15,6 +17,7 @@ import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.ClusterStability;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.NodeLostException;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.CloseOperation;
 import dev.fdrepair.server.controller.proto.DecideOperation;
@@ -37,8 +40,13 @@ final class OperationDriver {
   private static final Duration RETRY_DELAY_PER_ATTEMPT = Duration.ofMillis(50);
   private static final int MAX_RETRY_MULTIPLIER = 60;
 
-  /** A job may be what crashes its workers, so it is not repeated without limit. */
+  /**
+   * A job may be what crashes its workers, so it is not repeated without limit. Attempts that lose
+   * only single nodes do not count, but beyond this number of them the delays grow.
+   */
   private static final int MAX_LOST_ATTEMPTS = 5;
+
+  private static final Duration MAX_NODE_LOSS_DELAY = Duration.ofMinutes(1);
 
   /**
    * They take over 20 s, in which leaders leave a full disk. An operation holds its table's lock,
@@ -147,6 +155,7 @@ final class OperationDriver {
 
   private DecideOperation.Builder runAttempts() {
     int diskFailureCount = 0;
+    int nodeLossCount = 0;
     var stability = new ClusterStability(dependencies.scheduler(), leadership.getLiveness());
     for (int failureCount = 1; ; failureCount++) {
       try {
@@ -157,10 +166,14 @@ final class OperationDriver {
         if (!failure.getCode().isRetryable() && !ATTEMPT_FAILURES.contains(failure.getCode())) {
           throw failure;
         }
+        if (failure instanceof NodeLostException) {
+          haveWorkersRun = false;
+          nodeLossCount++;
+        }
         if (countLostAttempts() >= MAX_LOST_ATTEMPTS) {
           throw new FdRepairException(
               ErrorCode.ABORTED,
-              "the pass was abandoned, because %d attempts each lost a worker: %s"
+              "the pass was abandoned, because %d attempts have failed while computing: %s"
                   .formatted(MAX_LOST_ATTEMPTS, failure.getMessage()),
               failure);
         }
@@ -173,6 +186,11 @@ final class OperationDriver {
       if (countLostAttempts() == MAX_LOST_ATTEMPTS - 1) {
         progress = ClusterStability.WAITING;
         stability.awaitStableNodes(stagingCancellation);
+      }
+      if (nodeLossCount > MAX_LOST_ATTEMPTS) {
+        Duration delay =
+            Duration.ofSeconds(LongMath.saturatedPow(2, nodeLossCount - MAX_LOST_ATTEMPTS));
+        stagingCancellation.sleep(Comparators.min(delay, MAX_NODE_LOSS_DELAY));
       }
       stagingCancellation.sleep(
           RETRY_DELAY_PER_ATTEMPT.multipliedBy(Math.min(failureCount, MAX_RETRY_MULTIPLIER)));

@@ -328,7 +328,15 @@ public final class IndexScheduler {
             .build();
     var cancellation = new Cancellation(environment.scheduler());
     var attempt =
-        new JobAttempt(leadership, seed, 1, shardCount, AVAILABILITY, cancellation, _ -> {});
+        new JobAttempt(
+            leadership,
+            seed,
+            1,
+            OptionalLong.empty(),
+            shardCount,
+            AVAILABILITY,
+            cancellation,
+            _ -> {});
     var parameters =
         IndexParameters.newBuilder().setInput(input).setHasEqualShares(state.hasEqualShares);
     Scheduler scheduler = environment.scheduler();

@@ -43,10 +43,8 @@ public final class IndexWorker {
     workers.registerFunction(
         CHECK_JOB,
         (job, parameters) ->
-            indexes
-                .borrowIndex(
-                    parameters.getInput(), lease -> checkIndex(job, parameters.getInput(), lease))
-                .map(state -> IndexCheck.newBuilder().setState(state).build()));
+            indexes.borrowIndex(
+                parameters.getInput(), lease -> checkIndex(job, parameters.getInput(), lease)));
     workers.registerFunction(
         BUILD_JOB,
         (job, parameters) ->
@@ -54,20 +52,23 @@ public final class IndexWorker {
                 parameters.getInput(), lease -> buildIndex(job, parameters, lease)));
   }
 
-  private Optional<IndexCheck.State> checkIndex(
+  private Optional<IndexCheck> checkIndex(
       JobContext job, TableInput input, RetainedIndexStore.Lease lease) {
     PartSurvey survey = snapshots.surveyParts(job, lease.describeCopies(), false);
     Optional<PartPlacement> placement = survey.placeIndex();
     if (placement.isEmpty()) {
-      return Optional.of(survey.getIndexState());
+      return Optional.of(describeState(survey.getIndexState()));
     }
-    List<IndexCheck.State> states =
-        snapshots.readParts(
-            job,
-            input,
-            placement.get(),
-            (part, local) -> checkPart(lease.getPart(part), input, local));
-    return states.stream().findFirst();
+    return snapshots.readParts(
+        job,
+        input,
+        placement.get(),
+        LocalSnapshots.PartJob.ofEqualResults(IndexCheck.parser()),
+        (part, local) -> describeState(checkPart(lease.getPart(part), input, local)));
+  }
+
+  private static IndexCheck describeState(IndexCheck.State state) {
+    return IndexCheck.newBuilder().setState(state).build();
   }
 
   private static IndexCheck.State checkPart(IndexPart part, TableInput input, WorkerInput local) {
@@ -87,19 +88,16 @@ public final class IndexWorker {
         snapshots
             .surveyParts(job, List.of(), !parameters.getHasEqualShares())
             .placeBuild(input.getSeed());
-    var _ =
-        snapshots.readParts(
-            job,
-            input,
-            placement,
-            (part, local) -> {
-              local.prepareFullExchange();
-              IndexPart built = lease.buildPart(input, part, local);
-              local.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
-              saveIndex(built, local);
-              return built;
-            });
-    return Optional.of(Empty.getDefaultInstance());
+    return snapshots.readParts(
+        job,
+        input,
+        placement,
+        LocalSnapshots.PartJob.ofEqualResults(Empty.parser()),
+        (part, local) -> {
+          local.prepareFullExchange();
+          saveIndex(lease.buildPart(input, part, local), local);
+          return Empty.getDefaultInstance();
+        });
   }
 
   /** A part that a full disk or a cancellation keeps in scratch files is saved by a later check. */

@@ -23,6 +23,7 @@ import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.PollLease;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The coordinator's side of one verify or check. Thread-safe. */
@@ -102,6 +103,7 @@ final class Inspection {
                 leadership,
                 seed,
                 number,
+                OptionalLong.empty(),
                 input.getView().getShardCount(),
                 AVAILABILITY,
                 cancellation,

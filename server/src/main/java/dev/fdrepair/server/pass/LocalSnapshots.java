@@ -1,5 +1,8 @@
 package dev.fdrepair.server.pass;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -16,6 +19,9 @@ import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
+import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.exchange.LogicalWorkers;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.balance.PartPlacement;
 import dev.fdrepair.server.balance.PartSurvey;
 import dev.fdrepair.server.balance.ShareSelector;
@@ -35,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -45,6 +52,9 @@ public final class LocalSnapshots {
 
   /** An estimate of what a job over all rows sends in its largest round. */
   private static final int ROUND_BYTES_PER_ROW = 4;
+
+  /** The logs of a node's logical workers take at most one part in this many of its heap. */
+  private static final int LOG_HEAP_DIVISOR = 10;
 
   private final Scheduler scheduler;
   private final FdRepairClient client;
@@ -76,6 +86,27 @@ public final class LocalSnapshots {
     /** Starts to open the connections that a job over all rows needs. */
     void prepareFullExchange() {
       job.exchange().prepareConnections(countRows(context) * ROUND_BYTES_PER_ROW);
+    }
+  }
+
+  /**
+   * How the results of a job's logical workers are combined.
+   *
+   * @param combiner associative
+   * @param isReplayable whether the job is worth the logs from which a lost node is replayed
+   */
+  record PartJob<R extends MessageLite>(
+      Parser<R> parser, BinaryOperator<R> combiner, boolean isPass, boolean isReplayable) {
+    static <R extends MessageLite> PartJob<R> ofEqualResults(Parser<R> parser) {
+      return new PartJob<>(parser, (first, _) -> first, false, false);
+    }
+
+    R parseResult(byte[] bytes) {
+      return Messages.parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    byte[] combineResults(byte[] left, byte[] right) {
+      return combiner.apply(parseResult(left), parseResult(right)).toByteArray();
     }
   }
 
@@ -153,41 +184,52 @@ public final class LocalSnapshots {
   }
 
   /**
-   * Calls {@code reader} on a logical worker for each part that {@code placement} gives this node.
-   * They divide its memory budget. Every worker calls it.
+   * Calls {@code reader} on a logical worker for each part that this node runs, and returns the
+   * combination of all nodes' results, unless it runs none. The parts with which a node starts
+   * divide its memory budget. Every worker calls it.
    */
-  <R> List<R> readParts(
+  <R extends MessageLite> Optional<R> readParts(
       JobContext job,
       TableInput input,
       PartPlacement placement,
+      PartJob<R> partJob,
       BiFunction<PartDescriptor, WorkerInput, R> reader) {
-    int hostIndex = job.exchange().getWorkerIndex();
+    NetworkExchange hosts = job.exchange();
+    int hostIndex = hosts.getWorkerIndex();
     List<PartDescriptor> localParts = placement.listParts(hostIndex);
-    JobRules rules = readRules(input, job.exchange());
+    JobRules rules = readRules(input, hosts);
     if (localParts.isEmpty()) {
       balancer.recordMissedJob();
-      return List.of();
+      return Optional.empty();
     }
     Function<Exchange, R> worker =
         exchange -> {
           PartDescriptor part = placement.getPart(exchange.getWorkerIndex());
-          boolean isFirst = part.equals(localParts.getFirst());
           List<Part> shards =
               balancer.openShards(job, part.getShardsList(), input.getView(), part.getNumber());
           return readShare(
-              isFirst ? job : job.withoutPhaseListener(),
+              part.equals(localParts.getFirst()) ? job : job.withoutPhaseListener(),
               input,
-              new WorkerShare(exchange, shards),
+              new WorkerShare(placement.weightKeys(exchange), shards),
               rules,
-              memoryBudgetBytes / localParts.size(),
-              () -> balancer.startMeter(placement, hostIndex, exchange, isFirst),
+              memoryBudgetBytes / placement.countSiblings(part),
+              Optional::empty,
               local -> reader.apply(part, local));
         };
-    return reportOverload(
-        placement.hasIncreasedShare(hostIndex),
-        () ->
-            placement.runWorkers(
-                job.exchange(), exchange -> readUnderLease(() -> worker.apply(exchange))));
+    long logBytes = client.getEnvironment().memory().getHeapBytes() / LOG_HEAP_DIVISOR;
+    LogicalWorkers.Result result =
+        reportOverload(
+            placement.hasIncreasedShare(hostIndex),
+            () ->
+                hosts.runLogicalWorkers(
+                    balancer.planWorkers(
+                        job, placement, partJob.isReplayable ? logBytes / localParts.size() : 0),
+                    exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
+                    partJob::combineResults));
+    result
+        .relativeSpeed()
+        .ifPresent(speed -> balancer.recordSpeed(placement, hostIndex, speed, partJob.isPass));
+    return Optional.of(partJob.parseResult(result.combined()));
   }
 
   /**

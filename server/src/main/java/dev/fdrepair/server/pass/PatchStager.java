@@ -106,7 +106,11 @@ public final class PatchStager {
               });
       boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
       if (passesGuards || parameters.getOptions().getDryRun()) {
-        replication = stagePatches(input, parameters.getOperation(), result, decisions, records);
+        OperationAttempt operation =
+            parameters.getOperation().toBuilder()
+                .setLostNodeCount(input.job().exchange().countLostNodes())
+                .build();
+        replication = stagePatches(input, operation, result, decisions, records);
       }
       statistics = counts.describeResult(context, result);
     }

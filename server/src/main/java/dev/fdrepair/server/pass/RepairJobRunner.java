@@ -23,13 +23,11 @@ import dev.fdrepair.server.operation.Stager;
 import dev.fdrepair.server.operation.StagingAttempt;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
-import dev.fdrepair.server.pass.proto.WorkerStatistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's side of a repair attempt: runs the job and sums its workers' statistics. */
@@ -65,14 +63,9 @@ public final class RepairJobRunner implements Stager {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
     EngineOptions.checkPolicy(options, history);
-    JobResult<WorkerStatistics> result = runJob(attempt, history, options);
-    // Only the first worker reports the results of the guards.
-    SortedMap<Integer, PassStatistics> statisticsByWorker = new TreeMap<>();
-    result
-        .workerResults()
-        .forEach(node -> statisticsByWorker.putAll(node.getStatisticsByWorkerMap()));
+    JobResult<PassStatistics> result = runJob(attempt, history, options);
     PassStatistics statistics =
-        RewriteStatistics.sumWorkerStatistics(List.copyOf(statisticsByWorker.values()))
+        RewriteStatistics.sumWorkerStatistics(result.workerResults())
             .mergeFrom(result.statistics())
             .setDataVersion(ClusterVersion.LATEST.getNumber())
             .build();
@@ -90,7 +83,7 @@ public final class RepairJobRunner implements Stager {
     return Stager.Result.forCommit(statistics);
   }
 
-  private JobResult<WorkerStatistics> runJob(
+  private JobResult<PassStatistics> runJob(
       StagingAttempt attempt, PassHistory history, PassOptions options) {
     JobAttempt job = describeJobAttempt(attempt, options);
     long operationId = attempt.operation().getId();
@@ -119,6 +112,7 @@ public final class RepairJobRunner implements Stager {
         attempt.leadership(),
         attempt.operation().getId(),
         attempt.operation().getAttempt(),
+        OptionalLong.of(attempt.operation().getTable().getTableId()),
         getShardCount(attempt),
         new JobAttempt.Availability(
             options.getRequireAllNodes(), Duration.ofMillis(options.getTimeoutMillis())),

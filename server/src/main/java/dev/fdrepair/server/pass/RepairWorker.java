@@ -20,7 +20,6 @@ import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
-import dev.fdrepair.server.pass.proto.WorkerStatistics;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class RepairWorker {
   private static final Logger LOGGER = LoggerFactory.getLogger(RepairWorker.class);
 
-  static final JobType<RepairParameters, WorkerStatistics> JOB =
+  static final JobType<RepairParameters, PassStatistics> JOB =
       new JobType<>(
-          "repair", RepairParameters.parser(), WorkerStatistics.parser(), JobType.Kind.ANY_REPLICA);
+          "repair", RepairParameters.parser(), PassStatistics.parser(), JobType.Kind.ANY_REPLICA);
 
   private final LocalSnapshots snapshots;
   private final RetainedIndexStore indexes;
@@ -48,21 +47,18 @@ public final class RepairWorker {
   public void registerFunction(WorkerService workers) {
     workers.registerFunction(
         JOB,
-        (job, parameters) -> {
-          TableInput input = parameters.getInput();
-          List<WorkerStatistics> results =
-              indexes.borrowIndex(
-                  input,
-                  lease ->
-                      snapshots.openAssignedShards(
-                          job, input, parts -> repairShards(job, parameters, parts, lease)));
-          return results.stream()
-              .reduce((left, right) -> left.toBuilder().mergeFrom(right).build());
-        });
+        (job, parameters) ->
+            indexes.borrowIndex(
+                parameters.getInput(),
+                lease ->
+                    snapshots.openAssignedShards(
+                        job,
+                        parameters.getInput(),
+                        parts -> repairShards(job, parameters, parts, lease))));
   }
 
-  /** Runs the logical workers of the retained index, or else one worker. Returns their results. */
-  private List<WorkerStatistics> repairShards(
+  /** Runs the logical workers of the retained index, or else one worker. */
+  private Optional<PassStatistics> repairShards(
       JobContext job,
       RepairParameters parameters,
       List<WorkerShare.Part> assignedParts,
@@ -75,17 +71,19 @@ public final class RepairWorker {
             ? Optional.empty()
             : snapshots.surveyParts(job, copies, isBalanced && !copies.isEmpty()).placeIndex();
     if (placement.isEmpty()) {
-      return snapshots
-          .readBalancedShare(
-              job, input, assignedParts, isBalanced, local -> repairShare(parameters, local, null))
-          .stream()
-          .toList();
+      return snapshots.readBalancedShare(
+          job, input, assignedParts, isBalanced, local -> repairShare(parameters, local, null));
     }
     try {
       return snapshots.readParts(
           job,
           input,
           placement.get(),
+          new LocalSnapshots.PartJob<>(
+              PassStatistics.parser(),
+              (left, right) -> RewriteStatistics.addCounts(List.of(left, right)).build(),
+              /* isPass= */ true,
+              !parameters.getOptions().getRequireAllNodes()),
           (part, local) -> repairShare(parameters, local, lease.getPart(part)));
     } catch (RecheckException failure) {
       // Every node then deletes its parts, so that the next attempt runs without them.
@@ -103,7 +101,7 @@ public final class RepairWorker {
                 >= LocalSnapshots.MIN_BALANCED_ROW_COUNT);
   }
 
-  private WorkerStatistics repairShare(
+  private PassStatistics repairShare(
       RepairParameters parameters, LocalSnapshots.WorkerInput input, @Nullable IndexPart index) {
     WorkerContext context = input.context();
     RepairOptions options =
@@ -127,12 +125,10 @@ public final class RepairWorker {
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllSuspectedFalseRules(result.suspectedRules());
     }
-    statistics
+    return statistics
         .setIncremental(result.plan() != CountPlan.FULL)
         .setPlan(Ascii.toLowerCase(result.plan().name()))
-        .setReferenceFingerprint(input.referenceFingerprint());
-    return WorkerStatistics.newBuilder()
-        .putStatisticsByWorker(context.exchange().getWorkerIndex(), statistics.build())
+        .setReferenceFingerprint(input.referenceFingerprint())
         .build();
   }
 

@@ -92,12 +92,16 @@ final class RewriteStatistics {
   }
 
   static PassStatistics.Builder sumWorkerStatistics(List<PassStatistics> workers) {
-    PassStatistics.Builder sum = RewriteCounts.sumCounts(workers);
+    PassStatistics.Builder sum = addCounts(workers);
     List<NamedCount> topSources =
         sum.getRewritesBySourceList().stream().limit(MAX_SOURCES).toList();
-    return sum.setRows(workers.stream().mapToLong(PassStatistics::getRows).sum())
-        .clearRewritesBySource()
-        .addAllRewritesBySource(topSources);
+    return sum.clearRewritesBySource().addAllRewritesBySource(topSources);
+  }
+
+  /** Like {@link #sumWorkerStatistics}, but keeps all sources, so that it is associative. */
+  static PassStatistics.Builder addCounts(List<PassStatistics> workers) {
+    return RewriteCounts.sumCounts(workers)
+        .setRows(workers.stream().mapToLong(PassStatistics::getRows).sum());
   }
 
   void countRewrite(int ruleIndex, int column, RewriteReason reason) {

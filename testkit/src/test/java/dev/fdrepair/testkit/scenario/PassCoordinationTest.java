@@ -113,6 +113,36 @@ class PassCoordinationTest {
     assertThat(pass.getStatistics().getRewrites()).isEqualTo(20_000);
   }
 
+  @Test
+  void passCommitsAfterAnyNumberOfSingleFailures() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int failureCount = 8;
+    var killCount = new AtomicInteger();
+    Runnable restart =
+        new Runnable() {
+          @Override
+          public void run() {
+            fixture.cluster.getProcess(WORKER_ONLY_NODE).kill();
+            fixture.cluster.startNode(WORKER_ONLY_NODE);
+            if (killCount.incrementAndGet() < failureCount) {
+              fixture.runOnNextRequest(
+                  "job.start", () -> fixture.simulation.schedule(Duration.ofSeconds(1), this));
+            }
+          }
+        };
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("exchange.deliver") ? 300 : 0));
+    fixture.runOnNextRequest(
+        "exchange.deliver", () -> fixture.simulation.schedule(Duration.ofSeconds(1), restart));
+
+    Pass pass = passes.repairTable(TABLE, DEFAULTS.toBuilder().setRequireAllNodes(true).build());
+
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(pass.getAttemptCount()).isEqualTo(failureCount + 1);
+  }
+
   /** A node restarts in every attempt, and at least every 8 s, until each has done so 3 times. */
   @Test
   void passOutlastsARollingRestart() {

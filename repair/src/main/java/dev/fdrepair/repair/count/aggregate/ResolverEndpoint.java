@@ -8,7 +8,8 @@ import dev.fdrepair.repair.count.index.KeyIndex;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.MessageReader;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,10 @@ final class ResolverEndpoint implements LookupEndpoint {
   private final GroupingChannel channel;
   private final Resolver resolver;
   private final @Nullable Index index;
-  private final BitSet prefetchedVariants = new BitSet();
+
+  /** Those of the current request, whose response must not depend on earlier ones. */
+  private IntSet prefetchedVariants = new IntOpenHashSet();
+
   private Lookups lookups;
 
   /** {@code fetcher} writes to this endpoint's channel. */
@@ -68,6 +72,7 @@ final class ResolverEndpoint implements LookupEndpoint {
   /** Leaves lookups unanswered once the channel is full. */
   @Override
   public void receiveMessages() {
+    prefetchedVariants = new IntOpenHashSet();
     channel.readMessages(this::handleMessage);
     if (index != null) {
       index.fetcher.answerRequests();
@@ -95,8 +100,7 @@ final class ResolverEndpoint implements LookupEndpoint {
   }
 
   private void prefetchTuple(int variant) {
-    if (!prefetchedVariants.get(variant)) {
-      prefetchedVariants.set(variant);
+    if (prefetchedVariants.add(variant)) {
       requireNonNull(index).fetcher.requestTuple(variant, /* isCandidate= */ false);
     }
   }

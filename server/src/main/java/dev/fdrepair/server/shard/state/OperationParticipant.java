@@ -236,7 +236,9 @@ public final class OperationParticipant {
         store.stageLoad(operation.getOperationId(), file.getName());
       }
       case PATCH -> {
-        if (isPrepared && isPatchStaged(operation.getAttempt())) {
+        boolean isFromLostNode =
+            operation.getLostNodeCount() < latest.getOperation().getLostNodeCount();
+        if ((isPrepared || isFromLostNode) && isPatchStaged(operation.getAttempt())) {
           return CommandResult.ACCEPTED;
         }
         store.stagePatch(operation.getOperationId(), file.getName());

@@ -1,0 +1,87 @@
+package dev.fdrepair.rpc.exchange;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.PeerRequests;
+import dev.fdrepair.core.exchange.RequestServer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** {@link PeerRequests} whose messages pass through a {@link PayloadCodec}. */
+abstract class EncodedRequests implements PeerRequests {
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final Scheduler scheduler;
+  private final Mailbox mailbox;
+  private final PayloadCodec codec;
+  private final RequestServer server;
+  private volatile long waitNanos;
+
+  /** {@code worker} is a logical worker or {@link Mailbox#HOST}. */
+  EncodedRequests(Scheduler scheduler, Mailbox mailbox, PayloadCodec codec, int worker) {
+    this.scheduler = scheduler;
+    this.mailbox = mailbox;
+    this.codec = codec;
+    server = mailbox.getRequestServer(worker);
+  }
+
+  /** Yields the encoded response to an encoded request. It stays incomplete after a failure. */
+  abstract CompletableFuture<ByteString> callWorker(int worker, Service service, byte[] message);
+
+  RequestServer getServer() {
+    return server;
+  }
+
+  /** Returns the time for which the worker's task has waited for responses. */
+  long getWaitNanos() {
+    return waitNanos;
+  }
+
+  @Override
+  public void stopServing() {
+    server.removeHandlers();
+  }
+
+  @Override
+  public SortedMap<Integer, byte[]> callWorkers(
+      Service service, Map<Integer, byte[]> requestsByWorker) {
+    mailbox.checkOpen();
+    List<Integer> workers = List.copyOf(requestsByWorker.keySet());
+    byte[][] requests = encodePayloads(requestsByWorker.values().toArray(byte[][]::new));
+    List<CompletableFuture<ByteString>> calls = new ArrayList<>();
+    for (int index = 0; index < requests.length; index++) {
+      calls.add(callWorker(workers.get(index), service, requests[index]));
+    }
+    long startNanos = scheduler.getNanoTime();
+    List<ByteString> encoded = mailbox.awaitConcurrently(Futures.collectResults(calls));
+    waitNanos = getWaitNanos() + scheduler.getNanoTime() - startNanos;
+    byte[][] responses =
+        codec.decodePayloads(encoded.toArray(ByteString[]::new), mailbox.getMemory());
+    SortedMap<Integer, byte[]> responsesByWorker = new TreeMap<>();
+    for (int index = 0; index < responses.length; index++) {
+      responsesByWorker.put(workers.get(index), responses[index]);
+    }
+    return responsesByWorker;
+  }
+
+  byte[] decodePayload(ByteString encoded) {
+    return codec.decodePayloads(new ByteString[] {encoded}, mailbox.getMemory())[0];
+  }
+
+  byte[] encodePayload(byte[] payload) {
+    return encodePayloads(new byte[][] {payload})[0];
+  }
+
+  private byte[][] encodePayloads(byte[][] payloads) {
+    byte[][] encoded = new byte[payloads.length][];
+    codec.encodePayloads(payloads, (payload, index) -> encoded[index] = payload);
+    return encoded;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fdrepair.rpc.exchange;
+
+import dev.fdrepair.rpc.proto.RoundTotals;
+import java.time.Duration;
+import java.util.OptionalDouble;
+
+/** Compares one host's busy time with the mean of the other hosts. The host's task owns it. */
+final class HostPace {
+  /** A shorter job measures mostly fixed costs and single pauses. */
+  private static final Duration MIN_MEASURED_TIME = Duration.ofMillis(500);
+
+  /** A neighbor that takes over a part has 1.5 times the work, so less than this is no delay. */
+  private static final int MAX_TIME_RATIO = 2;
+
+  /** About the fixed cost of a replay. */
+  private static final Duration MIN_DELAY = Duration.ofMillis(200);
+
+  /**
+   * A replay takes about half of the busy time so far, and a delay of half of that justifies it.
+   */
+  private static final int BUSY_TIME_PER_DELAY = 4;
+
+  private long nanosPerWorker;
+  private long otherNanosPerWorker;
+  private long otherNanos;
+  private long delayNanos;
+
+  /** {@code totals} are the sums over {@code hostCount} hosts, including {@code local}. */
+  void recordRound(RoundTotals local, RoundTotals totals, int hostCount) {
+    int otherCount = Math.max(1, hostCount - 1);
+    long roundNanos = (totals.getBusyNanos() - local.getBusyNanos()) / otherCount;
+    nanosPerWorker += local.getBusyNanosPerWorker();
+    otherNanosPerWorker +=
+        (totals.getBusyNanosPerWorker() - local.getBusyNanosPerWorker()) / otherCount;
+    otherNanos += roundNanos;
+    delayNanos = Math.max(0, delayNanos + local.getBusyNanos() - MAX_TIME_RATIO * roundNanos);
+  }
+
+  /** Whether the host has delayed the recent rounds enough for a replay. If so, it counts anew. */
+  boolean pollDelay() {
+    if (delayNanos < MIN_DELAY.toNanos() + otherNanos / BUSY_TIME_PER_DELAY) {
+      return false;
+    }
+    delayNanos = 0;
+    return true;
+  }
+
+  OptionalDouble estimateRelativeSpeed() {
+    return otherNanosPerWorker < MIN_MEASURED_TIME.toNanos()
+        ? OptionalDouble.empty()
+        : OptionalDouble.of((double) otherNanosPerWorker / Math.max(1, nanosPerWorker));
+  }
+}

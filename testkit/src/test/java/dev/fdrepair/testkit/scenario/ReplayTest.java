@@ -1,0 +1,257 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Streams;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.workload.Workload;
+import dev.fdrepair.workload.registry.Workloads;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Nodes are lost during an indexed pass, which must end in its first attempt with the rewrite log
+ * of a full pass. A second attempt usually means that what a worker sends depends on timing or on
+ * its replica. The coordinator's log then names the round.
+ */
+class ReplayTest {
+  private static final int NODE_COUNT = 5;
+  private static final PassOptions DRY_RUN =
+      PassOptions.newBuilder()
+          .setMaxRewriteShare(1)
+          .setDryRun(true)
+          .putTuning("broadcast", "false")
+          .build();
+
+  @AutoClose private final ClusterFixture fixture = new ClusterFixture(38, NODE_COUNT);
+  private List<String> expectedLog;
+
+  /** The messages of a pass without faults. */
+  private int passMessageCount;
+
+  private int messageCount;
+
+  /** An action at a share of the messages of a pass without faults. */
+  private record Fault(double messageShare, Runnable action) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"insurer", "random"})
+  void nodeIsReplayedFromAnyRound(String workloadName) {
+    loadWorkload(workloadName, 3000);
+
+    int node = 0;
+    for (double share : new double[] {0.05, 0.2, 0.45, 0.7, 0.95, 0.998}) {
+      int lostNode = node++ % NODE_COUNT;
+      assertOneAttempt(new Fault(share, () -> killNode(lostNode)));
+    }
+  }
+
+  @Test
+  void replayToleratesFurtherFaults() {
+    loadWorkload("insurer", 1000);
+
+    // The second node is lost during the replay, and then after it.
+    assertOneAttempt(new Fault(0.5, () -> killNode(4)), new Fault(0.6, () -> killNode(1)));
+    assertOneAttempt(new Fault(0.2, () -> killNode(4)), new Fault(0.8, () -> killNode(1)));
+
+    // The machine is cut off, or paused, and continues while it is being replayed.
+    assertOneAttempt(new Fault(0.5, () -> fixture.simulation.getNetwork().isolateEndpoint(3)));
+    fixture.simulation.getNetwork().healPartition();
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    var paused = fixture.cluster.getProcess(2).getScheduler();
+    assertOneAttempt(new Fault(0.5, paused::pause), new Fault(0.7, paused::resume));
+
+    fixture.simulation.getNetwork().setLossRate(0.02);
+    assertOneAttempt(new Fault(0.6, () -> killNode(4)));
+  }
+
+  /** The slow node has given tasks away when it or one of its thieves is lost. */
+  @Test
+  void stolenTasksAreReplayed() {
+    fixture.loadDirtyTable(12_000);
+    fixture.awaitRetainedIndex();
+    runReferencePasses();
+    int slowNode = 3;
+
+    for (int lostNode : new int[] {slowNode, slowNode - 1}) {
+      for (double share : new double[] {0.55, 0.9}) {
+        fixture.cluster.getProcess(slowNode).getScheduler().setTaskDuration(Duration.ofMillis(50));
+        assertOneAttempt(new Fault(share, () -> killNode(lostNode)));
+      }
+    }
+  }
+
+  /** Only the probe tells a slow machine from a node that has more work. */
+  @ParameterizedTest
+  @CsvSource({"0.25, 4", "1, 5"})
+  void nodeThatBecomesSlowIsReplayed(double speed, int expectedNodeCount) {
+    loadWorkload("insurer", 1000);
+    var slowNode = fixture.cluster.getProcess(3).getScheduler();
+    IntStream.range(0, NODE_COUNT)
+        .forEach(node -> fixture.cluster.getProcess(node).getScheduler().setSpeed(1));
+    Runnable slowdown =
+        () -> {
+          slowNode.setSpeed(speed);
+          slowNode.setTaskDuration(Duration.ofSeconds(1));
+        };
+
+    Pass pass = runPass(DRY_RUN.toBuilder().putTuning("balance", "true"), new Fault(0.1, slowdown));
+
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(expectedNodeCount);
+    assertThat(pass.getAttemptCount()).isOne();
+    assertThat(readLog(pass)).isEqualTo(expectedLog);
+  }
+
+  /** The pass takes longer than supervisors commonly wait, because each round is delayed. */
+  @Test
+  void longPassTakesOneAttemptWhileAllNodesRestartInTurn() {
+    loadWorkload("insurer", 1000);
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("exchange.deliver") ? 700 : 0));
+    int number = fixture.passes.startRepair(TABLE, DRY_RUN);
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    for (int node = 0; node < NODE_COUNT; node++) {
+      fixture.simulation.runUntil(fixture.cluster.stopNode(node)::isDone, Duration.ofMinutes(5));
+      fixture.cluster.startNode(node);
+      fixture.cluster.awaitReady();
+    }
+
+    Pass pass = fixture.awaitPass(number);
+    assertThat(pass.getSeconds()).isGreaterThan(40);
+    assertThat(pass.getAttemptCount()).isOne();
+    assertThat(readLog(pass)).isEqualTo(expectedLog);
+  }
+
+  @Test
+  void committedPassSurvivesTheLossOfItsCoordinator() {
+    loadWorkload("insurer", 1000);
+    int coordinator = fixture.cluster.getStatus().getControllerLeader();
+
+    Pass pass =
+        runPass(DRY_RUN.toBuilder().setDryRun(false), new Fault(0.6, () -> killNode(coordinator)));
+
+    assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(pass.getAttemptCount()).isOne();
+    assertThat(readLog(pass)).isEqualTo(expectedLog);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  /**
+   * The index has the clean rows. A load then adds errors and rows, and so do writes, between which
+   * the leaders merge their memtables for a scan.
+   */
+  private void loadWorkload(String name, int rowCount) {
+    Workload workload = Workloads.createWorkload(name, rowCount, 38, Map.of("error-rate", "0.1"));
+    List<String> columns = workload.getSchema().columnNames();
+    fixture.loadRows(
+        columns,
+        IntStream.range(0, rowCount - 200)
+            .mapToObj(id -> format(workload.getCleanRow(id)))
+            .toList());
+    fixture.admin.setRules(TABLE, workload.getRulesText());
+    fixture.awaitRetainedIndex();
+    fixture.loadRows(
+        columns,
+        IntStream.range(0, rowCount - 100)
+            .mapToObj(id -> format(workload.getDirtyRow(id)))
+            .toList());
+    Table table = fixture.client.openTable(TABLE);
+    for (int id = rowCount - 100; id < rowCount; id++) {
+      List<String> row = format(workload.getDirtyRow(id));
+      Map<String, String> cells = new HashMap<>();
+      for (int column = 1; column < columns.size(); column++) {
+        cells.put(columns.get(column), row.get(column));
+      }
+      table.put(Key.of(row.getFirst()), cells);
+      if (id % 25 == 0) {
+        var _ = table.scan(Scan.ALL).toList();
+      }
+    }
+    runReferencePasses();
+  }
+
+  private static List<String> format(Object[] row) {
+    return Arrays.stream(row).map(cell -> Objects.toString(cell, "")).toList();
+  }
+
+  private void runReferencePasses() {
+    expectedLog = readLog(runPass(DRY_RUN.toBuilder().setFull(true)));
+    assertThat(expectedLog).hasSizeGreaterThan(50);
+    assertOneAttempt();
+    passMessageCount = messageCount;
+  }
+
+  private void assertOneAttempt(Fault... faults) {
+    Pass pass = runPass(DRY_RUN.toBuilder(), faults);
+    assertThat(pass.getAbortReason()).isEmpty();
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
+    assertThat(pass.getAttemptCount()).as("attempts with %s", List.of(faults)).isOne();
+    assertThat(readLog(pass)).isEqualTo(expectedLog);
+  }
+
+  private Pass runPass(PassOptions.Builder options, Fault... faults) {
+    List<Fault> pendingFaults = new ArrayList<>(List.of(faults));
+    messageCount = 0;
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestListener(method -> {
+          messageCount += method.equals("exchange.deliver") ? 1 : 0;
+          if (!pendingFaults.isEmpty()
+              && messageCount >= pendingFaults.getFirst().messageShare * passMessageCount) {
+            fixture.simulation.schedule(Duration.ZERO, pendingFaults.removeFirst().action);
+          }
+        });
+    Pass pass = fixture.passes.repairTable(TABLE, options.build());
+    fixture.simulation.getNetwork().setRequestListener(_ -> {});
+    assertThat(pendingFaults).isEmpty();
+    return pass;
+  }
+
+  /** Restarts the node at once, so that its shards keep their quorums in the next fault. */
+  private void killNode(int node) {
+    fixture.cluster.getProcess(node).kill();
+    fixture.cluster.startNode(node);
+  }
+
+  private List<String> readLog(Pass pass) {
+    fixture.cluster.awaitReady();
+    return Streams.stream(
+            fixture.client.openTable(TABLE).getRewriteLog().readPass(pass.getNumber()))
+        .map(ReplayTest::describeRewrite)
+        .sorted()
+        .toList();
+  }
+
+  private static String describeRewrite(RewriteEntry entry) {
+    return Arrays.asList(
+            entry.key(),
+            entry.column(),
+            entry.newValue(),
+            entry.reason(),
+            entry.explanation(),
+            entry.confidence(),
+            entry.decisionId())
+        .toString();
+  }
+}
