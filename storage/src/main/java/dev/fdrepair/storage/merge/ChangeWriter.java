@@ -1,8 +1,6 @@
 package dev.fdrepair.storage.merge;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.base.ChangeChunk;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
@@ -12,11 +10,8 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.segment.PrimaryKey;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,9 +24,13 @@ final class ChangeWriter {
 
   private final TableFiles files;
   private final LayerMerger merger;
-  private final Long2ObjectMap<ByteArrayList> openChunks = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<MessageBuffer> openChunks = new Long2ObjectLinkedOpenHashMap<>();
   private final List<FullChunk> fullChunks = new ArrayList<>();
-  private final StoredRowChange.Builder row = StoredRowChange.newBuilder();
+
+  /** The encoded cells of the next {@link StoredRowChange}. */
+  private final MessageBuffer row = new MessageBuffer();
+
+  private final MessageBuffer cell = new MessageBuffer();
   private long fullChunkBytes;
 
   private record FullChunk(long position, MemorySegment content) {}
@@ -48,41 +47,38 @@ final class ChangeWriter {
       @Nullable Value newValue,
       int fileNumber,
       int rowFileNumber) {
-    StoredChangedCell.Builder cell = StoredChangedCell.newBuilder().setColumn(column);
+    cell.clear();
+    cell.addNumber(StoredChangedCell.COLUMN_FIELD_NUMBER, column);
     if (oldValue != null) {
-      cell.setOldValue(UnsafeByteOperations.unsafeWrap(oldValue.getBytes()));
+      cell.addBytes(StoredChangedCell.OLD_VALUE_FIELD_NUMBER, oldValue);
     }
     if (newValue != null) {
-      cell.setNewValue(UnsafeByteOperations.unsafeWrap(newValue.getBytes()));
+      cell.addBytes(StoredChangedCell.NEW_VALUE_FIELD_NUMBER, newValue);
     }
     if (fileNumber != rowFileNumber) {
-      cell.setFileNumber(fileNumber);
+      cell.addNumber(StoredChangedCell.FILE_NUMBER_FIELD_NUMBER, fileNumber);
     }
-    row.addCells(cell);
+    row.addMessage(StoredRowChange.CELLS_FIELD_NUMBER, cell);
   }
 
   /** Ends a row of the load that committed at {@code position}. It omits an update of no cell. */
   void addRow(long position, PrimaryKey key, StoredRowChange.Type type, int fileNumber) {
-    if (type == StoredRowChange.Type.UPDATE && row.getCellsCount() == 0) {
+    if (type == StoredRowChange.Type.UPDATE && row.getSize() == 0) {
       return;
     }
     for (Value value : key.values()) {
-      row.addKey(UnsafeByteOperations.unsafeWrap(value.getBytes()));
+      row.addBytes(StoredRowChange.KEY_FIELD_NUMBER, value);
     }
-    StoredRowChange message = row.setType(type).setFileNumber(fileNumber).build();
+    if (type != StoredRowChange.Type.UPDATE) {
+      row.addNumber(StoredRowChange.TYPE_FIELD_NUMBER, type.getNumber());
+    }
+    if (fileNumber != 0) {
+      row.addNumber(StoredRowChange.FILE_NUMBER_FIELD_NUMBER, fileNumber);
+    }
+    MessageBuffer chunk = openChunks.computeIfAbsent(position, _ -> new MessageBuffer());
+    chunk.addMessage(ChangeBlock.ROWS_FIELD_NUMBER, row);
     row.clear();
-    ByteArrayList chunk = openChunks.computeIfAbsent(position, _ -> new ByteArrayList());
-    int offset = chunk.size();
-    int length = CodedOutputStream.computeMessageSize(ChangeBlock.ROWS_FIELD_NUMBER, message);
-    chunk.ensureCapacity(Integer.highestOneBit(2 * (offset + length) - 1));
-    chunk.size(offset + length);
-    try {
-      CodedOutputStream.newInstance(chunk.elements(), offset, length)
-          .writeMessage(ChangeBlock.ROWS_FIELD_NUMBER, message);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    if (chunk.size() >= CHUNK_BYTES) {
+    if (chunk.getSize() >= CHUNK_BYTES) {
       closeChunk(position, openChunks.remove(position));
     }
   }
@@ -94,9 +90,9 @@ final class ChangeWriter {
     storeChunks();
   }
 
-  private void closeChunk(long position, ByteArrayList chunk) {
+  private void closeChunk(long position, MessageBuffer chunk) {
     fullChunks.add(new FullChunk(position, MemorySegment.ofArray(chunk.toByteArray())));
-    fullChunkBytes += chunk.size();
+    fullChunkBytes += chunk.getSize();
     if (fullChunkBytes >= files.getLimits().otherSegments().maxHeapBytes() / 16) {
       storeChunks();
     }
