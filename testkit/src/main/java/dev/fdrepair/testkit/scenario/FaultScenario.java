@@ -1,5 +1,10 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.core.env.Scheduler;
+import com.google.common.base.Suppliers;
+
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
@@ -55,6 +60,8 @@ public final class FaultScenario {
       List.of(Duration.ofSeconds(2), NodeOptions.DEFAULT_REBUILD_DELAY);
 
   private static final int FAULTS_PER_REBUILD = 8;
+private static final int SPLIT_COUNT = 2;
+private static final int SPLIT_REQUESTS_PER_SHARD = 6;
   private static final Duration SCENARIO_TIMEOUT = Duration.ofMinutes(6);
   private static final int MAX_FAULT_COUNT = 5;
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(6);
@@ -72,6 +79,9 @@ public final class FaultScenario {
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private List<String> triggerMethodPrefixes = OPERATION_METHOD_PREFIXES;
   private long operationRequestCount;
+private long splitRequestCount;
+private int remainingSplitCount;
+private final Supplier<FdRepairClient> splitClient = Suppliers.memoize(this::connectClient);
 
   private FaultScenario(
       Simulation simulation, List<SimulatedFault> possibleFaults, List<Integer> nodeCounts) {
@@ -116,7 +126,20 @@ public final class FaultScenario {
         seed, possibleFaults, TRANSACTION_NODE_COUNTS, FaultScenario::checkTransactions);
   }
 
-  /** Runs the scenario on a virtual thread, where task switches are cheapest. */
+  /** Runs the history or the transaction workload, while each of the first faults interrupts a split. */
+public static ScenarioResult runSplitSeed(long seed) {
+  return runWorkload(seed, List.of(SimulatedFault.values()), (scenario, violationListener) -> {
+    scenario.remainingSplitCount = SPLIT_COUNT;
+    if (seed % 2 == 0) {
+      scenario.checkHistory(violationListener);
+    } else {
+      scenario.checkTransactions(violationListener);
+    }
+    scenario.awaitSplits();
+  });
+}
+
+/** Runs the scenario on a virtual thread, where task switches are cheapest. */
   private static ScenarioResult runWorkload(
       long seed,
       List<SimulatedFault> possibleFaults,
@@ -159,8 +182,12 @@ public final class FaultScenario {
                   + cluster.describeProblems());
         });
     cluster.awaitReady();
-    return cluster.connectClient(cluster.startClientProcess());
-  }
+return connectClient();
+}
+
+private FdRepairClient connectClient() {
+return cluster.connectClient(cluster.startClientProcess());
+}
 
   private void checkHistory(Consumer<PromiseViolation> violationListener) {
     FdRepairClient client = startClient();
@@ -220,8 +247,13 @@ public final class FaultScenario {
     if (fault.needsRecoveredCluster()) {
       awaitRecovery();
     }
-    runIntoOperation();
-    int coordinatorId = cluster.getStatus().getControllerLeader();
+    if (remainingSplitCount > 0) {
+  remainingSplitCount--;
+  runIntoSplit();
+} else {
+  runIntoOperation();
+}
+int coordinatorId = cluster.getStatus().getControllerLeader();
     int nodeId =
         coordinatorId >= 0 && random.nextInt(3) == 0
             ? coordinatorId
@@ -249,7 +281,28 @@ public final class FaultScenario {
         MAX_FAULT_DELAY.multipliedBy(2));
   }
 
-  private void awaitRecovery() {
+  /** An earlier fault can delay the split, or fail its request. */
+private void runIntoSplit() {
+  int shardCount = cluster.getShardMap().getGroupCount();
+  var _ = new MembershipClient(splitClient.get().getControllerClient()).splitShards(2 * shardCount);
+  long triggerCount = splitRequestCount + random.nextInt(SPLIT_REQUESTS_PER_SHARD * shardCount);
+  long deadlineNanos = simulation.getNanoTime() + MAX_FAULT_DURATION.toNanos();
+  simulation.runUntil(
+      () -> splitRequestCount >= triggerCount || simulation.getNanoTime() > deadlineNanos,
+      MAX_FAULT_DURATION.multipliedBy(2));
+}
+
+private void awaitSplits() {
+  FdRepairClient client = splitClient.get();
+  Scheduler scheduler = client.getEnvironment().scheduler();
+  var membership = new MembershipClient(client.getControllerClient());
+  while (!scheduler.await(membership.getRebalanceProgress()).getIsComplete()) {
+    simulation.runFor(OPERATION_DELAY);
+  }
+  counts.put("added shards", (long) cluster.getShardMap().getChanges().getAddedGroupsCount());
+}
+
+private void awaitRecovery() {
     simulation.runUntil(() -> !injector.hasActiveFault(), SCENARIO_TIMEOUT);
     cluster.awaitReady();
   }
@@ -272,6 +325,9 @@ public final class FaultScenario {
   }
 
   private void countRequest(String methodName) {
+if (methodName.equals("shard.split") || methodName.equals("shard.receiveSplit")) {
+  splitRequestCount++;
+}
     for (String prefix : triggerMethodPrefixes) {
       if (methodName.startsWith(prefix)) {
         operationRequestCount++;

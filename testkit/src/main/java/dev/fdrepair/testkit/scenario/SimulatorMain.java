@@ -8,17 +8,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Runs a range of seeds: {@code SimulatorMain [--resize] FIRST_SEED [SEED_COUNT]}. Exits with 1 if
+ * Runs a range of seeds: {@code SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]}. Exits with 1 if
  * any fails.
  */
 public final class SimulatorMain {
   private SimulatorMain() {}
 
   public static void main(String[] allArguments) {
-    boolean resizes = allArguments.length > 0 && allArguments[0].equals("--resize");
-    String[] arguments = Arrays.copyOfRange(allArguments, resizes ? 1 : 0, allArguments.length);
+    String mode = allArguments.length > 0 && allArguments[0].matches("--resize|--split") ? allArguments[0] : "";
+String[] arguments = Arrays.copyOfRange(allArguments, mode.isEmpty() ? 0 : 1, allArguments.length);
     if (arguments.length < 1 || arguments.length > 2) {
-      System.err.println("usage: SimulatorMain [--resize] FIRST_SEED [SEED_COUNT]");
+      System.err.println("usage: SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
@@ -26,13 +26,7 @@ public final class SimulatorMain {
     Set<Long> failedSeeds = new TreeSet<>();
     Map<String, Long> totals = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-      for (ScenarioResult result :
-          resizes
-              ? List.of(ResizeScenario.runSeed(seed))
-              : List.of(
-                  FaultScenario.runSeed(seed),
-                  FaultScenario.runLifecycleSeed(seed),
-                  FaultScenario.runTransactionSeed(seed))) {
+      for (ScenarioResult result : runSeed(mode, seed)) {
         result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
         if (!result.failures().isEmpty()) {
           failedSeeds.add(seed);
@@ -46,4 +40,12 @@ public final class SimulatorMain {
     System.out.printf("%d of %d seeds failed %s%n", failedSeeds.size(), seedCount, failedSeeds);
     System.exit(failedSeeds.isEmpty() ? 0 : 1);
   }
+
+private static List<ScenarioResult> runSeed(String mode, long seed) {
+  return switch (mode) {
+    case "--resize" -> List.of(ResizeScenario.runSeed(seed));
+    case "--split" -> List.of(FaultScenario.runSplitSeed(seed));
+    default -> List.of(FaultScenario.runSeed(seed), FaultScenario.runLifecycleSeed(seed), FaultScenario.runTransactionSeed(seed));
+  };
+}
 }

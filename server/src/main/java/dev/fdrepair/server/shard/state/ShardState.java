@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
+import dev.fdrepair.server.shard.proto.OperationProgress;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
@@ -270,7 +272,10 @@ final class ShardState implements AutoCloseable {
     if (!preparedParts.isEmpty() && (command.hasBegin() || command.hasPrepare())) {
       return new CommandResult.Blocked(ShardTransactions.combineReleases(preparedParts));
     }
-    boolean wasOpen = table.participant().isCurrent(command.getOperation());
+    if (command.hasBegin() && table.participant().hasMissedSplit(command.getOperation())) {
+  table = dropRowsOfOtherShards(table, command, position);
+}
+boolean wasOpen = table.participant().isCurrent(command.getOperation());
     CommandResult result = table.participant().applyStep(command, position);
     if (command.hasBegin() && !wasOpen && !(result instanceof Rejected)) {
       adoptSchema(tableId, table, Schemas.fromMessage(command.getBegin()));
@@ -332,7 +337,23 @@ final class ShardState implements AutoCloseable {
     return result;
   }
 
-  /** Gives the commands after {@code position} later positions and times than {@code cut} has. */
+  /** The rows of a survivor that has missed a split are now those of other shards. It keeps only what it has staged. */
+private ShardTable dropRowsOfOtherShards(ShardTable oldTable, OperationCommand begin, long position) {
+  long tableId = begin.getOperation().getTableId();
+  OperationProgress latest = oldTable.participant().getLatest();
+  ShardTable table;
+  if (latest.hasSplit() && latest.getOperation().getNewShardCount() == begin.getOperation().getShardCount()) {
+    table = oldTable.reopenWithSplit(latest.getSplit().getCut().getTable(), oldTable.store().getVersion() + 1);
+    continueAfter(latest.getSplit().getCut(), position);
+  } else {
+    table = tableOpener.apply(StoredTable.newBuilder().setTableId(tableId).setSchema(begin.getBegin()).build());
+  }
+  tables.put(tableId, table);
+  oldTable.store().close();
+  return table;
+}
+
+/** Gives the commands after {@code position} later positions and times than {@code cut} has. */
   private void continueAfter(TableCut cut, long position) {
     positionOffset += Math.max(0, cut.getPosition() - position);
     latestTime = Math.max(latestTime, cut.getLogicalTime());
