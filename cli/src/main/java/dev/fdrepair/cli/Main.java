@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNull;
 import dev.fdrepair.cli.command.Commands;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
+import dev.fdrepair.core.Release;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -81,12 +81,10 @@ public final class Main {
     return commands;
   }
 
-  /** Reads the version from the jar's manifest. */
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"fdrepair " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"fdrepair " + Release.getName()};
     }
   }
 }

@@ -3,7 +3,7 @@ package dev.fdrepair.core;
 /**
  * The releases that changed a stored format or a message, in order. Code asks a named predicate
  * instead of comparing numbers. {@link FormatVersion#findClusterVersion} gives the version of
- * stored data, and the controller's catalog that of a running cluster.
+ * stored data, and {@link Release#getActiveVersion} that of a running cluster.
  */
 public enum ClusterVersion {
   /** 0.2.0 and bac4071. */
@@ -36,6 +36,20 @@ public enum ClusterVersion {
 
   ClusterVersion(int number) {
     this.number = number;
+  }
+
+  /**
+   * Returns the version with {@code number}, or {@link #MINIMUM} if that is later. Throws
+   * UNSUPPORTED beyond {@link #LATEST}.
+   */
+  public static ClusterVersion toRunnable(int number) {
+    if (number > LATEST.number) {
+      throw new FdRepairException(
+          ErrorCode.UNSUPPORTED,
+          "the cluster has been upgraded to version %d, but this release runs at most version %d"
+              .formatted(number, LATEST.number));
+    }
+    return values()[Math.max(number, MINIMUM.number) - 1];
   }
 
   public int getNumber() {

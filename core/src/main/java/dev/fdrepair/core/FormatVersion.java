@@ -36,8 +36,13 @@ public enum FormatVersion {
     this.earlierNumbers = ImmutableIntArray.copyOf(earlierNumbers);
   }
 
-  /** Returns the version that this release writes. */
+  /** Returns the version that this process writes now. */
   public int getCurrent() {
+    return getNumber(Release.getActiveVersion());
+  }
+
+  /** Returns the highest version that this release reads. */
+  public int getLatest() {
     return getNumber(ClusterVersion.LATEST);
   }
 
@@ -57,7 +62,7 @@ public enum FormatVersion {
   }
 
   public boolean isReadable(int version) {
-    return version >= 1 && version <= getCurrent();
+    return version >= 1 && version <= getLatest();
   }
 
   /** Throws UNSUPPORTED, naming {@code subject}, unless this release reads {@code version}. */
@@ -66,7 +71,7 @@ public enum FormatVersion {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED,
           "%s has format version %d, but this release reads 1 to %d"
-              .formatted(subject, version, getCurrent()));
+              .formatted(subject, version, getLatest()));
     }
   }
 }

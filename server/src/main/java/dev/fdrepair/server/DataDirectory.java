@@ -1,9 +1,11 @@
 package dev.fdrepair.server;
 
 import com.google.protobuf.ListValue;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.membership.TimelineMarkers;
 import dev.fdrepair.server.raft.log.FrameFile;
@@ -36,13 +38,18 @@ final class DataDirectory {
   private DataDirectory() {}
 
   /**
-   * Returns whether this release has claimed the directory. Throws INVALID_INPUT if it belongs to
-   * another node or mixes two states, and UNSUPPORTED if a later release has claimed it.
+   * Returns whether the directory has at least the active version. Throws INVALID_INPUT if it
+   * belongs to another node or mixes two states, and UNSUPPORTED if a later release has claimed it.
    */
   static boolean isClaimed(Disk disk, NodeOptions options) {
+    return readVersion(disk, options) >= FORMAT.getCurrent();
+  }
+
+  /** Returns 0 for a new directory. */
+  private static int readVersion(Disk disk, NodeOptions options) {
     Path file = getIdentityFile(options);
     if (!disk.exists(file)) {
-      return false;
+      return 0;
     }
     String expectedOwner = formatOwner(options);
     MatchResult identity = readIdentity(disk, file, expectedOwner);
@@ -57,10 +64,17 @@ final class DataDirectory {
     if (version < FIRST_TIMELINE_VERSION) {
       checkEarlierRelease(disk, options.dataDirectory(), version);
     }
-    return version == FORMAT.getCurrent();
+    return version;
   }
 
-  /** Claims a new directory or one of an earlier release, which refuses it from then on. */
+  /** Continues at the version that the directory has reached, so that a restart never lowers it. */
+  static void activateVersion(Disk disk, NodeOptions options) {
+    Release.raiseActiveVersion(ClusterVersion.toRunnable(readVersion(disk, options)));
+  }
+
+  /**
+   * Gives the directory the active version. A release that cannot run that refuses it from then on.
+   */
   static void claimDirectory(Disk disk, NodeOptions options) {
     if (!isClaimed(disk, options)) {
       String identity = "format %d %s".formatted(FORMAT.getCurrent(), formatOwner(options)) + "\n";

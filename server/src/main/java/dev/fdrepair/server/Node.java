@@ -94,6 +94,7 @@ public final class Node implements AutoCloseable {
   private final WorkerService workers;
   private final MembershipService membership;
   private final NodeDrain drain;
+  private final VersionFollower versions;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
@@ -145,6 +146,7 @@ public final class Node implements AutoCloseable {
     this.drain =
         new NodeDrain(environment.scheduler(), controllerClient::getShardMap, options.getNodeId());
     raft.setDrainDetector(drain::isDraining);
+    this.versions = new VersionFollower(environment.disk(), options);
     this.membership = new MembershipService(environment, transport, raft, controller, shardMapView);
     this.shards =
         new ShardHost(
@@ -234,6 +236,7 @@ public final class Node implements AutoCloseable {
             .setConnectionCount(transport.getConnectionCount())
             .addAllReplicas(replicas);
     credentialsReporter.accept(status);
+    versions.describeVersions(status);
     return drain.applyState(diskCheck.apply(membership.applyStartState(status.build())));
   }
 
@@ -297,7 +300,8 @@ public final class Node implements AutoCloseable {
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
-    membership.start(dispatcher, options.rebuildDelay(), replacementError::complete);
+    membership.start(
+        dispatcher, options.rebuildDelay(), versions::followVersion, replacementError::complete);
     controller.addLeaderTask(
         "pass-archive", new PassArchiver(controller, options.recentPassCount())::archivePasses);
     var indexes =

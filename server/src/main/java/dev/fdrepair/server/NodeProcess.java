@@ -113,6 +113,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
+    DataDirectory.activateVersion(new FileSystemDisk(), options);
     if (!DataDirectory.isClaimed(new FileSystemDisk(), options)) {
       PeerVersionCheck.checkPeers(cluster, options.getNodeId(), options.config().listNodes());
     }

@@ -52,7 +52,7 @@ final class PeerVersionCheck {
     if (mismatch.isDone() && !compatibleAnswer.isDone()) {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED,
-          "node %d cannot join the cluster: %s. To upgrade, stop all nodes before starting any"
+          "node %d cannot join the cluster: %s. To upgrade across this version, stop all nodes before starting any"
               .formatted(nodeId, mismatch.join().getMessage()));
     }
   }

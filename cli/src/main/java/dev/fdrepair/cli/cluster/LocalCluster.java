@@ -43,6 +43,9 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A node that stops alone first finishes its part of a running pass. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+
   /** Long enough for hundreds of nodes on one machine, or for a node to fetch its replicas. */
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
 
@@ -160,6 +163,23 @@ public final class LocalCluster implements AutoCloseable {
               .formatted(nodeId, address));
     }
     getNode(nodeId).startUnlessRunning(config, options);
+  }
+
+  /**
+   * Restarts one node after another with this process's release, each once the cluster is ready.
+   */
+  public void restartInTurn(NodeOptions options, Consumer<String> progressListener) {
+    var _ = start(options, progressListener);
+    for (int nodeId : config.listNodes()) {
+      progressListener.accept("restarting node " + nodeId);
+      LocalNode node = getNode(nodeId);
+      node.findProcess().ifPresent(ProcessHandle::destroy);
+      if (!Polling.waitUntil(() -> !node.isRunning(), DRAIN_TIMEOUT)) {
+        node.kill();
+      }
+      startNode(nodeId, options);
+      var _ = awaitReady(options, _ -> {});
+    }
   }
 
   /** Whether this class has started the cluster's nodes, so that it also starts added ones. */

@@ -7,12 +7,14 @@ import picocli.CommandLine.Mixin;
 /** Creates, starts, stops and inspects clusters. */
 @Command(
     name = "cluster",
-    description = "Start, stop, inspect, resize or configure a cluster.",
+    description = "Start, stop, inspect, resize, upgrade or configure a cluster.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
+      ClusterRestartCommand.class,
+      UpgradeCommand.class,
       ClusterInitCommand.class,
       AddNodeCommand.class,
       RemoveNodeCommand.class,

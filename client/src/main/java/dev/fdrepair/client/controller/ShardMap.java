@@ -5,6 +5,7 @@ import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.client.controller.proto.ReplicaPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeState;
@@ -82,6 +83,11 @@ public final class ShardMap {
 
   public ShardMapChanges getChanges() {
     return changes;
+  }
+
+  /** Returns the version whose formats and features all nodes may use. */
+  public ClusterVersion getClusterVersion() {
+    return ClusterVersion.toRunnable(changes.getClusterVersion());
   }
 
   public long getEpoch() {

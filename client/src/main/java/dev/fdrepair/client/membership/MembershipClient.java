@@ -48,6 +48,9 @@ public final class MembershipClient {
   public static final Method<Int32Value, Empty> SPLIT_SHARDS =
       Method.of("membership.splitShards", Role.ADMIN, Int32Value.parser(), Empty.parser());
 
+  public static final Method<Empty, Int32Value> FINALIZE_UPGRADE =
+      Method.of("membership.finalizeUpgrade", Role.ADMIN, Empty.parser(), Int32Value.parser());
+
   private final ControllerClient controller;
 
   public MembershipClient(ControllerClient controller) {
@@ -119,6 +122,16 @@ public final class MembershipClient {
    */
   public CompletableFuture<Empty> splitShards(int shardCount) {
     return controller.changeState(SPLIT_SHARDS, Int32Value.of(shardCount));
+  }
+
+  /**
+   * Activates the latest cluster version of the nodes' build, after which no node can return to an
+   * earlier build. Yields the active version. Fails unless every node is up and runs that build.
+   */
+  public CompletableFuture<Integer> finalizeUpgrade() {
+    return controller
+        .changeState(FINALIZE_UPGRADE, Empty.getDefaultInstance())
+        .thenApply(Int32Value::getValue);
   }
 
   /**

@@ -20,6 +20,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
@@ -107,6 +108,16 @@ public final class TableClient {
 
   AdminClient getAdminClient() {
     return admin;
+  }
+
+  /**
+   * Updates the shard map if it lacks shards of {@code table}. Without it, their requests go to
+   * wrong nodes first.
+   */
+  CompletableFuture<?> fetchNewGroups(TableDescriptor table) {
+    return table.getShardCount() > controller.getShardMap().getGroupCount()
+        ? controller.readShardMap()
+        : CompletableFuture.allOf();
   }
 
   /** Returns 0 unless a handle has seen a split of the table. */

@@ -182,7 +182,8 @@ record TableContext(
     return client
         .getController()
         .callLeader(ControllerMethods.GET_TABLE, name, timeout)
-        .thenApply(this::adoptShardCount);
+        .thenCompose(
+            current -> client.fetchNewGroups(current).thenApply(_ -> adoptShardCount(current)));
   }
 
   /**
@@ -193,6 +194,7 @@ record TableContext(
     int shardCount = client.getController().getShardMap().getShardCount(current);
     if (shardCount > getShardCount()) {
       client.recordShardCount(getTableId(), shardCount);
+      Futures.logFailure("Refreshing the shard map", client.fetchNewGroups(current));
     }
     return withShardCount(shardCount);
   }

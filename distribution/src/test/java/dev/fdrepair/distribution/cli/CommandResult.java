@@ -41,13 +41,20 @@ record CommandResult(int exitCode, String stdout, String stderr) {
    */
   static CommandResult runInProcess(String arguments, Map<String, String> variables, Path errorFile)
       throws IOException, InterruptedException {
+    return runBuild(System.getProperty("java.class.path"), arguments, variables, errorFile);
+  }
+
+  /** Like {@link #runInProcess}, with the classes of {@code classPath}. */
+  static CommandResult runBuild(
+      String classPath, String arguments, Map<String, String> variables, Path errorFile)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
-                System.getProperty("java.class.path"),
+                classPath,
                 Main.class.getName()));
     command.addAll(Splitter.on(' ').splitToList(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).redirectError(errorFile.toFile());

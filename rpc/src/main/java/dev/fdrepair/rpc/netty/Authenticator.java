@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.PeerCheck;
 import dev.fdrepair.rpc.Role;
@@ -27,7 +28,6 @@ final class Authenticator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
 
   private static final int PROTOCOL_VERSION = ClusterVersion.LATEST.getProtocolVersion();
-  private static final int MIN_PROTOCOL_VERSION = ClusterVersion.MINIMUM.getProtocolVersion();
 
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -57,7 +57,7 @@ final class Authenticator {
   Challenge createChallenge(int nodeId) {
     return Challenge.newBuilder()
         .setProtocolVersion(PROTOCOL_VERSION)
-        .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
+        .setMinProtocolVersion(getMinProtocolVersion())
         .setClusterId(config.clusterId())
         .setNodeId(nodeId)
         .setNonce(generateNonce())
@@ -89,7 +89,7 @@ final class Authenticator {
     localNodeId.ifPresent(nodeId -> hello.setCaller(describeNode(nodeId)));
     return hello
         .setProtocolVersion(PROTOCOL_VERSION)
-        .setMinProtocolVersion(MIN_PROTOCOL_VERSION)
+        .setMinProtocolVersion(getMinProtocolVersion())
         .setRole(role.name())
         .setTrafficClass(route.trafficClass().name())
         .setNonce(nonce)
@@ -182,14 +182,18 @@ final class Authenticator {
 
   /** A peer whose {@code minVersion} is 0 speaks only {@code maxVersion}. */
   static boolean hasCommonVersion(int minVersion, int maxVersion) {
-    return maxVersion >= MIN_PROTOCOL_VERSION
+    return maxVersion >= getMinProtocolVersion()
         && (minVersion == 0 ? maxVersion : minVersion) <= PROTOCOL_VERSION;
   }
 
   private static String describeMismatch(String peer, int peerVersion) {
     return ("%s has protocol version %d, but this process has protocol version %d;"
-            + " all nodes and clients of a cluster must run the same release")
+            + " all nodes and clients of a cluster must run the same release, except during a rolling upgrade")
         .formatted(peer, peerVersion, PROTOCOL_VERSION);
+  }
+
+  private static int getMinProtocolVersion() {
+    return Release.getActiveVersion().getProtocolVersion();
   }
 
   private static ByteString generateNonce() {

@@ -6,6 +6,7 @@ import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.client.backup.proto.BackupSummary;
 import dev.fdrepair.client.backup.proto.RestoreOptions;
 import dev.fdrepair.client.backup.proto.TableSummary;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.backup.proto.BackupManifest;
@@ -62,6 +63,13 @@ final class BackupRestorer {
   }
 
   private void stageTables(BackupManifest manifest) {
+    ClusterVersion version = context.controller().getLocalCatalog().getClusterVersion();
+    if (manifest.getFormatVersion() > version.getNumber()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "it has version %d, but the cluster runs version %d; run `cluster upgrade finalize` first"
+              .formatted(manifest.getFormatVersion(), version.getNumber()));
+    }
     BackupSummary summary = manifest.getSummary();
     GroupTransfer controllerFiles =
         run.createControllerTransfer(repository, summary.getClusterId());

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * decision. Only a decision changes a table's version.
  */
 public record Catalog(CatalogState state) {
-  static final int FORMAT_VERSION = FormatVersion.CATALOG.getCurrent();
+  /** That of a cluster that has finalized no upgrade. */
+  static final int FORMAT_VERSION = FormatVersion.CATALOG.getNumber(ClusterVersion.MINIMUM);
 
   public static final Catalog EMPTY =
       new Catalog(CatalogState.newBuilder().setFormatVersion(FORMAT_VERSION).build());
@@ -34,20 +35,15 @@ public record Catalog(CatalogState state) {
     if (command.hasGrowthLimits()) {
       CatalogLimits.checkGrowth(this, changed, command);
     }
-    CatalogState.Builder next = changed.state.toBuilder().setFormatVersion(FORMAT_VERSION);
-    if (command.getFormatVersion() >= ClusterVersion.V8.getNumber()) {
-      next.setClusterVersion(Math.max(state.getClusterVersion(), command.getFormatVersion()));
-    }
-    return new Catalog(next.build());
+    return new Catalog(
+        changed.state.toBuilder()
+            .setFormatVersion(changed.getClusterVersion().getNumber())
+            .build());
   }
 
-  /**
-   * Returns the version whose formats and features all nodes may use. Commands carry it, and the
-   * first command of a higher version raises it.
-   */
+  /** Returns the version whose formats and features all nodes may use. Commands carry it. */
   public ClusterVersion getClusterVersion() {
-    return FormatVersion.CATALOG.findClusterVersion(
-        Math.max(state.getClusterVersion(), ClusterVersion.MINIMUM.getNumber()));
+    return ClusterVersion.toRunnable(state.getShardMap().getClusterVersion());
   }
 
   /**

@@ -104,11 +104,13 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
     leaderTermListener.accept(OptionalInt.empty());
   }
 
-  /** The result has the current format version, because later commands may add current fields. */
+  /** The result has a runnable format version, because later commands may add current fields. */
   static Catalog parseCatalog(ByteString manifest) {
     CatalogState state = Messages.parseMessage(CatalogState.parser(), manifest);
     FormatVersion.CATALOG.checkReadable(state.getFormatVersion(), "the controller's checkpoint");
-    CatalogState.Builder migrated = state.toBuilder().setFormatVersion(Catalog.FORMAT_VERSION);
+    CatalogState.Builder migrated =
+        state.toBuilder()
+            .setFormatVersion(Math.max(state.getFormatVersion(), Catalog.FORMAT_VERSION));
     if (state.getFormatVersion() < Catalog.FORMAT_VERSION) {
       state
           .getTablesMap()

@@ -37,6 +37,11 @@ public final class ShardMapTransitions {
               current.toBuilder()
                   .setShardCount(Math.max(current.getShardCount(), command.getSetShardCount()))
                   .build();
+          case FINALIZE_VERSION ->
+              current.toBuilder()
+                  .setClusterVersion(
+                      Math.max(current.getClusterVersion(), command.getFinalizeVersion()))
+                  .build();
           case REQUEST_SHARD_COUNT ->
               current.toBuilder()
                   .setRequestedShardCount(

@@ -14,6 +14,7 @@ import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.NodeLiveness;
+import dev.fdrepair.server.job.ShardAssignment.Assignment;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerOutput;
@@ -89,17 +90,20 @@ public final class JobCoordinator {
 
   private <P extends MessageLite, R extends MessageLite> JobResult<R> runWorkers(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
-    SortedMap<Integer, List<Integer>> shardsByNode =
-        awaitAssignment(type, attempt, attempt.number());
+    Assignment assignment = awaitAssignment(type, attempt, attempt.number());
+    SortedMap<Integer, List<Integer>> shardsByNode = assignment.shardsByNode();
     if (type.kind() != JobType.Kind.LEADER) {
       // A node that has just lost its elections may still have a part of the retained index.
-      List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();
+      List<NodeStatus> nodes =
+          ShardAssignment.selectBuild(
+              attempt.leadership().getLiveness().getStatuses(), assignment.build());
       ShardAssignment.listFollowerNodes(fullNodes.removeReplicas(attempt.seriesId(), nodes))
           .forEach(node -> shardsByNode.putIfAbsent(node, List.of()));
     }
     StartJobRequest sharedRequest =
         createRequest(attempt, shardsByNode.keySet())
             .setJobType(type.name())
+            .setBuild(assignment.build())
             .setParameters(parameters.toByteString())
             .build();
     JobMonitor job = createMonitor(type, List.copyOf(shardsByNode.keySet()), attempt);
@@ -212,8 +216,7 @@ public final class JobCoordinator {
         .findFirst();
   }
 
-  private SortedMap<Integer, List<Integer>> awaitAssignment(
-      JobType<?, ?> type, JobAttempt attempt, int attemptNumber) {
+  private Assignment awaitAssignment(JobType<?, ?> type, JobAttempt attempt, int attemptNumber) {
     // In a first attempt, a shard has just appended the marker, so only a heartbeat can be missing.
     boolean allowsFollowers = type.kind() == JobType.Kind.ANY_REPLICA && attemptNumber > 1;
     long deadlineNanos = scheduler.getNanoTime() + attempt.availability().timeout().toNanos();
@@ -224,8 +227,8 @@ public final class JobCoordinator {
         nodes = nodesWithSpace;
       }
       try {
-        return ShardAssignment.assignShards(
-            attempt.shardCount(), nodes, attempt.availability().requireAllNodes(), allowsFollowers);
+        return ShardAssignment.assignToOneBuild(
+            attempt, nodes, allowsFollowers, type.kind() == JobType.Kind.ANY_REPLICA);
       } catch (FdRepairException unavailable) {
         if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;

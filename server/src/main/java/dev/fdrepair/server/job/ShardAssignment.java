@@ -1,5 +1,8 @@
 package dev.fdrepair.server.job;
 
+import com.google.common.collect.Iterables;
+import dev.fdrepair.client.admin.Builds;
+import dev.fdrepair.client.admin.proto.Build;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ShardMap;
@@ -12,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -23,7 +27,46 @@ import java.util.function.Predicate;
 final class ShardAssignment {
   private static final int MIN_ELECTION_REPLICA_COUNT = 2;
 
+  /** The shards of each worker by node id, and the build that all of them run. */
+  record Assignment(Build build, SortedMap<Integer, List<Integer>> shardsByNode) {}
+
   private ShardAssignment() {}
+
+  /**
+   * Like {@link #assignShards}. During a rolling upgrade it uses only the nodes of one build.
+   *
+   * @param canUseFollowers whether the job may read the shards of the other builds' leaders on
+   *     followers
+   */
+  static Assignment assignToOneBuild(
+      JobAttempt attempt,
+      List<NodeStatus> nodes,
+      boolean allowsFollowers,
+      boolean canUseFollowers) {
+    boolean requireAllNodes = attempt.availability().requireAllNodes();
+    Set<Build> builds = Builds.groupNodes(nodes).keySet();
+    if (builds.size() <= 1) {
+      return new Assignment(
+          Iterables.getFirst(builds, Builds.LOCAL),
+          assignShards(attempt.shardCount(), nodes, requireAllNodes, allowsFollowers));
+    }
+    for (Build build : builds) {
+      List<NodeStatus> selected = selectBuild(nodes, build);
+      if (!requireAllNodes && canUseFollowers && coversShards(selected, nodes)) {
+        return new Assignment(build, assignShards(attempt.shardCount(), selected, false, true));
+      }
+    }
+    throw new FdRepairException(
+        ErrorCode.UNAVAILABLE, "an upgrade is in progress: " + Builds.describeNodes(nodes));
+  }
+
+  /** Returns {@code nodes} without the replicas of those that run another build. */
+  static List<NodeStatus> selectBuild(List<NodeStatus> nodes, Build build) {
+    return nodes.stream()
+        .map(
+            node -> node.getBuild().equals(build) ? node : node.toBuilder().clearReplicas().build())
+        .toList();
+  }
 
   /**
    * Returns the shards of each worker by node id, or throws UNAVAILABLE with what the job must wait

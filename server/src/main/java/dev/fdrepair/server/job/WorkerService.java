@@ -3,6 +3,7 @@ package dev.fdrepair.server.job;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.admin.Builds;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -125,6 +126,11 @@ public final class WorkerService {
     if (request.getIncarnation() != incarnation) {
       return CompletableFuture.completedFuture(
           Worker.createFailureStatus(ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted"));
+    }
+    if (!request.getBuild().equals(Builds.LOCAL)) {
+      return CompletableFuture.completedFuture(
+          Worker.createFailureStatus(
+              ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted with another release"));
     }
     if (isBackground(request) && hasForegroundWorker()) {
       return CompletableFuture.completedFuture(

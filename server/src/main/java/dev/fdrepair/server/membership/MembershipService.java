@@ -1,7 +1,9 @@
 package dev.fdrepair.server.membership;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.Builds;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -11,6 +13,7 @@ import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -77,11 +80,12 @@ public final class MembershipService {
   /**
    * Must be called before the Raft groups are registered. {@code replacementListener} receives an
    * error once the node is removed, or another process has replaced this one. Throws it if the
-   * stored map shows that.
+   * stored map shows that. {@code mapListener} receives the map periodically, and may block.
    */
   public void start(
       Dispatcher dispatcher,
       Duration rebuildDelay,
+      Consumer<ShardMap> mapListener,
       Consumer<FdRepairException> replacementListener) {
     var addressChecks =
         new AddressChecks(
@@ -93,6 +97,7 @@ public final class MembershipService {
     shardMapFile.startSaving(() -> {
       try {
         addressChecks.checkNotReplaced();
+        mapListener.accept(controllerClient.getShardMap());
       } catch (FdRepairException failure) {
         replacementListener.accept(failure);
       }
@@ -119,6 +124,7 @@ public final class MembershipService {
         .start(dispatcher);
 
     dispatcher.register(MembershipClient.REPLACE_NODE, this::replaceNode);
+    dispatcher.register(MembershipClient.FINALIZE_UPGRADE, _ -> finalizeUpgrade());
     dispatcher.register(
         MembershipClient.GET_REBUILD_PROGRESS,
         request ->
@@ -157,6 +163,25 @@ public final class MembershipService {
                                 .handle((_, failure) -> failure == null))
                         .toList())
                 .thenApply(_ -> changes));
+  }
+
+  /** Asks the nodes themselves, because one may just have gone back to the previous release. */
+  private CompletableFuture<Int32Value> finalizeUpgrade() {
+    return controller
+        .readCatalog()
+        .thenCompose(_ ->
+            Futures.collectResults(
+                controller.getShardMap().listNodes().stream().map(this::confirmStatus).toList()))
+        .thenAccept(nodes ->
+            Builds.findFinalizeBlocker(nodes)
+                .ifPresent(blocker -> {
+                  throw new FdRepairException(
+                      ErrorCode.FAILED_PRECONDITION, "cannot finalize the upgrade: " + blocker);
+                }))
+        .thenCompose(_ ->
+            writer.executeCommand(
+                ShardMapCommand.newBuilder().setFinalizeVersion(ClusterVersion.LATEST.getNumber())))
+        .thenApply(changes -> Int32Value.of(changes.getClusterVersion()));
   }
 
   private CompletableFuture<Empty> replaceNode(AddressChange change) {

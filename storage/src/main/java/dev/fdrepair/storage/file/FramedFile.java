@@ -184,7 +184,7 @@ public final class FramedFile {
         "its format version is "
             + version
             + ", but this release reads 1 to "
-            + FormatVersion.STORAGE_FILE.getCurrent());
+            + FormatVersion.STORAGE_FILE.getLatest());
     int sectionCount = content.get(LittleEndian.INT, size - TRAILER_BYTES);
     long entriesOffset = getEntriesOffset(sectionCount);
     checkFormat(sectionCount > 0 && entriesOffset >= HEADER_BYTES, "invalid section count");

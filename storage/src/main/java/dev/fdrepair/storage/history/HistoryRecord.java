@@ -3,6 +3,7 @@ package dev.fdrepair.storage.history;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
@@ -49,7 +50,7 @@ public final class HistoryRecord {
   private CellHistory insertion;
   private long writePosition;
   private long changePosition;
-  private ClusterVersion version = ClusterVersion.LATEST;
+  private ClusterVersion version = Release.getActiveVersion();
 
   /** Creates the history of a row that has just been inserted. */
   public HistoryRecord(CellOrigin origin, WriteStamp stamp) {

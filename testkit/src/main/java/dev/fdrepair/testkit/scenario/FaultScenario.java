@@ -1,15 +1,13 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.client.membership.MembershipClient;
-import dev.fdrepair.core.env.Scheduler;
 import com.google.common.base.Suppliers;
-
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.NodeOptions;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryChecker;
@@ -33,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -60,8 +59,8 @@ public final class FaultScenario {
       List.of(Duration.ofSeconds(2), NodeOptions.DEFAULT_REBUILD_DELAY);
 
   private static final int FAULTS_PER_REBUILD = 8;
-private static final int SPLIT_COUNT = 2;
-private static final int SPLIT_REQUESTS_PER_SHARD = 6;
+  private static final int SPLIT_COUNT = 2;
+  private static final int SPLIT_REQUESTS_PER_SHARD = 6;
   private static final Duration SCENARIO_TIMEOUT = Duration.ofMinutes(6);
   private static final int MAX_FAULT_COUNT = 5;
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(6);
@@ -79,9 +78,9 @@ private static final int SPLIT_REQUESTS_PER_SHARD = 6;
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private List<String> triggerMethodPrefixes = OPERATION_METHOD_PREFIXES;
   private long operationRequestCount;
-private long splitRequestCount;
-private int remainingSplitCount;
-private final Supplier<FdRepairClient> splitClient = Suppliers.memoize(this::connectClient);
+  private long splitRequestCount;
+  private int remainingSplitCount;
+  private final Supplier<FdRepairClient> splitClient = Suppliers.memoize(this::connectClient);
 
   private FaultScenario(
       Simulation simulation, List<SimulatedFault> possibleFaults, List<Integer> nodeCounts) {
@@ -126,20 +125,27 @@ private final Supplier<FdRepairClient> splitClient = Suppliers.memoize(this::con
         seed, possibleFaults, TRANSACTION_NODE_COUNTS, FaultScenario::checkTransactions);
   }
 
-  /** Runs the history or the transaction workload, while each of the first faults interrupts a split. */
-public static ScenarioResult runSplitSeed(long seed) {
-  return runWorkload(seed, List.of(SimulatedFault.values()), (scenario, violationListener) -> {
-    scenario.remainingSplitCount = SPLIT_COUNT;
-    if (seed % 2 == 0) {
-      scenario.checkHistory(violationListener);
-    } else {
-      scenario.checkTransactions(violationListener);
-    }
-    scenario.awaitSplits();
-  });
-}
+  /**
+   * Runs the history or the transaction workload, while each of the first faults interrupts a
+   * split.
+   */
+  public static ScenarioResult runSplitSeed(long seed) {
+    return runWorkload(
+        seed,
+        List.of(SimulatedFault.values()),
+        NODE_COUNTS,
+        (scenario, violationListener) -> {
+          scenario.remainingSplitCount = SPLIT_COUNT;
+          if (seed % 2 == 0) {
+            scenario.checkHistory(violationListener);
+          } else {
+            scenario.checkTransactions(violationListener);
+          }
+          scenario.awaitSplits();
+        });
+  }
 
-/** Runs the scenario on a virtual thread, where task switches are cheapest. */
+  /** Runs the scenario on a virtual thread, where task switches are cheapest. */
   private static ScenarioResult runWorkload(
       long seed,
       List<SimulatedFault> possibleFaults,
@@ -182,12 +188,12 @@ public static ScenarioResult runSplitSeed(long seed) {
                   + cluster.describeProblems());
         });
     cluster.awaitReady();
-return connectClient();
-}
+    return connectClient();
+  }
 
-private FdRepairClient connectClient() {
-return cluster.connectClient(cluster.startClientProcess());
-}
+  private FdRepairClient connectClient() {
+    return cluster.connectClient(cluster.startClientProcess());
+  }
 
   private void checkHistory(Consumer<PromiseViolation> violationListener) {
     FdRepairClient client = startClient();
@@ -248,12 +254,12 @@ return cluster.connectClient(cluster.startClientProcess());
       awaitRecovery();
     }
     if (remainingSplitCount > 0) {
-  remainingSplitCount--;
-  runIntoSplit();
-} else {
-  runIntoOperation();
-}
-int coordinatorId = cluster.getStatus().getControllerLeader();
+      remainingSplitCount--;
+      runIntoSplit();
+    } else {
+      runIntoOperation();
+    }
+    int coordinatorId = cluster.getStatus().getControllerLeader();
     int nodeId =
         coordinatorId >= 0 && random.nextInt(3) == 0
             ? coordinatorId
@@ -282,27 +288,28 @@ int coordinatorId = cluster.getStatus().getControllerLeader();
   }
 
   /** An earlier fault can delay the split, or fail its request. */
-private void runIntoSplit() {
-  int shardCount = cluster.getShardMap().getGroupCount();
-  var _ = new MembershipClient(splitClient.get().getControllerClient()).splitShards(2 * shardCount);
-  long triggerCount = splitRequestCount + random.nextInt(SPLIT_REQUESTS_PER_SHARD * shardCount);
-  long deadlineNanos = simulation.getNanoTime() + MAX_FAULT_DURATION.toNanos();
-  simulation.runUntil(
-      () -> splitRequestCount >= triggerCount || simulation.getNanoTime() > deadlineNanos,
-      MAX_FAULT_DURATION.multipliedBy(2));
-}
-
-private void awaitSplits() {
-  FdRepairClient client = splitClient.get();
-  Scheduler scheduler = client.getEnvironment().scheduler();
-  var membership = new MembershipClient(client.getControllerClient());
-  while (!scheduler.await(membership.getRebalanceProgress()).getIsComplete()) {
-    simulation.runFor(OPERATION_DELAY);
+  private void runIntoSplit() {
+    int shardCount = cluster.getShardMap().getGroupCount();
+    var _ =
+        new MembershipClient(splitClient.get().getControllerClient()).splitShards(2 * shardCount);
+    long triggerCount = splitRequestCount + random.nextInt(SPLIT_REQUESTS_PER_SHARD * shardCount);
+    long deadlineNanos = simulation.getNanoTime() + MAX_FAULT_DURATION.toNanos();
+    simulation.runUntil(
+        () -> splitRequestCount >= triggerCount || simulation.getNanoTime() > deadlineNanos,
+        MAX_FAULT_DURATION.multipliedBy(2));
   }
-  counts.put("added shards", (long) cluster.getShardMap().getChanges().getAddedGroupsCount());
-}
 
-private void awaitRecovery() {
+  private void awaitSplits() {
+    FdRepairClient client = splitClient.get();
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    var membership = new MembershipClient(client.getControllerClient());
+    while (!scheduler.await(membership.getRebalanceProgress()).getIsComplete()) {
+      simulation.runFor(OPERATION_DELAY);
+    }
+    counts.put("added shards", (long) cluster.getShardMap().getChanges().getAddedGroupsCount());
+  }
+
+  private void awaitRecovery() {
     simulation.runUntil(() -> !injector.hasActiveFault(), SCENARIO_TIMEOUT);
     cluster.awaitReady();
   }
@@ -325,9 +332,9 @@ private void awaitRecovery() {
   }
 
   private void countRequest(String methodName) {
-if (methodName.equals("shard.split") || methodName.equals("shard.receiveSplit")) {
-  splitRequestCount++;
-}
+    if (methodName.equals("shard.split") || methodName.equals("shard.receiveSplit")) {
+      splitRequestCount++;
+    }
     for (String prefix : triggerMethodPrefixes) {
       if (methodName.startsWith(prefix)) {
         operationRequestCount++;

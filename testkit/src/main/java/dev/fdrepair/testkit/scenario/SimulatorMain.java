@@ -8,15 +8,19 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Runs a range of seeds: {@code SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]}. Exits with 1 if
- * any fails.
+ * Runs a range of seeds: {@code SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]}. Exits
+ * with 1 if any fails.
  */
 public final class SimulatorMain {
   private SimulatorMain() {}
 
   public static void main(String[] allArguments) {
-    String mode = allArguments.length > 0 && allArguments[0].matches("--resize|--split") ? allArguments[0] : "";
-String[] arguments = Arrays.copyOfRange(allArguments, mode.isEmpty() ? 0 : 1, allArguments.length);
+    String mode =
+        allArguments.length > 0 && allArguments[0].matches("--resize|--split")
+            ? allArguments[0]
+            : "";
+    String[] arguments =
+        Arrays.copyOfRange(allArguments, mode.isEmpty() ? 0 : 1, allArguments.length);
     if (arguments.length < 1 || arguments.length > 2) {
       System.err.println("usage: SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]");
       System.exit(2);
@@ -41,11 +45,15 @@ String[] arguments = Arrays.copyOfRange(allArguments, mode.isEmpty() ? 0 : 1, al
     System.exit(failedSeeds.isEmpty() ? 0 : 1);
   }
 
-private static List<ScenarioResult> runSeed(String mode, long seed) {
-  return switch (mode) {
-    case "--resize" -> List.of(ResizeScenario.runSeed(seed));
-    case "--split" -> List.of(FaultScenario.runSplitSeed(seed));
-    default -> List.of(FaultScenario.runSeed(seed), FaultScenario.runLifecycleSeed(seed), FaultScenario.runTransactionSeed(seed));
-  };
-}
+  private static List<ScenarioResult> runSeed(String mode, long seed) {
+    return switch (mode) {
+      case "--resize" -> List.of(ResizeScenario.runSeed(seed));
+      case "--split" -> List.of(FaultScenario.runSplitSeed(seed));
+      default ->
+          List.of(
+              FaultScenario.runSeed(seed),
+              FaultScenario.runLifecycleSeed(seed),
+              FaultScenario.runTransactionSeed(seed));
+    };
+  }
 }

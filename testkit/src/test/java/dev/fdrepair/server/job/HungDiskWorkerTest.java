@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.admin.Builds;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -43,6 +44,7 @@ class HungDiskWorkerTest {
             .setJobId(1)
             .setJobType(JOB.name())
             .setNodeCount(1)
+            .setBuild(Builds.LOCAL)
             .setIncarnation(incarnation);
     assertThat(callMethod(JobMethods.START, start.build()).hasFailure()).isFalse();
 

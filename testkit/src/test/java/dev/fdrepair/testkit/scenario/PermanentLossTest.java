@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.client.table.Scan;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.FdRepairException;
@@ -269,27 +269,27 @@ class PermanentLossTest {
   }
 
   @Test
-void survivorThatHasMissedASplitServesNoRowOfAnotherShard() {
-  try (var fixture = createCluster(5)) {
-    fixture.runOnNextRequest("shard.split", () -> fixture.cluster.getProcess(2).losePower());
-    fixture.startSplit(20);
-    while (fixture.admin.getTable(TABLE).getShardCount() != 20) {
-      fixture.simulation.runFor(Duration.ofSeconds(1));
+  void survivorThatHasMissedASplitServesNoRowOfAnotherShard() {
+    try (var fixture = createCluster(5)) {
+      fixture.runOnNextRequest("shard.split", () -> fixture.cluster.getProcess(2).losePower());
+      fixture.startSplit(20);
+      while (fixture.admin.getTable(TABLE).getShardCount() != 20) {
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+      }
+      List.of(3, 4).forEach(node -> fixture.cluster.getProcess(node).losePower());
+      fixture.cluster.startNode(2);
+
+      recoverFromSilentNodes(fixture);
+
+      Table table = fixture.client.openTable(TABLE);
+      assertThat(table.scan(Scan.ALL).toList())
+          .hasSizeBetween(1, ROW_COUNT - 1)
+          .doesNotHaveDuplicates()
+          .allMatch(row -> table.get(Key.of(row.getText("id"))).isPresent());
     }
-    List.of(3, 4).forEach(node -> fixture.cluster.getProcess(node).losePower());
-    fixture.cluster.startNode(2);
-
-    recoverFromSilentNodes(fixture);
-
-    Table table = fixture.client.openTable(TABLE);
-    assertThat(table.scan(Scan.ALL).toList())
-        .hasSizeBetween(1, ROW_COUNT - 1)
-        .doesNotHaveDuplicates()
-        .allMatch(row -> table.get(Key.of(row.getText("id"))).isPresent());
   }
-}
 
-@Test
+  @Test
   void shardWithoutAnySurvivorContinuesEmpty() {
     try (var fixture = createCluster(9)) {
       int shard = 6;

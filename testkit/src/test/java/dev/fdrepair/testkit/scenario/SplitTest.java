@@ -1,43 +1,42 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AutoClose;
-import dev.fdrepair.client.table.ChangeCursor;
-import dev.fdrepair.client.table.ChangeScan;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import dev.fdrepair.client.table.proto.DecisionRecord;
-import java.time.Duration;
-import com.google.common.collect.ImmutableList;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.fdrepair.testkit.history.ListRowSource;
-import dev.fdrepair.client.load.LoadMethods;
-import dev.fdrepair.client.load.LoadRequest;
-import java.util.Map;
-import dev.fdrepair.client.membership.MembershipClient;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.admin.proto.PassOptions;
-import dev.fdrepair.client.table.RewriteEntry;
-import dev.fdrepair.testkit.sim.SimulatedDisk;
-import java.util.stream.Stream;
-import com.google.common.collect.Streams;
-import dev.fdrepair.client.table.TableView;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fdrepair.client.table.Table;
-import dev.fdrepair.client.table.Key;
-import dev.fdrepair.client.table.Row;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadMethods;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.client.table.ChangeCursor;
+import dev.fdrepair.client.table.ChangeScan;
 import dev.fdrepair.client.table.Filter;
-import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitTest {
   private static final int GROUP_COUNT = 40;
@@ -63,7 +62,8 @@ class SplitTest {
     Pass pass = fixture.passes.repairTable(TABLE, REPAIR);
     Table table = openOutdatedHandle();
     List<RewriteEntry> log = ImmutableList.copyOf(table.getRewriteLog().readPass(1));
-    List<DecisionRecord> decisions = ImmutableList.copyOf(table.getReviewReader().readDecisions(pass, 1));
+    List<DecisionRecord> decisions =
+        ImmutableList.copyOf(table.getReviewReader().readDecisions(pass, 1));
     List<Row> rowsBefore = table.openBeforePass(1).scan(Scan.ALL).toList();
     List<Table> handles = Stream.generate(this::openOutdatedHandle).limit(7).toList();
 
@@ -76,11 +76,19 @@ class SplitTest {
     }
     assertThat(fixture.client.openTable(TABLE).getShardCount()).isEqualTo(36);
     assertThat(handles.get(1).get(Key.of("new"))).isPresent();
-    assertThat(handles.get(2).getRewriteLog().readPass(1)).containsExactlyInAnyOrderElementsOf(log).isNotEmpty();
-    assertThat(handles.get(3).getReviewReader().readDecisions(pass, 1)).containsExactlyElementsOf(decisions).isNotEmpty();
+    assertThat(handles.get(2).getRewriteLog().readPass(1))
+        .containsExactlyInAnyOrderElementsOf(log)
+        .isNotEmpty();
+    assertThat(handles.get(3).getReviewReader().readDecisions(pass, 1))
+        .containsExactlyElementsOf(decisions)
+        .isNotEmpty();
     assertThat(handles.get(4).getRewriteLog().findRewrites(Key.of("5"))).hasSize(1);
-    assertThat(handles.get(5).openBeforePass(1).scan(Scan.ALL).toList()).containsExactlyInAnyOrderElementsOf(rowsBefore);
-    assertThat(handles.get(6).tryIndexLookup(new Scan(List.of("id"), Filter.equalTo("city", "city7"), 100)))
+    assertThat(handles.get(5).openBeforePass(1).scan(Scan.ALL).toList())
+        .containsExactlyInAnyOrderElementsOf(rowsBefore);
+    assertThat(
+            handles
+                .get(6)
+                .tryIndexLookup(new Scan(List.of("id"), Filter.equalTo("city", "city7"), 100)))
         .hasValueSatisfying(rows -> assertThat(rows).hasSize(5));
     try (TableView view = table.pinVersion()) {
       List<Row> rows = new ArrayList<>();
@@ -106,13 +114,21 @@ class SplitTest {
     table.put(Key.of("199"), Map.of("note", "edited"));
     loadFeed(IntStream.range(0, 20), "2", "late", "upsert");
 
-    try (TableView view = table.pinVersion(); ChangeScan changes = view.scanChanges(cursor)) {
-      assertThat(Streams.stream(changes).map(change -> change.getOperation() + " " + change.row().getText("id")))
+    try (TableView view = table.pinVersion();
+        ChangeScan changes = view.scanChanges(cursor)) {
+      assertThat(
+              Streams.stream(changes)
+                  .map(change -> change.getOperation() + " " + change.row().getText("id")))
           .containsExactlyInAnyOrderElementsOf(
-              IntStream.concat(IntStream.range(0, 50), IntStream.of(199)).mapToObj(id -> (id < 20 ? "delete " : "upsert ") + id).toList());
+              IntStream.concat(IntStream.range(0, 50), IntStream.of(199))
+                  .mapToObj(id -> (id < 20 ? "delete " : "upsert ") + id)
+                  .toList());
     }
-    assertThat(fixture.awaitPass(fixture.passes.startLoadUndo(TABLE, 3, "", false)).getState()).isEqualTo(Pass.State.COMMITTED);
-    assertThat(table.scan(Scan.ALL).toList().stream().collect(Collectors.groupingBy(row -> row.getText("note"), Collectors.counting())))
+    assertThat(fixture.awaitPass(fixture.passes.startLoadUndo(TABLE, 3, "", false)).getState())
+        .isEqualTo(Pass.State.COMMITTED);
+    assertThat(
+            table.scan(Scan.ALL).toList().stream()
+                .collect(Collectors.groupingBy(row -> row.getText("note"), Collectors.counting())))
         .isEqualTo(Map.of("first", 179L, "edited", 1L));
   }
 
@@ -125,43 +141,61 @@ class SplitTest {
     for (int writer = 0; writer < 20; writer++) {
       Table table = openOutdatedHandle();
       String prefix = "writer" + writer + "-";
-      insertCounts.add(fixture.client.getEnvironment().scheduler().startTask("insert", () -> {
-        int count = 0;
-        while (!isDone.get()) {
-          assertThat(table.write(Mutation.insert(Key.of(prefix + count++)))).isTrue();
-          fixture.client.getEnvironment().scheduler().sleep(Duration.ofMillis(20));
-        }
-        return count;
-      }));
+      insertCounts.add(
+          fixture
+              .client
+              .getEnvironment()
+              .scheduler()
+              .startTask(
+                  "insert",
+                  () -> {
+                    int count = 0;
+                    while (!isDone.get()) {
+                      assertThat(table.write(Mutation.insert(Key.of(prefix + count++)))).isTrue();
+                      fixture.client.getEnvironment().scheduler().sleep(Duration.ofMillis(20));
+                    }
+                    return count;
+                  }));
     }
     fixture.simulation.runFor(Duration.ofMillis(200));
-int firstWriterId = 4;
-fixture.simulation.getNetwork().setPartition((_, target) -> target >= firstWriterId);
+    int firstWriterId = 4;
+    fixture.simulation.getNetwork().setPartition((_, target) -> target >= firstWriterId);
 
     fixture.splitShards(12);
-fixture.simulation.getNetwork().healPartition();
-fixture.simulation.runFor(Duration.ofSeconds(5));
-isDone.set(true);
+    fixture.simulation.getNetwork().healPartition();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    isDone.set(true);
 
-    int insertCount = insertCounts.stream().mapToInt(fixture.client.getEnvironment().scheduler()::await).sum();
-    assertThat(fixture.client.openTable(TABLE).count(Filter.ALL)).isEqualTo(ROW_COUNT + insertCount);
+    int insertCount =
+        insertCounts.stream().mapToInt(fixture.client.getEnvironment().scheduler()::await).sum();
+    assertThat(fixture.client.openTable(TABLE).count(Filter.ALL))
+        .isEqualTo(ROW_COUNT + insertCount);
   }
 
   @Test
   void loadThatUploadsDuringASplitSendsItsRowsAgain() {
     fixture.loadDirtyTable(GROUP_COUNT);
-    fixture.simulation.getNetwork().setRequestDelays(method ->
-        method.equals(LoadMethods.APPEND_BLOCK.name()) && fixture.cluster.getShardMap().getShardCount() == 6 ? Duration.ofSeconds(3) : Duration.ZERO);
-    fixture.runOnNextRequest(LoadMethods.OPEN_SHARD.name(), () -> {
-      var _ = new MembershipClient(fixture.client.getControllerClient()).splitShards(12);
-    });
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method ->
+            method.equals(LoadMethods.APPEND_BLOCK.name())
+                    && fixture.cluster.getShardMap().getShardCount() == 6
+                ? Duration.ofSeconds(3)
+                : Duration.ZERO);
+    fixture.runOnNextRequest(
+        LoadMethods.OPEN_SHARD.name(),
+        () -> {
+          var _ = new MembershipClient(fixture.client.getControllerClient()).splitShards(12);
+        });
 
     fixture.loadDirtyTable(2 * GROUP_COUNT);
 
     Table table = fixture.client.openTable(TABLE);
     assertThat(table.getShardCount()).isEqualTo(12);
     assertThat(table.getDescriptor().getVersion()).isEqualTo(3);
-    assertThat(IntStream.range(0, 2 * ROW_COUNT)).allMatch(id -> table.get(Key.of(Integer.toString(id))).isPresent());
+    assertThat(IntStream.range(0, 2 * ROW_COUNT))
+        .allMatch(id -> table.get(Key.of(Integer.toString(id))).isPresent());
     assertThat(table.count(Filter.ALL)).isEqualTo(2 * ROW_COUNT);
   }
 
@@ -181,12 +215,12 @@ isDone.set(true);
     assertThat(table.count(Filter.ALL)).isEqualTo(ROW_COUNT + 1);
   }
 
-  
-
   @Test
   void wrongShardCountsAreRefused() {
-    assertThatThrownBy(() -> fixture.startSplit(9)).hasMessageContaining("a multiple of the cluster's 6 shards");
-    assertThatThrownBy(() -> fixture.startSplit(0)).hasMessageContaining("a multiple of the cluster's 6 shards");
+    assertThatThrownBy(() -> fixture.startSplit(9))
+        .hasMessageContaining("a multiple of the cluster's 6 shards");
+    assertThatThrownBy(() -> fixture.startSplit(0))
+        .hasMessageContaining("a multiple of the cluster's 6 shards");
     assertThatThrownBy(() -> fixture.startSplit(102)).hasMessageContaining("at most 96 shards");
     assertThat(fixture.getRebalanceProgress().getIsComplete()).isTrue();
   }
@@ -197,12 +231,25 @@ isDone.set(true);
   }
 
   private void setFreeBytes(long byteCount) {
-    IntStream.range(0, 3).mapToObj(fixture.cluster::getDisk).forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + byteCount));
+    IntStream.range(0, 3)
+        .mapToObj(fixture.cluster::getDisk)
+        .forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + byteCount));
   }
 
   private void loadFeed(IntStream ids, String time, String note, String action) {
-    var source = new ListRowSource(FEED_COLUMNS, ids.mapToObj(id -> List.of(Integer.toString(id), time, note, action)).toList());
-    var _ = fixture.client.getLoader().loadRows(
-        LoadRequest.of(TABLE, List.of("id"), List.of()).withIfNewerColumn("time").withDeleteCondition("action", "delete"), source, _ -> {});
+    var source =
+        new ListRowSource(
+            FEED_COLUMNS,
+            ids.mapToObj(id -> List.of(Integer.toString(id), time, note, action)).toList());
+    var _ =
+        fixture
+            .client
+            .getLoader()
+            .loadRows(
+                LoadRequest.of(TABLE, List.of("id"), List.of())
+                    .withIfNewerColumn("time")
+                    .withDeleteCondition("action", "delete"),
+                source,
+                _ -> {});
   }
 }

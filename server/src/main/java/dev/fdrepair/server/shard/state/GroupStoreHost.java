@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
@@ -43,7 +44,7 @@ record GroupStoreHost(RaftGroup<CommandResult> group, long tableId) implements S
       CompactionCommand.Builder compaction, List<String> fileNames) {
     ShardCommand command =
         ShardCommand.newBuilder()
-            .setFormatVersion(ShardState.FORMAT_VERSION)
+            .setFormatVersion(FormatVersion.SHARD_STATE.getCurrent())
             .setCompaction(compaction.setTableId(tableId))
             .build();
     return group.propose(command.toByteString(), fileNames);

@@ -100,13 +100,18 @@ public final class OperationParticipant {
     return shardCount != 0 && ownCount != 0 && shardCount != ownCount;
   }
 
-  /** Whether {@code operation} is a recovery that has yet to begin, and whose table has more shards than this one knows. */
-boolean hasMissedSplit(OperationAttempt operation) {
-  return OperationHandler.of(operation).acceptsLaggingShards() && !hasBegun(operation.getOperationId())
-      && latest.getShardCount() != 0 && latest.getShardCount() < operation.getShardCount();
-}
+  /**
+   * Whether {@code operation} is a recovery that has yet to begin, and whose table has more shards
+   * than this one knows.
+   */
+  boolean hasMissedSplit(OperationAttempt operation) {
+    return OperationHandler.of(operation).acceptsLaggingShards()
+        && !hasBegun(operation.getOperationId())
+        && latest.getShardCount() != 0
+        && latest.getShardCount() < operation.getShardCount();
+  }
 
-/** Returns the table that replaces this one if {@code command} commits a split. */
+  /** Returns the table that replaces this one if {@code command} commits a split. */
   Optional<TableCut> findCommittedSplit(OperationCommand command) {
     OperationDecision decision = command.getFinish().getDecision();
     return latest.hasSplit()
@@ -189,12 +194,16 @@ boolean hasMissedSplit(OperationAttempt operation) {
       latest = repeated.build();
       return CommandResult.ACCEPTED;
     }
-    if (operation.getShardCount() < latest.getShardCount() && operation.getShardCount() != 0 && !OperationHandler.of(operation).removesTable()) {
-  return reject(ErrorCode.FAILED_PRECONDITION, operation,
-      "expects %d shards, but the table has %d, so the controller has lost the record of a split; drop the table, and restore a backup"
-          .formatted(operation.getShardCount(), latest.getShardCount()));
-}
-// A shard that a split adds has no version yet, and may have missed the abort of an earlier
+    if (operation.getShardCount() < latest.getShardCount()
+        && operation.getShardCount() != 0
+        && !OperationHandler.of(operation).removesTable()) {
+      return reject(
+          ErrorCode.FAILED_PRECONDITION,
+          operation,
+          "expects %d shards, but the table has %d, so the controller has lost the record of a split; drop the table, and restore a backup"
+              .formatted(operation.getShardCount(), latest.getShardCount()));
+    }
+    // A shard that a split adds has no version yet, and may have missed the abort of an earlier
     // split.
     boolean acceptsLag =
         OperationHandler.of(operation).acceptsLaggingShards()

@@ -14,6 +14,7 @@ import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -352,7 +353,8 @@ public final class ShardReplica {
       // A reader can then continue on the next leader.
       command.setRetainsCut(stateMachine.getCuts().hasCut(this::getTransactionPosition));
     }
-    ByteString entry = command.setFormatVersion(ShardState.FORMAT_VERSION).build().toByteString();
+    ByteString entry =
+        command.setFormatVersion(FormatVersion.SHARD_STATE.getCurrent()).build().toByteString();
     return group
         .propose(entry, files)
         .thenCompose(result ->

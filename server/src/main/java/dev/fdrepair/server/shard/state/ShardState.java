@@ -1,7 +1,5 @@
 package dev.fdrepair.server.shard.state;
 
-import dev.fdrepair.server.shard.proto.OperationProgress;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
@@ -11,12 +9,14 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.handler.OperationHandler;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
@@ -42,11 +42,11 @@ import java.util.stream.Stream;
  * called outside the shard's Raft executor.
  */
 final class ShardState implements AutoCloseable {
-  /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
-  static final int FORMAT_VERSION = FormatVersion.SHARD_STATE.getCurrent();
 
   static final ShardManifest EMPTY_MANIFEST =
-      ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+      ShardManifest.newBuilder()
+          .setFormatVersion(FormatVersion.SHARD_STATE.getNumber(ClusterVersion.MINIMUM))
+          .build();
 
   private final Function<StoredTable, ShardTable> tableOpener;
   private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
@@ -70,6 +70,8 @@ final class ShardState implements AutoCloseable {
 
   ShardState(Function<StoredTable, ShardTable> tableOpener, ShardManifest manifest) {
     FormatVersion.SHARD_STATE.checkReadable(manifest.getFormatVersion(), "a shard's checkpoint");
+    Release.raiseActiveVersion(
+        FormatVersion.SHARD_STATE.findClusterVersion(manifest.getFormatVersion()));
     this.tableOpener = tableOpener;
     this.droppedTableIds = new TreeSet<>(manifest.getDroppedTableIdsList());
     this.deduplicator = new WriteDeduplicator(manifest.getSessions());
@@ -106,6 +108,9 @@ final class ShardState implements AutoCloseable {
             command.getOperation().getFinish().getDecision().getLogicalTime());
     ClusterVersion version =
         FormatVersion.SHARD_STATE.findClusterVersion(command.getFormatVersion());
+    // The leader can learn of a finalized upgrade first, and a checkpoint must have the version of
+    // its content.
+    Release.raiseActiveVersion(version);
     return switch (command.getCommandCase()) {
       case WRITE -> writes.applyWrite(position, command.getWrite(), version);
       case TRANSACTION -> writes.applyTransactionStep(position, command.getTransaction(), version);
@@ -205,7 +210,8 @@ final class ShardState implements AutoCloseable {
   /** Captures the state, which includes the command at {@code position}, without I/O. */
   StartedCheckpoint startCheckpoint(long position) {
     ShardManifest.Builder manifest =
-        EMPTY_MANIFEST.toBuilder()
+        ShardManifest.newBuilder()
+            .setFormatVersion(FormatVersion.SHARD_STATE.getCurrent())
             .addAllDroppedTableIds(droppedTableIds)
             .setLatestTime(latestTime)
             .setPositionOffset(positionOffset)
@@ -273,9 +279,9 @@ final class ShardState implements AutoCloseable {
       return new CommandResult.Blocked(ShardTransactions.combineReleases(preparedParts));
     }
     if (command.hasBegin() && table.participant().hasMissedSplit(command.getOperation())) {
-  table = dropRowsOfOtherShards(table, command, position);
-}
-boolean wasOpen = table.participant().isCurrent(command.getOperation());
+      table = dropRowsOfOtherShards(table, command, position);
+    }
+    boolean wasOpen = table.participant().isCurrent(command.getOperation());
     CommandResult result = table.participant().applyStep(command, position);
     if (command.hasBegin() && !wasOpen && !(result instanceof Rejected)) {
       adoptSchema(tableId, table, Schemas.fromMessage(command.getBegin()));
@@ -337,23 +343,32 @@ boolean wasOpen = table.participant().isCurrent(command.getOperation());
     return result;
   }
 
-  /** The rows of a survivor that has missed a split are now those of other shards. It keeps only what it has staged. */
-private ShardTable dropRowsOfOtherShards(ShardTable oldTable, OperationCommand begin, long position) {
-  long tableId = begin.getOperation().getTableId();
-  OperationProgress latest = oldTable.participant().getLatest();
-  ShardTable table;
-  if (latest.hasSplit() && latest.getOperation().getNewShardCount() == begin.getOperation().getShardCount()) {
-    table = oldTable.reopenWithSplit(latest.getSplit().getCut().getTable(), oldTable.store().getVersion() + 1);
-    continueAfter(latest.getSplit().getCut(), position);
-  } else {
-    table = tableOpener.apply(StoredTable.newBuilder().setTableId(tableId).setSchema(begin.getBegin()).build());
+  /**
+   * The rows of a survivor that has missed a split are now those of other shards. It keeps only
+   * what it has staged.
+   */
+  private ShardTable dropRowsOfOtherShards(
+      ShardTable oldTable, OperationCommand begin, long position) {
+    long tableId = begin.getOperation().getTableId();
+    OperationProgress latest = oldTable.participant().getLatest();
+    ShardTable table;
+    if (latest.hasSplit()
+        && latest.getOperation().getNewShardCount() == begin.getOperation().getShardCount()) {
+      table =
+          oldTable.reopenWithSplit(
+              latest.getSplit().getCut().getTable(), oldTable.store().getVersion() + 1);
+      continueAfter(latest.getSplit().getCut(), position);
+    } else {
+      table =
+          tableOpener.apply(
+              StoredTable.newBuilder().setTableId(tableId).setSchema(begin.getBegin()).build());
+    }
+    tables.put(tableId, table);
+    oldTable.store().close();
+    return table;
   }
-  tables.put(tableId, table);
-  oldTable.store().close();
-  return table;
-}
 
-/** Gives the commands after {@code position} later positions and times than {@code cut} has. */
+  /** Gives the commands after {@code position} later positions and times than {@code cut} has. */
   private void continueAfter(TableCut cut, long position) {
     positionOffset += Math.max(0, cut.getPosition() - position);
     latestTime = Math.max(latestTime, cut.getLogicalTime());

@@ -1,0 +1,34 @@
+package dev.fdrepair.core;
+
+import com.google.common.collect.Comparators;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * This process's release, and the cluster version that it runs. After a rolling upgrade that is the
+ * previous release's, until an operator finalizes the upgrade. Thread-safe.
+ */
+public final class Release {
+  private static final AtomicReference<ClusterVersion> ACTIVE_VERSION =
+      new AtomicReference<>(ClusterVersion.MINIMUM);
+
+  private Release() {}
+
+  /** Returns the version in the jar's manifest. */
+  public static String getName() {
+    return Objects.requireNonNullElse(
+        Release.class.getPackage().getImplementationVersion(), "(unpackaged)");
+  }
+
+  /** Returns the version whose formats and messages this process writes. */
+  public static ClusterVersion getActiveVersion() {
+    return ACTIVE_VERSION.get();
+  }
+
+  /** Notes that the cluster has finalized {@code version}. The active version never falls. */
+  public static void raiseActiveVersion(ClusterVersion version) {
+    if (version.getNumber() > getActiveVersion().getNumber()) {
+      ACTIVE_VERSION.accumulateAndGet(version, Comparators::max);
+    }
+  }
+}
