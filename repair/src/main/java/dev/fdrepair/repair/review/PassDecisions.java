@@ -37,6 +37,7 @@ public final class PassDecisions {
   private final PatchRewrites rewrites;
   private final List<Decision> withheldDecisions;
   private final Exchange exchange;
+  private final int workerIndex;
   private final Consumer<Summary> ownDecisionReceiver;
 
   /** By the index of a rewrite, the bits of its whole decision's confidence. */
@@ -84,6 +85,7 @@ public final class PassDecisions {
     this.rewrites = rewrites;
     this.withheldDecisions = withheldDecisions;
     this.exchange = exchange;
+    workerIndex = exchange.getWorkerIndex();
     this.ownDecisionReceiver = ownDecisionReceiver;
     confidences = new SpillableLongList(rewrites.getPool(), rewrites.getCount());
     sharedIds = new SpillableLongList(rewrites.getPool());
@@ -254,7 +256,7 @@ public final class PassDecisions {
         table.totals().set(index, DecisionTotals.readFrom(replies[owners[index]]));
       }
       DecisionTotals totals = table.totals().get(index);
-      if (totals.representative().worker() == exchange.getWorkerIndex()) {
+      if (totals.representative().worker() == workerIndex) {
         EncodedDecision representative = getDecision(representativeCells.getInt(index));
         ownDecisionReceiver.accept(new Summary(table.ids().getLong(index), representative, totals));
       }
@@ -316,8 +318,8 @@ public final class PassDecisions {
 
   private DecisionTotals getTotals(int cell, EncodedDecision decision) {
     return cell >= 0
-        ? DecisionTotals.ofRewrite(rewrites.getHeader(cell), decision, exchange.getWorkerIndex())
-        : DecisionTotals.ofWithheldCell(decision, exchange.getWorkerIndex());
+        ? DecisionTotals.ofRewrite(rewrites.getHeader(cell), decision, workerIndex)
+        : DecisionTotals.ofWithheldCell(decision, workerIndex);
   }
 
   private void setConfidence(int rewriteIndex, DecisionTotals totals) {

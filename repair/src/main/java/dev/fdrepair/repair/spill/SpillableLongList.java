@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** A growing array of longs. Any thread may read it while none changes it. */
 public final class SpillableLongList {
   private static final int MIN_CAPACITY = 16;
+
+  /** Far less than a heap region, so that code that is compiled on small inputs has this branch. */
+  private static final int MIN_SPLIT_CAPACITY = 512;
+
   private static final int HEADER_ELEMENT_COUNT = SlabPool.ARRAY_HEADER_BYTES / Long.BYTES;
   private static final LongBuffer NO_ELEMENTS = LongBuffer.allocate(0);
 
@@ -128,7 +132,7 @@ public final class SpillableLongList {
     long byteCount = (long) Long.BYTES * newCapacity;
     releaseMemory();
     if (pool.tryPlaceOnHeap(byteCount)) {
-      boolean isLarge = byteCount >= SlabPool.MIN_SPILLED_BYTES;
+      boolean isLarge = newCapacity >= MIN_SPLIT_CAPACITY;
       elements = Arrays.copyOf(oldElements, newCapacity - (isLarge ? HEADER_ELEMENT_COUNT : 0));
       laterElements = isLarge ? LongBuffer.allocate(HEADER_ELEMENT_COUNT) : NO_ELEMENTS;
       oldLaterElements.get(0, elements, oldCount, size - oldCount);

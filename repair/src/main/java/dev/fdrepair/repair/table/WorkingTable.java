@@ -27,6 +27,7 @@ import dev.fdrepair.repair.wire.MessageWriter;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,8 +65,8 @@ public final class WorkingTable {
 
   private final ValueDomain[] domains;
 
-  private Set<Condition> realKeys = Set.of();
-  private Set<Condition> isolatedKeys = Set.of();
+  private Set<Condition> realKeys = new HashSet<>();
+  private Set<Condition> isolatedKeys = new HashSet<>();
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
@@ -469,7 +470,7 @@ public final class WorkingTable {
 
   /** Sets the keys that resemble a default, but that this pass takes as ids with a history. */
   public void setRealKeys(Set<Condition> keys) {
-    realKeys = keys;
+    realKeys = new HashSet<>(keys);
   }
 
   boolean isRealKey(int column, Value value) {
@@ -480,7 +481,7 @@ public final class WorkingTable {
    * Sets the conflicting markers, such as 99999, that lie far from the other ids of a determinant.
    */
   public void setIsolatedKeys(Set<Condition> keys) {
-    isolatedKeys = keys;
+    isolatedKeys = new HashSet<>(keys);
   }
 
   public boolean isIsolatedKey(int column, Value value) {

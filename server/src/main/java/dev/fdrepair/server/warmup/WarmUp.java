@@ -8,12 +8,10 @@ import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.exchange.WeightedExchange;
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
-import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.workload.Workload;
@@ -141,11 +139,7 @@ public final class WarmUp {
           runWorkers(
               table,
               initialRows,
-              context ->
-                  context.buildRetainedIndex(
-                      CountOptions.createDefault(0),
-                      MemoryAccount.createUnlimited(),
-                      ScratchSpace.HEAP));
+              context -> table.getShard(context.exchange().getWorkerIndex()).buildIndex(context));
       for (int feed = 0; feed < feedCount; feed++) {
         awaitIdleNode();
         int firstInsertedId = rowCount + feed * insertCount;

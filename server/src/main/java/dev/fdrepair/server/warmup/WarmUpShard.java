@@ -4,12 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.ScratchDirectory;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.index.IndexFormat;
+import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.VerifiedContent;
 import dev.fdrepair.server.pass.DecisionRecords;
 import dev.fdrepair.server.pass.PatchContent;
 import dev.fdrepair.storage.TableStore;
@@ -22,6 +30,7 @@ import dev.fdrepair.storage.load.LoadWriter;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.workload.RowBuffer;
 import dev.fdrepair.workload.Workload;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -71,7 +80,11 @@ final class WarmUpShard implements AutoCloseable {
 
   private final Environment environment;
   private final MappingReclaimer mappings = new MappingReclaimer();
+  private final Path directory;
   private final TableStore store;
+
+  @SuppressWarnings("MustBeClosedChecker") // Closed by close().
+  private final Arena indexArena = Arena.ofShared();
 
   /** The log position of the latest write, which is also the id and the version of an operation. */
   private long position;
@@ -82,6 +95,7 @@ final class WarmUpShard implements AutoCloseable {
   /** Creates an empty shard in the new {@code directory}. */
   WarmUpShard(Environment environment, Path directory, Schema schema) {
     this.environment = environment;
+    this.directory = directory;
     environment.disk().createDirectories(directory);
     store =
         TableStore.create(
@@ -158,6 +172,27 @@ final class WarmUpShard implements AutoCloseable {
     return store.openLive().getBatches();
   }
 
+  /** Builds an index in scratch files, and reads it from a mapped file, as a worker does. */
+  RetainedIndex buildIndex(WorkerContext context) {
+    Disk disk = environment.disk();
+    Path file = directory.resolve("index");
+    try (var space = new ScratchDirectory(disk, directory.resolve("scratch")).openSpace()) {
+      RetainedIndex index =
+          context.buildRetainedIndex(
+              CountOptions.createDefault(0), MemoryAccount.createUnlimited(), space);
+      disk.writeFileAtomically(
+          file,
+          output -> {
+            var writer = new ArrayWriter(output::append);
+            IndexFormat.writeIndex(index, writer);
+            writer.finish();
+          });
+    }
+    return context.readRetainedIndex(
+        new VerifiedContent(disk.mapFile(file, indexArena)).openReader(),
+        MemoryAccount.createUnlimited());
+  }
+
   /** Writes the patch file of {@code result} as a worker does. */
   void writePatch(WorkerContext context, RepairResult result) {
     SlabPool pool = result.rewrites().getPool();
@@ -178,6 +213,7 @@ final class WarmUpShard implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+    indexArena.close();
     // The second sweep after a file's last use unmaps it.
     mappings.unmapUnusedFiles();
     mappings.unmapUnusedFiles();

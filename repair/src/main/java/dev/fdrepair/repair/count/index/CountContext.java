@@ -20,6 +20,7 @@ public record CountContext(
     WorkingTable table,
     ExceptedCells exceptions,
     Exchange exchange,
+    KeyOwners owners,
     Scheduler scheduler,
     SlabPool slabs,
     SegmentTupleCache tupleCache,
@@ -34,6 +35,7 @@ public record CountContext(
         table,
         exceptions,
         exchange,
+        owners,
         scheduler,
         otherSlabs,
         tupleCache,
@@ -50,6 +52,7 @@ public record CountContext(
         otherTable,
         exceptions,
         exchange,
+        owners,
         scheduler,
         slabs,
         tupleCache,
@@ -71,14 +74,14 @@ public record CountContext(
   }
 
   public int getWorkerIndex() {
-    return exchange.getWorkerIndex();
+    return owners.getLocalWorker();
   }
 
   public int getWorkerCount() {
-    return exchange.getWorkerCount();
+    return owners.getWorkerCount();
   }
 
   public int getOwner(long keyHash) {
-    return exchange.getOwner(keyHash);
+    return owners.getOwner(keyHash);
   }
 }

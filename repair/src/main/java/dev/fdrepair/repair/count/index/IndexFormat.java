@@ -102,6 +102,7 @@ public final class IndexFormat {
             table,
             table.getExceptedCells(),
             exchange,
+            new KeyOwners(exchange),
             scheduler,
             slabs,
             tupleCache,
