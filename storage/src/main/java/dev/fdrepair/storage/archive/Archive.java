@@ -15,16 +15,22 @@ import java.util.function.Function;
 
 /**
  * Records with distinct ids, which can be found by id and by key hash. The file count is
- * logarithmic in their size, plus one file per 16 to 32 MiB, and nothing per record is on the heap.
+ * logarithmic in their size, plus one file per merge of the maximum size, and nothing per record is on the heap.
  *
  * <p>Immutable. Methods block on files, and throw a {@code CorruptFileException} for a damaged one.
  * Iterators are lazy and in order of id.
  */
 public record Archive(Owner owner, StoredArchive stored) {
-  private static final long MAX_MERGED_BYTES = 32 << 20;
-
   /** A file joins a merge if it is at most this many times as large as the newer data. */
   private static final int MERGE_SIZE_RATIO = 2;
+
+  /**
+   * A write merges its records with the newest files if they are at least {@code minFileCount},
+   * and not more than {@code maxBytes} in all.
+   */
+  public record MergePolicy(int minFileCount, long maxBytes) {
+    static final MergePolicy DEFAULT = new MergePolicy(1, 32 << 20);
+  }
 
   /** Provides an archive's directory, and interprets its records. */
   public interface Owner {
@@ -34,6 +40,10 @@ public record Archive(Owner owner, StoredArchive stored) {
 
     /** Returns the uniformly distributed hashes under which {@code record} is indexed. */
     long[] computeKeyHashes(ArchiveRecord record);
+
+    default MergePolicy getMergePolicy() {
+      return MergePolicy.DEFAULT;
+    }
   }
 
   public static List<String> listFileNames(StoredArchive stored) {
@@ -101,17 +111,18 @@ public record Archive(Owner owner, StoredArchive stored) {
   }
 
   /** Returns a view of the newest files, which are to be merged with {@code newRecords}. */
-  private static List<StoredArchiveFile> selectMergedSuffix(
+  private List<StoredArchiveFile> selectMergedSuffix(
       List<StoredArchiveFile> files, List<ArchiveRecord> newRecords) {
     long byteCount = newRecords.stream().mapToLong(ArchiveRecord::getSerializedSize).sum();
+    MergePolicy policy = owner.getMergePolicy();
     int start = files.size();
     while (start > 0
         && files.get(start - 1).getByteCount()
-            <= Math.min(MERGE_SIZE_RATIO * byteCount, MAX_MERGED_BYTES - byteCount)) {
+            <= Math.min(MERGE_SIZE_RATIO * byteCount, policy.maxBytes() - byteCount)) {
       start--;
       byteCount += files.get(start).getByteCount();
     }
-    return files.subList(start, files.size());
+    return files.subList(files.size() - start >= policy.minFileCount() ? start : files.size(), files.size());
   }
 
   private ArchiveFile openFile(StoredArchiveFile file) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.change;
 
+import java.util.Collections;
 import static dev.fdrepair.storage.StoreFixture.createKey;
 import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +117,20 @@ class RowChangeLogTest {
     assertThat(readChangedKeys(loadIds.get(3))).hasSize(20);
     assertThatThrownBy(() -> readLoadChanges(loadIds.get(1))).hasMessageContaining("expired");
     assertThatThrownBy(() -> readChangedKeys(loadIds.get(1))).hasMessageContaining("expired");
+  }
+
+  @Test
+  void compactionsMergeTheFilesOfTheRecordOnlyInGroups() {
+    List<Integer> fileCounts = new ArrayList<>();
+    for (int load = 0; load < 40; load++) {
+      long loadId = loadRows(createRows(20, "zip" + load));
+      fixture.store.requestCompaction();
+      fixture.scheduler.runTasks();
+      assertThat(readLoadChanges(loadId)).hasSize(20);
+      fileCounts.add((int) fixture.store.getLiveFiles().stream().filter(name -> name.endsWith(".changes")).count());
+    }
+
+    assertThat(Collections.max(fileCounts)).isBetween(6, 12);
   }
 
   private void checkLog(long position) {
