@@ -47,3 +47,38 @@ A session caches its tables, and the shards only refused a dropped table's id. A
 | Expire the cache after a second | Still stale directly after a migration, and puts the controller on the path of row reads |
 | The shards refuse an old column count | A transaction and a Java handle must keep reading their columns |
 | **Responses carry the column count** | Chosen: two bytes. The statement is repeated once, as after a replaced table |
+
+## Real change streams
+
+Debezium 3.2 read PostgreSQL 15 during 600 random transactions with deletes, changed keys, long unchanged values and a `COPY`: 1,782 events. As CSV, they gave
+PostgreSQL's table in one file, shuffled, and in overlapping files with a replay. So did the same events in the layout that DMS documents, with one exception.
+
+DMS puts `LOAD00000001.csv` beside `20270110-113401000.csv`. By name the full load came last, so without `--if-newer` it overwrote the changes, with exit code 0.
+Ordering the files without the `Op` column first would miss `IncludeOpForFullLoad`, so the name decides.
+
+## Following under faults
+
+Five node processes took writes, loads with deletes and a new column, passes and undos, while nodes were killed 15 times and paused 5 times, and the shards were split once.
+Three copies followed by `changes`, `--on-nodes` and SQL. In 254 calls none had a repeated key or part of a load, and all equalled the table at each of six checks.
+
+## Times
+
+2 million rows of 66 columns on three nodes that share four cores with the client. One run each, in seconds without the JVM's start.
+
+| Operation | 100 rows | 200,000 rows |
+|---|---|---|
+| `load`, and its pass | 0.27 and 0.16 | 2.7 and 1.3 |
+| `undo --load` | 0.14 | 2.3 |
+| `changes`, before the next change | 0.18 | 2.8 |
+| `changes --on-nodes` | 0.22 | 1.9 |
+| `COPY` of `fdrepair.changes` | 0.11 | 2.8 |
+
+The largest gap was the CSV writer, which made a string of each cell, and the launcher ran `changes` without the optimizing compiler. In three alternating runs, with identical output:
+
+| | Before | After |
+|---|---|---|
+| `export` of all rows, the client's CPU seconds | 21.7, 24.0, 23.3 | 14.3, 14.9, 14.0 |
+| The same, elapsed | 28.6, 12.0, 11.8 | 12.9, 8.4, 7.9 |
+| `changes` of 200,000 rows, elapsed (both changes) | 6.4, 2.8, 2.8 | 2.0, 1.9, 1.9 |
+
+The client still takes 100 ns per cell, and decodes each into an object. Formatting the scan's column chunks directly is the next step.

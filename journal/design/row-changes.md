@@ -27,3 +27,20 @@ reader must not take the table's lock. Positions also survive a split, in which 
 
 The blocks are records of the existing `Archive`, which bounds the file count and compresses. It has no index by row key: that takes 8 bytes
 per change, and provenance can find the load from the time in the cell's history.
+
+## Cost
+
+`StorageBenchmark` with 1 million rows and only its feeds: 16 nights of 30 loads that upsert 5%. CPU time per upsert in the last 14 nights, in three alternating
+runs on a busy machine. A temporary build without the record is the baseline.
+
+| Build | Merge and compaction, µs | Of which writing the archive |
+|---|---|---|
+| Without the record | 16.0, 15.6, 14.7 | 0 |
+| Merging archive files at each compaction | 17.0, 17.3, 19.8 | 1.32, 1.46, 1.68 |
+| **Merging six or more files, up to 8 MiB** | 15.4, 16.3, 17.0 | 0.56, 0.64, 0.66 |
+
+The medians differ by 4.5%, and the worst pair by 16%. The directly timed archive is 4%, and a profile gives the sweep's encoding another 2%.
+
+The first guess was the protobuf builders in the sweep. But a night's changes take only 0.2 µs per upsert to write, and the rest was the recompression of
+earlier nights: the archive compares the uncompressed size of new records with the compressed size of its files, so it merged almost every time. Copying compressed
+blocks would avoid all of that, but the key index cannot be rebuilt without the records.

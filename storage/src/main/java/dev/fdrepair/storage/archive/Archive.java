@@ -15,7 +15,8 @@ import java.util.function.Function;
 
 /**
  * Records with distinct ids, which can be found by id and by key hash. The file count is
- * logarithmic in their size, plus one file per merge of the maximum size, and nothing per record is on the heap.
+ * logarithmic in their size, plus one file per merge of the maximum size, and nothing per record is
+ * on the heap.
  *
  * <p>Immutable. Methods block on files, and throw a {@code CorruptFileException} for a damaged one.
  * Iterators are lazy and in order of id.
@@ -25,8 +26,8 @@ public record Archive(Owner owner, StoredArchive stored) {
   private static final int MERGE_SIZE_RATIO = 2;
 
   /**
-   * A write merges its records with the newest files if they are at least {@code minFileCount},
-   * and not more than {@code maxBytes} in all.
+   * A write merges its records with the newest files if they are at least {@code minFileCount}, and
+   * not more than {@code maxBytes} in all.
    */
   public record MergePolicy(int minFileCount, long maxBytes) {
     static final MergePolicy DEFAULT = new MergePolicy(1, 32 << 20);
@@ -122,7 +123,8 @@ public record Archive(Owner owner, StoredArchive stored) {
       start--;
       byteCount += files.get(start).getByteCount();
     }
-    return files.subList(files.size() - start >= policy.minFileCount() ? start : files.size(), files.size());
+    return files.subList(
+        files.size() - start >= policy.minFileCount() ? start : files.size(), files.size());
   }
 
   private ArchiveFile openFile(StoredArchiveFile file) {

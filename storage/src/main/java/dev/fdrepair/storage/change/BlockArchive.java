@@ -23,7 +23,10 @@ public record BlockArchive(TableFiles files, Consumer<String> newFileListener)
   /** Allows 32 GiB of changes in one overlay, and 2^43 log positions. */
   static final long IDS_PER_POSITION = 1 << 20;
 
-  /** Blocks are appended by every compaction and rarely read, so recompressing them costs more than further files. */
+  /**
+   * Blocks are appended by every compaction and rarely read, so recompressing them costs more than
+   * further files.
+   */
   private static final Archive.MergePolicy MERGE_POLICY = new Archive.MergePolicy(6, 8 << 20);
 
   /** Returns the blocks whose position is greater than {@code position}, in log order. */

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.change;
 
-import java.util.Collections;
 import static dev.fdrepair.storage.StoreFixture.createKey;
 import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.change.RowChange.ChangedCell;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +127,11 @@ class RowChangeLogTest {
       fixture.store.requestCompaction();
       fixture.scheduler.runTasks();
       assertThat(readLoadChanges(loadId)).hasSize(20);
-      fileCounts.add((int) fixture.store.getLiveFiles().stream().filter(name -> name.endsWith(".changes")).count());
+      fileCounts.add(
+          (int)
+              fixture.store.getLiveFiles().stream()
+                  .filter(name -> name.endsWith(".changes"))
+                  .count());
     }
 
     assertThat(Collections.max(fileCounts)).isBetween(6, 12);
