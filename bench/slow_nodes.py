@@ -78,6 +78,16 @@ def throttle_nodes(pids: list[int], speeds: list[float]) -> Iterator[None]:
             thread.join()
 
 
+def pin_nodes(launcher: Path, cores_per_node: int) -> list[int]:
+    """Returns the process ids of the nodes."""
+    pids = [node["pid"] for node in run_command(launcher, "cluster status")["nodes"]]
+    cores = sorted(os.sched_getaffinity(0))
+    for index, pid in enumerate(pids):
+        core_list = ",".join(map(str, cores[cores_per_node * index :][:cores_per_node]))
+        subprocess.check_output(["taskset", "-apc", core_list, str(pid)])
+    return pids
+
+
 @contextlib.contextmanager
 def start_cluster(launcher: Path, options: argparse.Namespace) -> Iterator[list[int]]:
     """Yields the process ids of the pinned nodes."""
@@ -86,15 +96,7 @@ def start_cluster(launcher: Path, options: argparse.Namespace) -> Iterator[list[
         try:
             command = f"cluster start --nodes {options.nodes} --memory {options.memory}"
             run_command(launcher, command)
-            nodes = run_command(launcher, "cluster status")["nodes"]
-            cores = sorted(os.sched_getaffinity(0))
-            for index, node in enumerate(nodes):
-                node_cores = cores[options.cores * index :][: options.cores]
-                core_list = ",".join(map(str, node_cores))
-                subprocess.check_output(
-                    ["taskset", "-apc", core_list, str(node["pid"])]
-                )
-            yield [node["pid"] for node in nodes]
+            yield pin_nodes(launcher, options.cores)
         finally:
             run_command(launcher, "cluster stop")
 

@@ -30,17 +30,19 @@ public final class PartPlacement {
   private final List<PartDescriptor> parts;
   private final List<List<Integer>> candidatesByPart;
   private final List<Estimate> estimates;
+  private final double medianProbeSpeed;
   private final double[] speeds;
   private final List<Integer> hostsByPart = new ArrayList<>();
   private final int[] shardCountsByHost;
   private final int[] initialShardCountsByHost;
 
-  /** {@code estimates} are indexed by host. */
+  /** {@code estimates} are indexed by host. {@code medianProbeSpeed} is 0 if unknown. */
   PartPlacement(
-      List<PartDescriptor> parts, List<List<Integer>> candidatesByPart, List<Estimate> estimates) {
+      List<PartDescriptor> parts, List<List<Integer>> candidatesByPart, List<Estimate> estimates, double medianProbeSpeed) {
     this.parts = parts;
     this.candidatesByPart = List.copyOf(candidatesByPart);
     this.estimates = estimates;
+    this.medianProbeSpeed = medianProbeSpeed;
     speeds = RelativeSpeeds.computeSpeeds(estimates);
     shardCountsByHost = new int[speeds.length];
     for (PartDescriptor part : parts) {
@@ -100,11 +102,8 @@ public final class PartPlacement {
     return estimates.stream().anyMatch(estimate -> estimate.probeSpeed() > 0);
   }
 
-  /** Returns 0 if no host has been probed. */
-  double computeMedianProbeSpeed() {
-    return hasProbes()
-        ? RelativeSpeeds.computeMedian(estimates.stream().mapToDouble(Estimate::probeSpeed))
-        : 0;
+  double getMedianProbeSpeed() {
+    return medianProbeSpeed;
   }
 
   Estimate getEstimate(int host) {

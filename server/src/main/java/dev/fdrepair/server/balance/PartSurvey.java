@@ -162,10 +162,14 @@ public final class PartSurvey {
   }
 
   private PartPlacement placeParts(List<PartDescriptor> placedParts, List<List<Integer>> hosts) {
+    boolean hasProbes = reports.stream().anyMatch(report -> report.getLatestProbeSpeed() > 0);
     return new PartPlacement(
         placedParts,
         hosts,
-        IntStream.range(0, reports.size()).mapToObj(this::getEstimate).toList());
+        IntStream.range(0, reports.size()).mapToObj(this::getEstimate).toList(),
+        hasProbes
+            ? RelativeSpeeds.computeMedian(reports.stream().mapToDouble(Report::getLatestProbeSpeed))
+            : 0);
   }
 
   private List<Integer> listReadingHolders(PartDescriptor part) {

@@ -28,6 +28,7 @@ final class SpeedEstimator {
   private static final double GROWTH_PER_MISSED_JOB = 1.2;
 
   private final ToDoubleFunction<Duration> probe;
+  private volatile double latestProbeSpeed;
 
   @GuardedBy("this")
   private @Nullable Estimate history;
@@ -57,6 +58,7 @@ final class SpeedEstimator {
       probeSpeed =
           Quantiles.median().compute(probeSpeed, probe.applyAsDouble(PROBE_DURATION), thirdSpeed);
     }
+    latestProbeSpeed = probeSpeed;
     return new Estimate(probeSpeed, last == null ? 0 : scaleJobSpeed(last, probeSpeed), isWarm());
   }
 
@@ -80,6 +82,11 @@ final class SpeedEstimator {
       probeSpeed = Quantiles.median().compute(probeSpeeds);
     }
     return last;
+  }
+
+  /** Returns the probe of the latest {@link #estimateSpeed}, or 0. */
+  double getLatestProbeSpeed() {
+    return latestProbeSpeed;
   }
 
   /** Whether two probes in a row are below {@code probeSpeed}. Blocks for them. */

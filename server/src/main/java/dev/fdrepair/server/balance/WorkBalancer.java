@@ -73,6 +73,7 @@ public final class WorkBalancer {
         PartReports.Report.newBuilder()
             .setProbeSpeed((float) estimate.probeSpeed())
             .setJobSpeed((float) estimate.jobSpeed())
+            .setLatestProbeSpeed((float) estimator.getLatestProbeSpeed())
             .setIsWarm(estimate.isWarm())
             .addAllAssignedShards(job.shards())
             .addAllCopies(copies);
@@ -92,7 +93,7 @@ public final class WorkBalancer {
 
   /** Returns the plan of this node's logical workers. See {@link WorkerPlan#maxLogBytes}. */
   public WorkerPlan planWorkers(JobContext job, PartPlacement placement, long maxLogBytes) {
-    double minProbeSpeed = RelativeSpeeds.MIN_WORKER_SPEED * placement.computeMedianProbeSpeed();
+    double minProbeSpeed = RelativeSpeeds.MIN_WORKER_SPEED * placement.getMedianProbeSpeed();
     return placement.createPlan(
         job.exchange(),
         maxLogBytes,

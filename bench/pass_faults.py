@@ -1,0 +1,140 @@
+#!/usr/bin/env python3
+"""Times dry runs of a nightly pass on a local cluster whose last node is killed or slowed. Linux only.
+
+Each fault comes at a share of the time of the preceding pass without one. In the case "restart", all nodes
+get SIGTERM in turn instead. The script fails if a rewrite log differs from the first.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import random
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from slow_nodes import pin_nodes, run_command, start_cluster, throttle_process
+
+TABLE = "faults"
+SLOW_SPEED = 0.25
+Fault = Callable[[Path, list[int], threading.Event], None]
+
+
+def kill_node(launcher: Path, pids: list[int], end_event: threading.Event) -> None:
+    os.kill(pids[-1], signal.SIGKILL)
+
+
+def slow_node(launcher: Path, pids: list[int], end_event: threading.Event) -> None:
+    throttle_process(pids[-1], SLOW_SPEED, end_event)
+
+
+def restart_nodes(launcher: Path, pids: list[int], end_event: threading.Event) -> None:
+    for pid in pids:
+        os.kill(pid, signal.SIGTERM)
+        while Path(f"/proc/{pid}/exe").exists():
+            time.sleep(0.05)
+        run_command(launcher, "cluster start")
+
+
+FAULTS: dict[str, Fault] = {
+    "kill": kill_node,
+    "slow": slow_node,
+    "restart": restart_nodes,
+}
+
+
+def run_pass(
+    launcher: Path, pids: list[int], fault: Fault | None = None, delay: float = 0
+) -> Any:
+    """Starts fault after delay seconds from the pass's first progress line."""
+    end_event = threading.Event()
+    arguments = [str(launcher), "repair", TABLE, "--dry-run", "--json"]
+    with subprocess.Popen(
+        arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    ) as process:
+        assert process.stderr
+        process.stderr.readline()
+        timer = threading.Timer(
+            delay, fault or (lambda *_: None), (launcher, pids, end_event)
+        )
+        timer.start()
+        output, errors = process.communicate()
+    end_event.set()
+    timer.join()
+    if process.returncode:
+        raise RuntimeError(f"the pass failed: {errors}")
+    return json.loads(output)
+
+
+def hash_log(launcher: Path, pass_number: int) -> str:
+    with tempfile.TemporaryDirectory() as directory:
+        file = Path(directory, "log.csv")
+        run_command(launcher, f"log {TABLE} --pass {pass_number} --output {file}")
+        return hashlib.sha256(
+            b"".join(sorted(file.read_bytes().splitlines()))
+        ).hexdigest()
+
+
+def run_cases(launcher: Path, options: argparse.Namespace) -> None:
+    log_hashes = set()
+    for case in options.cases * options.repeats:
+        name, _, share = case.partition("@")
+        run_command(launcher, "cluster start")
+        pids = pin_nodes(launcher, options.cores)
+        for _ in range(options.warmups):
+            run_pass(launcher, pids)
+        reference = run_pass(launcher, pids)
+        result = run_pass(
+            launcher, pids, FAULTS[name], float(share) * reference["seconds"]
+        )
+        print(
+            f"{case} {launcher}: {result['seconds']:.1f} s against {reference['seconds']:.1f} s,"
+            f" {result['attempts']} attempts, {result['plan']} plan",
+            flush=True,
+        )
+        log_hashes |= {hash_log(launcher, each["pass"]) for each in (reference, result)}
+        if len(log_hashes) > 1:
+            raise RuntimeError(f"the case {case} has changed the rewrite log")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("launchers", nargs="+", type=lambda path: Path(path).resolve())
+    parser.add_argument(
+        "--cases",
+        nargs="+",
+        metavar="{kill,slow,restart}@SHARE",
+        default="kill@0.1 kill@0.5 kill@0.8 slow@0.1 slow@0.5 restart@0.1".split(),
+    )
+    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--cores", type=int, default=2, help="per node")
+    parser.add_argument("--rows", type=int, default=24_000_000)
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
+    parser.add_argument("--memory", default="3g")
+    parser.add_argument(
+        "--warmups", type=int, default=3, help="passes before each case"
+    )
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
+    os.environ["FDREPAIR_NODE_JAVA_OPTS"] = f"-XX:ActiveProcessorCount={options.cores}"
+    for launcher in options.launchers:
+        with start_cluster(launcher, options):
+            report = run_command(
+                launcher,
+                f"bench --nightly --table {TABLE} --rows {options.rows} --seed {options.seed}"
+                " --write-time 1s --warmup-time 1s --idle-time 1s --write-rate 100 --read-rate 10"
+                " --skip-checks",
+            )
+            pass_number = report["nightly_pass"]["pass"]["pass"]
+            run_command(launcher, f"undo {TABLE} --pass {pass_number}")
+            run_cases(launcher, options)
+
+
+if __name__ == "__main__":
+    main()
