@@ -7,11 +7,9 @@ get SIGTERM in turn instead. The script fails if a rewrite log differs from the 
 
 import argparse
 import hashlib
-import json
 import os
 import random
 import signal
-import subprocess
 import tempfile
 import threading
 import time
@@ -50,26 +48,25 @@ FAULTS: dict[str, Fault] = {
 
 
 def run_pass(
-    launcher: Path, pids: list[int], fault: Fault | None = None, delay: float = 0
-) -> Any:
-    """Starts fault after delay seconds from the pass's first progress line."""
+    launcher: Path,
+    pids: list[int],
+    full: bool,
+    fault: Fault | None = None,
+    delay: float = 0,
+) -> tuple[Any, float]:
+    """Returns the pass and the command's seconds. Starts fault delay seconds after the command."""
     end_event = threading.Event()
-    arguments = [str(launcher), "repair", TABLE, "--dry-run", "--json"]
-    with subprocess.Popen(
-        arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
-    ) as process:
-        assert process.stderr
-        process.stderr.readline()
-        timer = threading.Timer(
-            delay, fault or (lambda *_: None), (launcher, pids, end_event)
-        )
-        timer.start()
-        output, errors = process.communicate()
-    end_event.set()
-    timer.join()
-    if process.returncode:
-        raise RuntimeError(f"the pass failed: {errors}")
-    return json.loads(output)
+    timer = threading.Timer(
+        delay, fault or (lambda *_: None), (launcher, pids, end_event)
+    )
+    start_time = time.monotonic()
+    timer.start()
+    try:
+        result = run_command(launcher, f"repair {TABLE} --dry-run" + " --full" * full)
+        return result, time.monotonic() - start_time
+    finally:
+        end_event.set()
+        timer.join()
 
 
 def hash_log(launcher: Path, pass_number: int) -> str:
@@ -87,12 +84,10 @@ def run_cases(launcher: Path, options: argparse.Namespace) -> None:
         name, _, share = case.partition("@")
         run_command(launcher, "cluster start")
         pids = pin_nodes(launcher, options.cores)
-        for _ in range(options.warmups):
-            run_pass(launcher, pids)
-        reference = run_pass(launcher, pids)
-        result = run_pass(
-            launcher, pids, FAULTS[name], float(share) * reference["seconds"]
-        )
+        for _ in range(options.warmups + 1):
+            reference, command_seconds = run_pass(launcher, pids, options.full)
+        delay = command_seconds - (1 - float(share)) * reference["seconds"]
+        result, _ = run_pass(launcher, pids, options.full, FAULTS[name], delay)
         print(
             f"{case} {launcher}: {result['seconds']:.1f} s against {reference['seconds']:.1f} s,"
             f" {result['attempts']} attempts, {result['plan']} plan",
@@ -112,6 +107,7 @@ def main() -> None:
         metavar="{kill,slow,restart}@SHARE",
         default="kill@0.1 kill@0.5 kill@0.8 slow@0.1 slow@0.5 restart@0.1".split(),
     )
+    parser.add_argument("--full", action="store_true", help="screen all rows")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--cores", type=int, default=2, help="per node")
     parser.add_argument("--rows", type=int, default=24_000_000)

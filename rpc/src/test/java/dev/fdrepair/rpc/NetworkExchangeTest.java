@@ -14,7 +14,6 @@ import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
-import dev.fdrepair.rpc.exchange.LogicalWorkers;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
 import java.io.IOException;
@@ -22,15 +21,19 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkExchangeTest {
@@ -65,7 +68,7 @@ class NetworkExchangeTest {
             checkRequests(exchange);
             return new byte[] {(byte) exchange.getWorkerIndex()};
           };
-      List<CompletableFuture<LogicalWorkers.Result>> tasks =
+      List<CompletableFuture<byte[]>> tasks =
           openExchanges(cluster).stream()
               .map(host ->
                   scheduler.startTask(
@@ -75,9 +78,49 @@ class NetworkExchangeTest {
                               createPlan(hostsByWorker), function, Bytes::concat)))
               .toList();
 
-      for (CompletableFuture<LogicalWorkers.Result> task : tasks) {
-        assertThat(scheduler.await(task).combined())
+      for (CompletableFuture<byte[]> task : tasks) {
+        assertThat(scheduler.await(task))
             .containsExactly(IntStream.range(0, hostsByWorker.size()).toArray());
+      }
+    }
+  }
+
+  /** Node 1 is lost after a round and a call, in which its worker has sent {@code 7}. */
+  @ParameterizedTest
+  @CsvSource({"7, 7, ''", "8, 7, other bytes in round 0", "7, 8, another response"})
+  void replayMustRepeatWhatTheLostWorkerHasSent(byte payload, byte response, String expectedError)
+      throws IOException {
+    try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 2)) {
+      Scheduler scheduler = cluster.environment.scheduler();
+      List<NetworkExchange> hosts = openExchanges(cluster);
+      var plan = new WorkerPlan(List.of(List.of(0), List.of(1, 0)), _ -> 1, 1 << 20, () -> false);
+      var isLost = new AtomicBoolean();
+      Function<Exchange, byte[]> function =
+          exchange -> {
+            boolean isReplay = isLost.get();
+            byte[] received =
+                exchange.reduceAll(new byte[] {isReplay ? payload : 7}, Bytes::concat);
+            PeerRequests requests = exchange.getRequests();
+            requests.serveRequests(Service.LOOKUPS, _ -> new byte[] {isReplay ? response : 7});
+            if (exchange.getWorkerIndex() == 0) {
+              var _ = requests.callWorkers(Service.LOOKUPS, Map.of(1, new byte[1]));
+              hosts.getLast().close();
+              isLost.set(true);
+              hosts.getFirst().excludeNodes(List.of(1));
+            }
+            var _ = exchange.sumLongs(1);
+            return received;
+          };
+      var _ =
+          scheduler.startTask(
+              "host", () -> hosts.getLast().runLogicalWorkers(plan, function, Bytes::concat));
+      Supplier<byte[]> job =
+          () -> hosts.getFirst().runLogicalWorkers(plan, function, Bytes::concat);
+
+      if (expectedError.isEmpty()) {
+        assertThat(job.get()).containsExactly(7, 7, 7, 7);
+      } else {
+        assertThatThrownBy(job::get).hasMessageContaining(expectedError);
       }
     }
   }

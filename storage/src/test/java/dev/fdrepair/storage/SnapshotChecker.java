@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -25,31 +24,7 @@ import java.util.stream.IntStream;
 record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRandom random) {
   void checkSnapshot(TableSnapshot snapshot) {
     checkUnmergedLookups(snapshot);
-    // Selected first, so that it cannot reuse the merges of the whole snapshot.
-    List<String> names = List.copyOf(snapshot.listBaseRows().keySet());
-    TableSnapshot selection =
-        snapshot.selectSegments(
-            Set.copyOf(
-                (fixture.position % 2 == 0 ? names : names.reversed())
-                    .subList(0, (names.size() + 1) / 2)));
-    Map<String, BitSet> movedRows = selection.listDurableRows();
     assertThat(checkRows(snapshot)).hasSize(expected.rows.size());
-
-    Map<String, BitSet> liveRows = snapshot.listDurableRows();
-    movedRows.forEach((name, rows) -> {
-      rows.and(liveRows.getOrDefault(name, new BitSet()));
-      rows.clear(0, rows.length() / 4);
-    });
-    Set<List<Value>> keys =
-        new SnapshotChecker(fixture, expected, new SplittableRandom(fixture.position))
-            .checkRows(selection.retainRows(movedRows));
-    for (RowBatch batch : snapshot.removeRows(movedRows).getBatches()) {
-      assertThat(
-              StoreFixture.streamLiveRows(batch)
-                  .allMatch(row -> keys.add(fixture.readKey(batch, row))))
-          .isTrue();
-    }
-    assertThat(keys).hasSize(expected.rows.size());
   }
 
   private void checkUnmergedLookups(TableSnapshot snapshot) {

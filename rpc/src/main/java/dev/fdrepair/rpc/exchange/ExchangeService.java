@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToDoubleFunction;
 
 /** A node's end of all exchanges. It routes received chunks to their mailboxes. Thread-safe. */
 public final class ExchangeService {
@@ -82,6 +83,15 @@ public final class ExchangeService {
    */
   public NetworkExchange openExchange(
       long exchangeId, List<Integer> workerNodeIds, int workerIndex) {
+    return openExchange(exchangeId, workerNodeIds, workerIndex, _ -> 0);
+  }
+
+  /** All workers pass the same {@code speedsByNode}. The fastest nodes forward small rounds. */
+  NetworkExchange openExchange(
+      long exchangeId,
+      List<Integer> workerNodeIds,
+      int workerIndex,
+      IntToDoubleFunction speedsByNode) {
     Mailbox mailbox = getMailbox(exchangeId);
     mailbox.markOpened();
     var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
@@ -94,7 +104,8 @@ public final class ExchangeService {
             workers,
             new MessageSender(scheduler, workers, chunks),
             mailbox,
-            codec);
+            codec,
+            speedsByNode);
     exchange.connectReceivers();
     exchange.scheduleSenderPings();
     return exchange;

@@ -2,13 +2,9 @@ package dev.fdrepair.rpc.exchange;
 
 import dev.fdrepair.rpc.proto.RoundTotals;
 import java.time.Duration;
-import java.util.OptionalDouble;
 
 /** Compares one host's busy time with the mean of the other hosts. The host's task owns it. */
 final class HostPace {
-  /** A shorter job measures mostly fixed costs and single pauses. */
-  private static final Duration MIN_MEASURED_TIME = Duration.ofMillis(500);
-
   /** A neighbor that takes over a part has 1.5 times the work, so less than this is no delay. */
   private static final int MAX_TIME_RATIO = 2;
 
@@ -20,8 +16,6 @@ final class HostPace {
    */
   private static final int BUSY_TIME_PER_DELAY = 4;
 
-  private long nanosPerWorker;
-  private long otherNanosPerWorker;
   private long otherNanos;
   private long delayNanos;
 
@@ -29,9 +23,6 @@ final class HostPace {
   void recordRound(RoundTotals local, RoundTotals totals, int hostCount) {
     int otherCount = Math.max(1, hostCount - 1);
     long roundNanos = (totals.getBusyNanos() - local.getBusyNanos()) / otherCount;
-    nanosPerWorker += local.getBusyNanosPerWorker();
-    otherNanosPerWorker +=
-        (totals.getBusyNanosPerWorker() - local.getBusyNanosPerWorker()) / otherCount;
     otherNanos += roundNanos;
     delayNanos = Math.max(0, delayNanos + local.getBusyNanos() - MAX_TIME_RATIO * roundNanos);
   }
@@ -43,11 +34,5 @@ final class HostPace {
     }
     delayNanos = 0;
     return true;
-  }
-
-  OptionalDouble estimateRelativeSpeed() {
-    return otherNanosPerWorker < MIN_MEASURED_TIME.toNanos()
-        ? OptionalDouble.empty()
-        : OptionalDouble.of((double) otherNanosPerWorker / Math.max(1, nanosPerWorker));
   }
 }

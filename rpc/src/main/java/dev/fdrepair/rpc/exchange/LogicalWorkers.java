@@ -14,7 +14,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * workers only see a long round. A host whose machine has become slow fails, so that it is replayed
  * too. Any thread may call {@link #excludeNodes}.
  */
-public final class LogicalWorkers {
+final class LogicalWorkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogicalWorkers.class);
 
   private final NetworkExchange job;
@@ -46,15 +45,6 @@ public final class LogicalWorkers {
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
   private final HostPace pace = new HostPace();
   private volatile @Nullable NetworkExchange hosts;
-
-  /**
-   * The outcome of the job.
-   *
-   * @param combined the combination of all workers' results
-   * @param relativeSpeed that of this node, at which the mean host has 1; empty for a short job
-   */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Result(byte[] combined, OptionalDouble relativeSpeed) {}
 
   LogicalWorkers(
       NetworkExchange job,
@@ -69,10 +59,10 @@ public final class LogicalWorkers {
   }
 
   /** See {@link NetworkExchange#runLogicalWorkers}. */
-  Result runWorkers() {
+  byte[] runWorkers() {
     try {
       startWorkers();
-      return new Result(runRounds(), pace.estimateRelativeSpeed());
+      return runRounds();
     } catch (RuntimeException | Error failure) {
       job.abort(FdRepairException.from(failure));
       host.scheduler()
@@ -204,7 +194,6 @@ public final class LogicalWorkers {
         RoundTotals.newBuilder()
             .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())
             .setBusyNanos(busyNanos)
-            .setBusyNanosPerWorker(busyNanos / entries.size())
             .setDroppedLogCount(
                 Iterables.size(
                     Iterables.filter(localWorkers, worker -> worker.getLog().isDropped())))

@@ -49,10 +49,6 @@ final class MessageSender {
     this.chunks = chunks;
   }
 
-  MessageSender withWorkers(WorkerGroup otherWorkers) {
-    return new MessageSender(scheduler, otherWorkers, chunks);
-  }
-
   WorkerGroup getWorkers() {
     return workers;
   }

@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +50,10 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private final NetworkRequests requests;
   private final List<NetworkExchange> subsets = new CopyOnWriteArrayList<>();
   private volatile @Nullable LogicalWorkers logicalWorkers;
-  private volatile WorkerGroup workers;
-  private volatile MessageSender sender;
-  private BundleRouter router;
-  private HubRouter hubs;
+  private final WorkerGroup workers;
+  private final MessageSender sender;
+  private final BundleRouter router;
+  private final HubRouter hubs;
 
   /** The first tag of the current round, which its direct messages have. */
   private int roundTag;
@@ -66,7 +65,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       WorkerGroup workers,
       MessageSender sender,
       Mailbox mailbox,
-      PayloadCodec codec) {
+      PayloadCodec codec,
+      IntToDoubleFunction speedsByNode) {
     this.service = service;
     this.codec = codec;
     this.roundTimes = new RoundTimes(scheduler);
@@ -75,9 +75,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     this.sender = sender;
     this.mailbox = mailbox;
     this.router = new BundleRouter(workers, sender, mailbox);
-    this.hubs = new HubRouter(workers, sender, mailbox, _ -> 0);
+    this.hubs =
+        new HubRouter(
+            workers, sender, mailbox, index -> speedsByNode.applyAsDouble(getNodeId(index)));
     this.transport = transport;
-    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, () -> this.sender);
+    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, sender);
   }
 
   @Override
@@ -124,26 +126,6 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   /**
-   * Continues among only {@code workerIndexes}, which are renumbered in that order. Each of them
-   * calls this after the same round, and the other workers start no further round.
-   *
-   * @param speeds by old worker index, and equal on all workers. The fastest forward small rounds.
-   */
-  public void retainWorkers(List<Integer> workerIndexes, double[] speeds) {
-    if (workerIndexes.size() < getWorkerCount()) {
-      workers =
-          new WorkerGroup(
-              workers.exchangeId(),
-              workerIndexes.stream().map(workers.nodeIds()::get).toList(),
-              workerIndexes.indexOf(getWorkerIndex()));
-      // No later round confirms a message to a worker that has left, so the old sender repeats it.
-      sender = sender.withWorkers(workers);
-      router = new BundleRouter(workers, sender, mailbox);
-    }
-    hubs = new HubRouter(workers, sender, mailbox, index -> speeds[workerIndexes.get(index)]);
-  }
-
-  /**
    * Calls {@code function} for each logical worker of this node, on a task of its own, and combines
    * the results of all workers in order. The first failure aborts this exchange, and is thrown once
    * all tasks have ended. The nodes on which a worker starts call it, instead of a further round.
@@ -151,7 +133,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
    * @param function may run again on another node after a {@linkplain #excludeNodes loss}. That
    *     saves the job only if what it sends is a function of what it has received.
    */
-  public LogicalWorkers.Result runLogicalWorkers(
+  public byte[] runLogicalWorkers(
       WorkerPlan plan, Function<Exchange, byte[]> function, BinaryOperator<byte[]> combiner) {
     var started = new LogicalWorkers(this, plan, function, combiner);
     logicalWorkers = started;
@@ -210,10 +192,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       exchangeId = Hashes.combineHashes(exchangeId, node + 1L);
     }
     NetworkExchange subset =
-        service.openExchange(exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())));
-    subset.retainWorkers(
-        IntStream.range(0, nodes.size()).boxed().toList(),
-        nodes.stream().mapToDouble(speedsByNode::applyAsDouble).toArray());
+        service.openExchange(
+            exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())), speedsByNode);
     subsets.add(subset);
     mailbox.addCloseListener(subset::abort);
     return subset;
@@ -270,9 +250,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     scheduler.schedule(
         PING_INTERVAL,
         () -> {
-          // Read first, because retainWorkers makes the range of valid indexes smaller.
-          MessageSender currentSender = sender;
-          mailbox.listAwaitedSenders().forEach(currentSender::pingWorker);
+          mailbox.listAwaitedSenders().forEach(sender::pingWorker);
           if (!mailbox.isClosed()) {
             scheduleSenderPings();
           }

@@ -11,7 +11,6 @@ import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.PeerRequest;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,20 +19,19 @@ final class NetworkRequests extends EncodedRequests {
   private final Scheduler scheduler;
   private final Transport transport;
   private final Mailbox mailbox;
-  private final Supplier<MessageSender> senders;
+  private final MessageSender sender;
 
-  /** {@code senders} returns the sender of the current workers. */
   NetworkRequests(
       Scheduler scheduler,
       Transport transport,
       Mailbox mailbox,
       PayloadCodec codec,
-      Supplier<MessageSender> senders) {
+      MessageSender sender) {
     super(scheduler, mailbox, codec, Mailbox.HOST);
     this.scheduler = scheduler;
     this.transport = transport;
     this.mailbox = mailbox;
-    this.senders = senders;
+    this.sender = sender;
   }
 
   @Override
@@ -49,7 +47,6 @@ final class NetworkRequests extends EncodedRequests {
   @Override
   CompletableFuture<ByteString> callWorker(int worker, Service service, byte[] message) {
     RequestServer server = getServer();
-    MessageSender sender = senders.get();
     WorkerGroup workers = sender.getWorkers();
     var response = new CompletableFuture<ByteString>();
     if (worker == workers.localIndex()) {
@@ -65,13 +62,12 @@ final class NetworkRequests extends EncodedRequests {
               .setInterval(server.getInterval())
               .setService(service.name())
               .setData(UnsafeByteOperations.unsafeWrap(message));
-      sendRequest(sender, worker, request.build(), response);
+      sendRequest(worker, request.build(), response);
     }
     return response;
   }
 
-  private void sendRequest(
-      MessageSender sender, int worker, PeerRequest request, CompletableFuture<ByteString> result) {
+  private void sendRequest(int worker, PeerRequest request, CompletableFuture<ByteString> result) {
     if (mailbox.isClosed()) {
       return;
     }
@@ -88,7 +84,7 @@ final class NetworkRequests extends EncodedRequests {
               // The worker may only be late. If it is unreachable, this fails the exchange.
               sender.pingWorker(worker);
             }
-            scheduler.schedule(RETRY_DELAY, () -> sendRequest(sender, worker, request, result));
+            scheduler.schedule(RETRY_DELAY, () -> sendRequest(worker, request, result));
           }
         });
   }

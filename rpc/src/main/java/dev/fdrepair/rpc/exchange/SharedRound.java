@@ -129,7 +129,6 @@ final class SharedRound {
     return RoundTotals.newBuilder()
         .setDigest(left.getDigest() + right.getDigest())
         .setBusyNanos(left.getBusyNanos() + right.getBusyNanos())
-        .setBusyNanosPerWorker(left.getBusyNanosPerWorker() + right.getBusyNanosPerWorker())
         .setDroppedLogCount(left.getDroppedLogCount() + right.getDroppedLogCount())
         .build();
   }

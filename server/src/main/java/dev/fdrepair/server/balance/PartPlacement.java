@@ -6,10 +6,8 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
-import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
 import dev.fdrepair.server.pass.proto.PartDescriptor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,29 +25,24 @@ public final class PartPlacement {
   /** Another host may have to read a part from its disk, so a move must gain this factor. */
   private static final double MIN_MOVE_GAIN = 1.25;
 
+  private final PartSurvey survey;
   private final List<PartDescriptor> parts;
   private final List<List<Integer>> candidatesByPart;
-  private final List<Estimate> estimates;
-  private final double medianProbeSpeed;
   private final double[] speeds;
   private final List<Integer> hostsByPart = new ArrayList<>();
   private final int[] shardCountsByHost;
-  private final int[] initialShardCountsByHost;
 
-  /** {@code estimates} are indexed by host. {@code medianProbeSpeed} is 0 if unknown. */
   PartPlacement(
-      List<PartDescriptor> parts, List<List<Integer>> candidatesByPart, List<Estimate> estimates, double medianProbeSpeed) {
+      PartSurvey survey, List<PartDescriptor> parts, List<List<Integer>> candidatesByPart) {
+    this.survey = survey;
     this.parts = parts;
     this.candidatesByPart = List.copyOf(candidatesByPart);
-    this.estimates = estimates;
-    this.medianProbeSpeed = medianProbeSpeed;
-    speeds = RelativeSpeeds.computeSpeeds(estimates);
+    speeds = survey.estimateSpeeds();
     shardCountsByHost = new int[speeds.length];
     for (PartDescriptor part : parts) {
       hostsByPart.add(this.candidatesByPart.get(part.getNumber()).getFirst());
       shardCountsByHost[hostsByPart.getLast()] += part.getShardsCount();
     }
-    initialShardCountsByHost = shardCountsByHost.clone();
     while (tryMoveFromSlowestHost()) {}
   }
 
@@ -61,11 +54,6 @@ public final class PartPlacement {
     return parts.stream().filter(part -> hostsByPart.get(part.getNumber()) == host).toList();
   }
 
-  /** Whether {@code host} has more shards because of the measured speeds. */
-  public boolean hasIncreasedShare(int host) {
-    return hasProbes() && shardCountsByHost[host] > initialShardCountsByHost[host];
-  }
-
   /** Returns the number of parts that start on the same host as {@code part}, including it. */
   public int countSiblings(PartDescriptor part) {
     return Collections.frequency(hostsByPart, hostsByPart.get(part.getNumber()));
@@ -74,9 +62,7 @@ public final class PartPlacement {
   /** Returns the exchange of a logical worker, in which each owns keys by its number of shards. */
   public Exchange weightKeys(Exchange exchange) {
     double[] weights = parts.stream().mapToDouble(PartDescriptor::getShardsCount).toArray();
-    return Arrays.stream(weights).distinct().count() == 1
-        ? exchange
-        : new WeightedExchange(exchange, weights);
+    return new WeightedExchange(exchange, weights);
   }
 
   /** Returns this placement in terms of the nodes of {@code hosts}. */
@@ -98,16 +84,8 @@ public final class PartPlacement {
         slowdownTest);
   }
 
-  private boolean hasProbes() {
-    return estimates.stream().anyMatch(estimate -> estimate.probeSpeed() > 0);
-  }
-
-  double getMedianProbeSpeed() {
-    return medianProbeSpeed;
-  }
-
-  Estimate getEstimate(int host) {
-    return estimates.get(host);
+  PartSurvey getSurvey() {
+    return survey;
   }
 
   private boolean tryMoveFromSlowestHost() {

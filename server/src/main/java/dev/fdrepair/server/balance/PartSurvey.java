@@ -6,20 +6,20 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
+import com.google.common.math.Quantiles;
 import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartDescriptor;
 import dev.fdrepair.server.pass.proto.PartReports.Report;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * Which nodes of a job have which replicas, and which parts of a retained index. A node is
@@ -30,7 +30,14 @@ public final class PartSurvey {
   /** One copy serves the pass, and one survives a loss. */
   private static final int COPY_COUNT = 2;
 
+  /** Above this share of the median speed, no move of whole parts makes a job faster. */
+  private static final double MAX_SLOW_SPEED = 0.55;
+
   private final List<Report> reports;
+
+  /** Over the hosts that have run a probe, or 0. */
+  private final double medianProbeSpeed;
+
   private final SortedMap<Integer, Integer> assignedHostsByShard = new TreeMap<>();
   private final ListMultimap<Integer, Integer> replicaHostsByShard =
       MultimapBuilder.hashKeys().arrayListValues().build();
@@ -41,6 +48,9 @@ public final class PartSurvey {
 
   PartSurvey(List<Report> reports) {
     this.reports = reports;
+    double[] probeSpeeds =
+        reports.stream().mapToDouble(Report::getProbeSpeed).filter(speed -> speed > 0).toArray();
+    medianProbeSpeed = probeSpeeds.length == 0 ? 0 : Quantiles.median().compute(probeSpeeds);
     for (int host = 0; host < reports.size(); host++) {
       Report report = reports.get(host);
       for (int shard : report.getAssignedShardsList()) {
@@ -91,32 +101,39 @@ public final class PartSurvey {
   /** Places each part of the index on a host that has it, if the job can use the index. */
   public Optional<PartPlacement> placeIndex() {
     return getIndexState() == IndexCheck.State.CURRENT
-        ? Optional.of(placeParts(parts, Lists.transform(parts, this::listReadingHolders)))
+        ? Optional.of(
+            new PartPlacement(this, parts, Lists.transform(parts, this::listReadingHolders)))
         : Optional.empty();
   }
 
   /**
-   * Divides the shards into the parts of a new index, and places those. The shards of a part have
-   * the same replicas in the same order, so a host's parts have different successors. The parts of
-   * one host are adjacent.
+   * Divides the shards into new parts, and places those. The shards of a part have the same
+   * replicas in the same order, and each part of a host has another successor, so that its loss
+   * spreads over as many hosts as possible. The parts of one host are adjacent.
    */
-  public PartPlacement placeBuild(long buildId) {
+  public PartPlacement placeNewParts(long buildId) {
     ListMultimap<List<Integer>, Integer> shardsByHosts =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
     reports.stream()
         .flatMap(report -> report.getAssignedShardsList().stream())
-        .forEach(shard -> shardsByHosts.put(listReaders(List.of(shard)), shard));
-    List<PartDescriptor> newParts = new ArrayList<>();
-    for (Collection<Integer> shards : shardsByHosts.asMap().values()) {
-      newParts.add(
-          PartDescriptor.newBuilder()
-              .setBuildId(buildId)
-              .setPartCount(shardsByHosts.keySet().size())
-              .setNumber(newParts.size())
-              .addAllShards(shards)
-              .build());
+        .forEach(shard -> shardsByHosts.put(listReaders(List.of(shard), 0), shard));
+    List<PartDescriptor.Builder> builders = new ArrayList<>();
+    for (List<Integer> hosts : shardsByHosts.keySet()) {
+      List<Integer> shards = shardsByHosts.get(hosts);
+      int maxPartSize = Math.ceilDiv(shards.size(), Math.max(1, hosts.size() - 1));
+      int skippedCount = 0;
+      for (List<Integer> partShards : Lists.partition(shards, maxPartSize)) {
+        builders.add(
+            PartDescriptor.newBuilder()
+                .setBuildId(buildId)
+                .setNumber(builders.size())
+                .setSkippedFollowerCount(skippedCount++)
+                .addAllShards(partShards));
+      }
     }
-    return placeParts(newParts, List.copyOf(shardsByHosts.keySet()));
+    List<PartDescriptor> newParts =
+        builders.stream().map(part -> part.setPartCount(builders.size()).build()).toList();
+    return new PartPlacement(this, newParts, Lists.transform(newParts, this::listReaders));
   }
 
   /**
@@ -124,7 +141,7 @@ public final class PartSurvey {
    * assigned, and then preferably one that has a copy already.
    */
   public List<Integer> listTargetHosts(PartDescriptor part) {
-    List<Integer> readers = listReaders(part.getShardsList());
+    List<Integer> readers = listReaders(part);
     return readers.stream()
         .sorted(
             Comparator.comparing(host ->
@@ -156,43 +173,51 @@ public final class PartSurvey {
             && listSavedCopies(part).keySet().containsAll(targets));
   }
 
-  private Estimate getEstimate(int host) {
-    Report report = reports.get(host);
-    return new Estimate(report.getProbeSpeed(), report.getJobSpeed(), report.getIsWarm());
+  /** Whether any host has enough work for a probe. */
+  public boolean hasProbes() {
+    return medianProbeSpeed > 0;
   }
 
-  private PartPlacement placeParts(List<PartDescriptor> placedParts, List<List<Integer>> hosts) {
-    boolean hasProbes = reports.stream().anyMatch(report -> report.getLatestProbeSpeed() > 0);
-    return new PartPlacement(
-        placedParts,
-        hosts,
-        IntStream.range(0, reports.size()).mapToObj(this::getEstimate).toList(),
-        hasProbes
-            ? RelativeSpeeds.computeMedian(reports.stream().mapToDouble(Report::getLatestProbeSpeed))
-            : 0);
+  boolean isSlow(double probeSpeed) {
+    return probeSpeed > 0 && probeSpeed < MAX_SLOW_SPEED * medianProbeSpeed;
+  }
+
+  boolean hasSlowHost() {
+    return reports.stream().anyMatch(report -> isSlow(report.getProbeSpeed()));
+  }
+
+  /** A probe predicts small differences badly, so all but the slow hosts have the speed 1. */
+  double[] estimateSpeeds() {
+    return reports.stream()
+        .mapToDouble(Report::getProbeSpeed)
+        .map(speed -> isSlow(speed) ? speed / medianProbeSpeed : 1)
+        .toArray();
   }
 
   private List<Integer> listReadingHolders(PartDescriptor part) {
-    return listReaders(part.getShardsList()).stream()
+    return listReaders(part).stream()
         .filter(host -> holdersByPart.containsEntry(part, host))
         .toList();
   }
 
+  private List<Integer> listReaders(PartDescriptor part) {
+    return listReaders(part.getShardsList(), part.getSkippedFollowerCount());
+  }
+
   /**
    * Returns the hosts that can read all {@code shards}: the assigned one of the first shard, and
-   * then the others in the order in which they would lead it.
+   * then the others in the order in which they would lead it, rotated by {@code skippedCount}.
    */
-  private List<Integer> listReaders(List<Integer> shards) {
+  private List<Integer> listReaders(List<Integer> shards, int skippedCount) {
     int firstShard = shards.getFirst();
     Integer assignedHost = assignedHostsByShard.get(firstShard);
-    return replicaHostsByShard.get(firstShard).stream()
-        .filter(host -> reports.get(host).getReplicaRanksMap().keySet().containsAll(shards))
-        .sorted(
-            Comparator.comparingInt(host ->
-                host.equals(assignedHost)
-                    ? -1
-                    : reports.get(host).getReplicaRanksOrThrow(firstShard)))
-        .toList();
+    List<Integer> readers = new ArrayList<>(replicaHostsByShard.get(firstShard));
+    readers.removeIf(host -> !reports.get(host).getReplicaRanksMap().keySet().containsAll(shards));
+    readers.sort(
+        Comparator.comparingInt(host ->
+            host.equals(assignedHost) ? -1 : reports.get(host).getReplicaRanksOrThrow(firstShard)));
+    Collections.rotate(readers.subList(Math.min(1, readers.size()), readers.size()), -skippedCount);
+    return readers;
   }
 
   private static int countMissingParts(Collection<PartDescriptor> buildParts) {

@@ -31,7 +31,10 @@ final class EngineOptions {
 
   private EngineOptions() {}
 
-  /** Returns whether work is divided by speed, if that is not left to the size of the pass. */
+  /**
+   * Returns whether the nodes are probed and run logical workers, if that is not left to the size
+   * of the pass.
+   */
   static Optional<Boolean> findBalanceChoice(PassOptions options) {
     return removeChoice(new TreeMap<>(options.getTuningMap()), BALANCE_KEY, List.of(true, false));
   }
@@ -41,10 +44,6 @@ final class EngineOptions {
     return !options.getFull()
         && removeChoice(new TreeMap<>(options.getTuningMap()), BROADCAST_KEY, List.of(true, false))
             .orElse(true);
-  }
-
-  static PassOptions disableBalancing(PassOptions options) {
-    return options.toBuilder().putTuning(BALANCE_KEY, "false").build();
   }
 
   /** Throws INVALID_INPUT if {@code options} has an unknown tuning key or value. */

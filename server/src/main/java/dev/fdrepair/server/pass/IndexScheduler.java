@@ -91,9 +91,6 @@ public final class IndexScheduler {
 
     Duration retryDelay = QUIET_TIME;
 
-    /** Whether a worker's larger share has exceeded its memory. */
-    boolean hasEqualShares;
-
     volatile boolean pausesSchedule;
 
     /** When the index was last found or made current, or a pause for that ended. */
@@ -250,10 +247,10 @@ public final class IndexScheduler {
       if (table.getRulesCount() == 0 || rowCount < minShardRowCount) {
         state.setState(State.UNNEEDED);
       } else {
-        List<IndexCheck> results = runJob(IndexWorker.CHECK_JOB, leadership, table, state);
+        List<IndexCheck> results = runJob(IndexWorker.CHECK_JOB, leadership, table);
         if (results.getFirst().getState() == IndexCheck.State.MISPLACED) {
-          var _ = runJob(IndexCopier.JOB, leadership, table, state);
-          results = runJob(IndexWorker.CHECK_JOB, leadership, table, state);
+          var _ = runJob(IndexCopier.JOB, leadership, table);
+          results = runJob(IndexWorker.CHECK_JOB, leadership, table);
         }
         if (results.getFirst().getState() != IndexCheck.State.CURRENT) {
           if (mayMissOnlyAbsentNodes(results, leadership)
@@ -266,7 +263,7 @@ public final class IndexScheduler {
           buildIndex(leadership, table, state);
           isBuilding = false;
         }
-        var _ = runJob(IndexCopier.JOB, leadership, table, state);
+        var _ = runJob(IndexCopier.JOB, leadership, table);
         state.incompleteNanos = OptionalLong.empty();
         state.setState(State.CURRENT);
       }
@@ -279,7 +276,6 @@ public final class IndexScheduler {
           "The index of table {} was not updated: {}",
           table.getTable().getName(),
           failure.getCode());
-      state.hasEqualShares |= failure.getCode() == ErrorCode.OVERLOADED;
       if (isBuilding) {
         state.retryDelay = Comparators.min(state.retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
       }
@@ -298,7 +294,7 @@ public final class IndexScheduler {
 
   private void buildIndex(Leadership leadership, TableRecord table, TableState state) {
     long startNanos = getNanoTime();
-    var _ = runJob(IndexWorker.BUILD_JOB, leadership, table, state);
+    var _ = runJob(IndexWorker.BUILD_JOB, leadership, table);
     double seconds = (getNanoTime() - startNanos) / 1e9;
     LOGGER.info("Built the index of table {} in {} s", table.getTable().getName(), seconds);
     state.status =
@@ -309,10 +305,7 @@ public final class IndexScheduler {
   }
 
   private <R extends MessageLite> List<R> runJob(
-      JobType<IndexParameters, R> type,
-      Leadership leadership,
-      TableRecord table,
-      TableState state) {
+      JobType<IndexParameters, R> type, Leadership leadership, TableRecord table) {
     long seed = environment.random().nextLong();
     int shardCount = controller.getShardMap().getShardCount(table.getTable());
     TableInput input =
@@ -337,8 +330,7 @@ public final class IndexScheduler {
             AVAILABILITY,
             cancellation,
             _ -> {});
-    var parameters =
-        IndexParameters.newBuilder().setInput(input).setHasEqualShares(state.hasEqualShares);
+    var parameters = IndexParameters.newBuilder().setInput(input);
     Scheduler scheduler = environment.scheduler();
     var job =
         scheduler.startTask(type.name(), () -> jobs.runJob(type, parameters.build(), attempt));

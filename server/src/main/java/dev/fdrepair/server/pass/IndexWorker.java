@@ -85,9 +85,7 @@ public final class IndexWorker {
       JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
     TableInput input = parameters.getInput();
     PartPlacement placement =
-        snapshots
-            .surveyParts(job, List.of(), !parameters.getHasEqualShares())
-            .placeBuild(input.getSeed());
+        snapshots.surveyParts(job, List.of(), /* isLarge= */ true).placeNewParts(input.getSeed());
     return snapshots.readParts(
         job,
         input,

@@ -51,7 +51,6 @@ public final class InspectionWorker {
     WorkerContext context = input.context();
     long rowCount = context.exchange().sumLongs(LocalSnapshots.countRows(context))[0];
     ViolationReport report = inspector.apply(context).setRows(rowCount).build();
-    input.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
     return context.exchange().getWorkerIndex() == 0 ? report : ViolationReport.getDefaultInstance();
   }
 }

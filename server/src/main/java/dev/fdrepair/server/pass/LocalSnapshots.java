@@ -6,13 +6,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.table.proto.ViewSelector;
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.Determinants;
@@ -20,12 +18,9 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.rpc.exchange.LogicalWorkers;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.balance.PartPlacement;
 import dev.fdrepair.server.balance.PartSurvey;
-import dev.fdrepair.server.balance.ShareSelector;
-import dev.fdrepair.server.balance.SpeedMeter;
 import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.balance.WorkerShare.Part;
@@ -37,6 +32,9 @@ import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
 import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,8 +45,11 @@ import java.util.function.Supplier;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
-  /** For fewer rows per worker, measuring the speeds costs more than balancing usually gains. */
-  static final long MIN_BALANCED_ROW_COUNT = 2_000_000;
+  /** For fewer rows per node, a probe and logical workers cost more than a new attempt. */
+  static final long MIN_BALANCED_ROW_COUNT = 800_000;
+
+  /** Longer than an election, after which a follower learns that the marker has committed. */
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(4);
 
   /** An estimate of what a job over all rows sends in its largest round. */
   private static final int ROUND_BYTES_PER_ROW = 4;
@@ -64,17 +65,9 @@ public final class LocalSnapshots {
   private final SegmentTupleCache tupleCache;
   private final WorkBalancer balancer;
 
-  /**
-   * {@code context.batches()} is the concatenation of the batches of the parts.
-   *
-   * @param meter present on all workers or on none
-   */
+  /** {@code context.batches()} is the concatenation of the batches of the parts. */
   record WorkerInput(
-      WorkerContext context,
-      WorkerShare share,
-      JobContext job,
-      long referenceFingerprint,
-      Optional<SpeedMeter> meter) {
+      WorkerContext context, WorkerShare share, JobContext job, long referenceFingerprint) {
     List<Part> parts() {
       return share.parts();
     }
@@ -96,9 +89,9 @@ public final class LocalSnapshots {
    * @param isReplayable whether the job is worth the logs from which a lost node is replayed
    */
   record PartJob<R extends MessageLite>(
-      Parser<R> parser, BinaryOperator<R> combiner, boolean isPass, boolean isReplayable) {
+      Parser<R> parser, BinaryOperator<R> combiner, boolean isReplayable) {
     static <R extends MessageLite> PartJob<R> ofEqualResults(Parser<R> parser) {
-      return new PartJob<>(parser, (first, _) -> first, false, false);
+      return new PartJob<>(parser, (first, _) -> first, false);
     }
 
     R parseResult(byte[] bytes) {
@@ -141,24 +134,17 @@ public final class LocalSnapshots {
   /** Calls {@code reader} on the job's shards, which this node must lead. */
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
     return readUnderLease(() -> {
-      List<Part> parts =
-          job.cancellation()
-              .awaitAll(
-                  job.shards().stream()
-                      .map(shard -> openPart(job, shard, input.getView()))
-                      .toList());
-      boolean isLarge =
-          job.exchange().sumLongs(estimateRowCount(parts))[0]
-              >= MIN_BALANCED_ROW_COUNT * job.exchange().getWorkerCount();
-      return readShare(
-          job,
-          input,
-          new WorkerShare(job.exchange(), parts),
-          readRules(input, job.exchange()),
-          memoryBudgetBytes,
-          () -> isLarge ? Optional.of(balancer.startMeter(job)) : Optional.empty(),
-          reader);
+      List<Part> parts = openParts(job, job.shards(), shard -> shard.openSnapshot(input.getView()));
+      return readOwnShare(job, input, parts, reader);
     });
+  }
+
+  /** Calls {@code reader} on {@code parts}, as this node's only worker. */
+  <R> R readOwnShare(
+      JobContext job, TableInput input, List<Part> parts, Function<WorkerInput, R> reader) {
+    var share = new WorkerShare(job.exchange(), parts);
+    return readShare(
+        job, input, share, readRules(input, job.exchange()), memoryBudgetBytes, reader);
   }
 
   static long estimateRowCount(List<Part> parts) {
@@ -171,16 +157,15 @@ public final class LocalSnapshots {
    */
   <R> R openAssignedShards(JobContext job, TableInput input, Function<List<Part>, R> reader) {
     return readUnderLease(() -> {
-      List<Part> parts =
-          balancer.openShards(job, job.shards(), input.getView(), job.exchange().getWorkerIndex());
+      List<Part> parts = openShards(job, job.shards(), input.getView());
       parts.forEach(part -> part.shard().updateFollowers());
       return reader.apply(parts);
     });
   }
 
   /** See {@link WorkBalancer#surveyParts}. */
-  PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isBalanced) {
-    return balancer.surveyParts(job, copies, isBalanced);
+  PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isLarge) {
+    return balancer.surveyParts(job, copies, isLarge);
   }
 
   /**
@@ -199,77 +184,32 @@ public final class LocalSnapshots {
     List<PartDescriptor> localParts = placement.listParts(hostIndex);
     JobRules rules = readRules(input, hosts);
     if (localParts.isEmpty()) {
-      balancer.recordMissedJob();
       return Optional.empty();
     }
     Function<Exchange, R> worker =
         exchange -> {
           PartDescriptor part = placement.getPart(exchange.getWorkerIndex());
-          List<Part> shards =
-              balancer.openShards(job, part.getShardsList(), input.getView(), part.getNumber());
+          List<Part> shards = openShards(job, part.getShardsList(), input.getView());
           return readShare(
               part.equals(localParts.getFirst()) ? job : job.withoutPhaseListener(),
               input,
               new WorkerShare(placement.weightKeys(exchange), shards),
               rules,
               memoryBudgetBytes / placement.countSiblings(part),
-              Optional::empty,
               local -> reader.apply(part, local));
         };
     long logBytes = client.getEnvironment().memory().getHeapBytes() / LOG_HEAP_DIVISOR;
-    LogicalWorkers.Result result =
-        reportOverload(
-            placement.hasIncreasedShare(hostIndex),
-            () ->
-                hosts.runLogicalWorkers(
-                    balancer.planWorkers(
-                        job, placement, partJob.isReplayable ? logBytes / localParts.size() : 0),
-                    exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
-                    partJob::combineResults));
-    result
-        .relativeSpeed()
-        .ifPresent(speed -> balancer.recordSpeed(placement, hostIndex, speed, partJob.isPass));
-    return Optional.of(partJob.parseResult(result.combined()));
+    byte[] result =
+        hosts.runLogicalWorkers(
+            balancer.planWorkers(
+                job, placement, partJob.isReplayable ? logBytes / localParts.size() : 0),
+            exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
+            partJob::combineResults);
+    return Optional.of(partJob.parseResult(result));
   }
 
-  /**
-   * Calls {@code reader} on this worker's share after {@link WorkBalancer#surveyWorkers}, if it has
-   * one. {@code assignedParts} are those of an enclosing {@link #openAssignedShards}.
-   */
-  <R> Optional<R> readBalancedShare(
-      JobContext job,
-      TableInput input,
-      List<Part> assignedParts,
-      boolean isBalanced,
-      Function<WorkerInput, R> reader) {
-    ShareSelector selector =
-        balancer.surveyWorkers(job, input.getView(), assignedParts, isBalanced);
-    return selector
-        .selectShare()
-        .map(share ->
-            reportOverload(
-                share.layout().isIncreased(),
-                () ->
-                    readShare(
-                        job,
-                        input,
-                        share,
-                        readRules(input, share.exchange()),
-                        memoryBudgetBytes,
-                        () -> selector.startMeter(share),
-                        reader)));
-  }
-
-  /** Throws OVERLOADED if an increased share exceeds the memory, because equal shares may fit. */
-  private static <R> R reportOverload(boolean hasIncreasedShare, Supplier<R> reader) {
-    try {
-      return reader.get();
-    } catch (FdRepairException failure) {
-      if (MemoryBudget.isJobFailure(failure) && hasIncreasedShare) {
-        throw new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure);
-      }
-      throw failure;
-    }
+  private List<Part> openShards(JobContext job, List<Integer> shardNumbers, ViewSelector view) {
+    return openParts(job, shardNumbers, shard -> shard.openLocalSnapshot(view, MARKER_TIMEOUT));
   }
 
   private JobRules readRules(TableInput input, Exchange exchange) {
@@ -283,13 +223,11 @@ public final class LocalSnapshots {
       WorkerShare share,
       JobRules rules,
       long budgetBytes,
-      Supplier<Optional<SpeedMeter>> meterFactory,
       Function<WorkerInput, R> reader) {
     ScratchDirectory.Space scratchSpace = scratchDirectory.openSpace();
     try {
       WorkerContext context = openContext(job, input, share, rules, budgetBytes, scratchSpace);
-      return reader.apply(
-          new WorkerInput(context, share, job, rules.referenceFingerprint(), meterFactory.get()));
+      return reader.apply(new WorkerInput(context, share, job, rules.referenceFingerprint()));
     } finally {
       try {
         verifyReads(share.parts());
@@ -331,12 +269,16 @@ public final class LocalSnapshots {
     }
   }
 
-  private CompletableFuture<Part> openPart(JobContext job, int shardNumber, ViewSelector view) {
-    LocalShard shard = host.getLocalShard(shardNumber);
-    int worker = job.exchange().getWorkerIndex();
-    return shard
-        .openSnapshot(view)
-        .thenApply(snapshot -> new Part(shardNumber, shard, snapshot, worker));
+  private List<Part> openParts(
+      JobContext job,
+      List<Integer> shardNumbers,
+      Function<LocalShard, CompletableFuture<TableSnapshot>> opener) {
+    List<CompletableFuture<Part>> parts = new ArrayList<>();
+    for (int number : shardNumbers) {
+      LocalShard shard = host.getLocalShard(number);
+      parts.add(opener.apply(shard).thenApply(snapshot -> new Part(number, shard, snapshot)));
+    }
+    return job.cancellation().awaitAll(parts);
   }
 
   private WorkerContext openContext(

@@ -1,19 +1,13 @@
 package dev.fdrepair.server.pass;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.MessageWriter;
-import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.patch.PatchEncoder;
@@ -22,7 +16,6 @@ import dev.fdrepair.storage.proto.EncodedSegment;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +35,6 @@ public final class PatchContent {
   private static final int MAX_TASK_COUNT = 4;
 
   private static final int MIN_REWRITES_PER_TASK = 2048;
-
-  /** Takes the place of a shard number in a message to a primary. */
-  private static final int MORE_SEGMENTS = -1;
 
   private final TableFiles files;
   private final SlabPool pool;
@@ -145,47 +135,6 @@ public final class PatchContent {
 
   private static int getLength(@Nullable Value value) {
     return value == null ? 0 : value.getLength();
-  }
-
-  /**
-   * Moves the segments of each shard to its primary, one per shard and round. A worker that has
-   * further segments sends {@link #MORE_SEGMENTS} to all. Every worker calls it.
-   *
-   * @param primariesByShard the primary of each shard for which this worker is a secondary
-   */
-  static void sendToPrimaries(
-      Exchange exchange,
-      Map<Integer, PatchContent> contentsByShard,
-      Map<Integer, Integer> primariesByShard) {
-    var outbox = new Outbox(exchange);
-    boolean hasNextRound = true;
-    for (int index = 0; hasNextRound; index++) {
-      boolean hasMoreSegments = false;
-      for (Map.Entry<Integer, Integer> primary : primariesByShard.entrySet()) {
-        SpillableStringList segments =
-            requireNonNull(contentsByShard.get(primary.getKey())).segments;
-        if (index < segments.getSize()) {
-          MessageWriter message = outbox.getWriter(primary.getValue());
-          message.writeSignedVarint(primary.getKey());
-          message.writeByteString(segments.getString(index));
-        }
-        hasMoreSegments |= index + 1 < segments.getSize();
-      }
-      for (int worker = 0; hasMoreSegments && worker < exchange.getWorkerCount(); worker++) {
-        outbox.getWriter(worker).writeSignedVarint(MORE_SEGMENTS);
-      }
-      hasNextRound = false;
-      for (MessageReader message : outbox.exchangeMessages()) {
-        while (message.hasRemaining()) {
-          int shard = (int) message.readSignedVarint();
-          if (shard == MORE_SEGMENTS) {
-            hasNextRound = true;
-          } else {
-            requireNonNull(contentsByShard.get(shard)).segments.addString(message.readSlice());
-          }
-        }
-      }
-    }
   }
 
   long getMaxSegmentBytes() {

@@ -2,7 +2,6 @@ package dev.fdrepair.server.pass;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.routing.LeaderRouter;
@@ -32,7 +31,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -130,8 +128,8 @@ public final class PatchStager {
   }
 
   /**
-   * Stages, concurrently, one patch for each shard of which the worker is the primary. The first
-   * has the worker's decision {@code records}.
+   * Stages, concurrently, one patch for each shard. The first has the worker's decision {@code
+   * records}.
    */
   private CompletableFuture<?> stagePatches(
       LocalSnapshots.WorkerInput input,
@@ -141,15 +139,11 @@ public final class PatchStager {
       DecisionRecords records) {
     SlabPool pool = result.rewrites().getPool();
     Map<Integer, PatchContent> contentsByShard = new HashMap<>();
-    Map<Integer, Integer> primariesByShard = new TreeMap<>();
     List<Runnable> tasks = new ArrayList<>();
     int batchCount = 0;
     for (Part part : input.parts()) {
       var content = new PatchContent(openFiles(input, part), pool);
       contentsByShard.put(part.shardNumber(), content);
-      if (!input.share().isPrimary(part)) {
-        primariesByShard.put(part.shardNumber(), part.primaryWorker());
-      }
       List<RowBatch> batches = part.snapshot().getBatches();
       int firstBatch = batchCount;
       tasks.addAll(
@@ -163,16 +157,9 @@ public final class PatchStager {
         .scheduler()
         .runInParallel(tasks.size(), encoderCount, index -> tasks.get(index).run());
     contentsByShard.values().forEach(PatchContent::collectSegments);
-    Runnable transfer =
-        () -> {
-          if (input.share().hasSecondaries()) {
-            PatchContent.sendToPrimaries(
-                input.share().exchange(), contentsByShard, primariesByShard);
-          }
-        };
-    environment.scheduler().runBesideStep(transfer, 1, _ -> records.sortDecisions());
+    records.sortDecisions();
     List<CompletableFuture<?>> stagings = new ArrayList<>();
-    for (Part part : Iterables.filter(input.parts(), input.share()::isPrimary)) {
+    for (Part part : input.parts()) {
       PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));
       DecisionRecords shardRecords = stagings.isEmpty() ? records : new DecisionRecords(pool);
       var firstWrite = new CompletableFuture<Boolean>();

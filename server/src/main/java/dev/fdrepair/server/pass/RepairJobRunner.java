@@ -35,17 +35,15 @@ public final class RepairJobRunner implements Stager {
   /** Every pass withholds much the same decisions, so a frequent schedule must not store them. */
   private static final Duration MIN_WITHHELD_LISTING_INTERVAL = Duration.ofHours(1);
 
-  private static final int MAX_UNBALANCED_OPERATIONS = 100;
+  private static final int MAX_OVERLOADED_OPERATIONS = 100;
 
   private final RandomGenerator random;
   private final Controller controller;
   private final JobCoordinator jobs;
 
-  /**
-   * The operations whose attempts use equal shares, because a larger share did not fit in memory.
-   */
-  private final Queue<Long> unbalancedOperationIds =
-      Queues.synchronizedQueue(EvictingQueue.create(MAX_UNBALANCED_OPERATIONS));
+  /** The operations whose attempts have one worker per node, because more did not fit in memory. */
+  private final Queue<Long> overloadedOperationIds =
+      Queues.synchronizedQueue(EvictingQueue.create(MAX_OVERLOADED_OPERATIONS));
 
   public RepairJobRunner(RandomGenerator random, Controller controller, JobCoordinator jobs) {
     this.controller = controller;
@@ -87,17 +85,13 @@ public final class RepairJobRunner implements Stager {
       StagingAttempt attempt, PassHistory history, PassOptions options) {
     JobAttempt job = describeJobAttempt(attempt, options);
     long operationId = attempt.operation().getId();
-    PassOptions jobOptions =
-        unbalancedOperationIds.contains(operationId)
-            ? EngineOptions.disableBalancing(options)
-            : options;
     try {
       return attempt.isInherited()
           ? jobs.adoptJob(RepairWorker.JOB, job)
-          : jobs.runJob(RepairWorker.JOB, createParameters(attempt, history, jobOptions), job);
+          : jobs.runJob(RepairWorker.JOB, createParameters(attempt, history, options), job);
     } catch (FdRepairException failure) {
       if (failure.getCode() == ErrorCode.OVERLOADED) {
-        unbalancedOperationIds.add(operationId);
+        overloadedOperationIds.add(operationId);
       }
       throw failure;
     }
@@ -149,6 +143,7 @@ public final class RepairJobRunner implements Stager {
         .setInput(input)
         .setOperation(Participants.describeAttempt(operation))
         .setOptions(options)
+        .setHasOneWorkerPerNode(overloadedOperationIds.contains(operation.getId()))
         .setBaselineOperationId(baseline.map(Pass::getOperationId).orElse(0L))
         .setBaselineReferenceFingerprint(
             baseline.map(pass -> pass.getStatistics().getReferenceFingerprint()).orElse(0L))

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
@@ -12,16 +13,19 @@ import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.PartPlacement;
+import dev.fdrepair.server.balance.PartSurvey;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.PartCopy;
+import dev.fdrepair.server.pass.proto.PartDescriptor;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,39 +61,69 @@ public final class RepairWorker {
                         parts -> repairShards(job, parameters, parts, lease))));
   }
 
-  /** Runs the logical workers of the retained index, or else one worker. */
+  /**
+   * Runs the logical workers of the retained index, or new ones if the pass is large, or else one
+   * worker. Throws OVERLOADED if logical workers exceed the memory, because one worker may fit.
+   */
   private Optional<PassStatistics> repairShards(
       JobContext job,
       RepairParameters parameters,
       List<WorkerShare.Part> assignedParts,
       RetainedIndexStore.Lease lease) {
     TableInput input = parameters.getInput();
-    boolean isBalanced = isWorthBalancing(parameters, assignedParts, job.cancellation());
-    List<PartCopy> copies = lease.describeCopies();
-    Optional<PartPlacement> placement =
-        parameters.getOptions().getFull()
-            ? Optional.empty()
-            : snapshots.surveyParts(job, copies, isBalanced && !copies.isEmpty()).placeIndex();
-    if (placement.isEmpty()) {
-      return snapshots.readBalancedShare(
-          job, input, assignedParts, isBalanced, local -> repairShare(parameters, local, null));
+    if (!parameters.getHasOneWorkerPerNode()) {
+      List<PartCopy> copies =
+          parameters.getOptions().getFull() ? List.of() : lease.describeCopies();
+      PartSurvey survey =
+          snapshots.surveyParts(
+              job, copies, isWorthBalancing(parameters, assignedParts, job.cancellation()));
+      Optional<PartPlacement> placement = survey.placeIndex();
+      if (placement.isPresent()) {
+        return repairIndexedParts(job, parameters, placement.get(), lease);
+      }
+      if (survey.hasProbes()) {
+        return repairParts(job, parameters, survey.placeNewParts(input.getSeed()), _ -> null);
+      }
     }
+    return Optional.of(
+        snapshots.readOwnShare(
+            job, input, assignedParts, local -> repairShare(parameters, local, null)));
+  }
+
+  private Optional<PassStatistics> repairIndexedParts(
+      JobContext job,
+      RepairParameters parameters,
+      PartPlacement placement,
+      RetainedIndexStore.Lease lease) {
     try {
-      return snapshots.readParts(
-          job,
-          input,
-          placement.get(),
-          new LocalSnapshots.PartJob<>(
-              PassStatistics.parser(),
-              (left, right) -> RewriteStatistics.addCounts(List.of(left, right)).build(),
-              /* isPass= */ true,
-              !parameters.getOptions().getRequireAllNodes()),
-          (part, local) -> repairShare(parameters, local, lease.getPart(part)));
+      return repairParts(job, parameters, placement, lease::getPart);
     } catch (RecheckException failure) {
       // Every node then deletes its parts, so that the next attempt runs without them.
       String message = "a pass with a retained index failed its recheck";
       LOGGER.error(message);
       throw new FdRepairException(ErrorCode.CORRUPT_DATA, message, failure);
+    }
+  }
+
+  private Optional<PassStatistics> repairParts(
+      JobContext job,
+      RepairParameters parameters,
+      PartPlacement placement,
+      Function<PartDescriptor, @Nullable IndexPart> indexFinder) {
+    try {
+      return snapshots.readParts(
+          job,
+          parameters.getInput(),
+          placement,
+          new LocalSnapshots.PartJob<>(
+              PassStatistics.parser(),
+              (left, right) -> RewriteStatistics.addCounts(List.of(left, right)).build(),
+              /* isReplayable= */ !parameters.getOptions().getRequireAllNodes()),
+          (part, local) -> repairShare(parameters, local, indexFinder.apply(part)));
+    } catch (FdRepairException failure) {
+      throw MemoryBudget.isJobFailure(failure)
+          ? new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure)
+          : failure;
     }
   }
 
@@ -120,7 +154,6 @@ public final class RepairWorker {
         index == null
             ? RepairPass.runPass(context, options, touchedCells, null, staging::stageResult)
             : runIndexedPass(context, options, touchedCells, index, staging);
-    input.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ true));
     PassStatistics.Builder statistics = staging.awaitStatistics();
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllSuspectedFalseRules(result.suspectedRules());

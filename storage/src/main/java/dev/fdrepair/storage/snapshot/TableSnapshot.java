@@ -2,7 +2,6 @@ package dev.fdrepair.storage.snapshot;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.table.Determinants;
@@ -37,7 +36,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -45,7 +43,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,48 +149,13 @@ public final class TableSnapshot {
    * replicas, a row number of one file has the same key.
    */
   public SequencedMap<String, BitSet> listBaseRows() {
-    return listDurableRows(layers.base().segments());
-  }
-
-  /** Like {@link #listBaseRows}, for the live rows of {@link #getBatches}. */
-  public SequencedMap<String, BitSet> listDurableRows() {
-    return listDurableRows(getSegments());
-  }
-
-  private static SequencedMap<String, BitSet> listDurableRows(List<TableSegment> segments) {
     SequencedMap<String, BitSet> rowsBySegment = new LinkedHashMap<>();
-    for (TableSegment segment : segments) {
+    for (TableSegment segment : layers.base().segments()) {
       if (segment.base().isDurable()) {
         rowsBySegment.put(segment.base().getFileName(), segment.getLiveRows());
       }
     }
     return rowsBySegment;
-  }
-
-  /**
-   * Returns a snapshot whose batches are only those of {@code fileNames} that the base has. Its
-   * merge reads no other segment of the base.
-   */
-  public TableSnapshot selectSegments(Set<String> fileNames) {
-    return new TableSnapshot(
-        files,
-        layers,
-        mergeOnFirstUse(layers, () -> ReadScope.readVerified(() -> mergeSegments(fileNames))));
-  }
-
-  private SegmentList mergeSegments(Set<String> fileNames) {
-    Set<String> selectedNames = Set.copyOf(Sets.intersection(fileNames, listBaseRows().keySet()));
-    // The keys of the other segments look like inserts, which go to new segments and are dropped.
-    UnaryOperator<SegmentList> filter =
-        all ->
-            all.withSegments(
-                all.segments().stream()
-                    .filter(segment -> selectedNames.contains(segment.base().getFileName()))
-                    .toList());
-    LayerStack remainder = layers.skipMergedLayers();
-    return filter.apply(
-        LayerSweep.mergeRows(
-            files, filter.apply(remainder.base()), remainder.overlays(), /* keyHashes= */ null));
   }
 
   /**
@@ -242,33 +204,6 @@ public final class TableSnapshot {
                 .segments());
     Iterables.filter(overlays, Load.class).forEach(load -> segments.addAll(load.rows().segments()));
     return segments;
-  }
-
-  /** Returns a snapshot whose batches have only the live rows among {@code rowsBySegment}. */
-  public TableSnapshot retainRows(Map<String, BitSet> rowsBySegment) {
-    return filterRows(rowsBySegment, /* retainsRows= */ true);
-  }
-
-  /** Returns a snapshot whose batches lack {@code rowsBySegment}. */
-  public TableSnapshot removeRows(Map<String, BitSet> rowsBySegment) {
-    return filterRows(rowsBySegment, /* retainsRows= */ false);
-  }
-
-  private TableSnapshot filterRows(Map<String, BitSet> rowsBySegment, boolean retainsRows) {
-    List<TableSegment> filtered = new ArrayList<>();
-    for (TableSegment segment : getSegments()) {
-      var deletedRows = new BitSet();
-      deletedRows.or(rowsBySegment.getOrDefault(segment.base().getFileName(), new BitSet()));
-      if (retainsRows) {
-        deletedRows.flip(0, segment.getRowCount());
-      }
-      deletedRows.or(segment.deletedRows());
-      if (deletedRows.nextClearBit(0) < segment.getRowCount()) {
-        filtered.add(segment.withDeletedRows(deletedRows));
-      }
-    }
-    SegmentList filteredRows = rows.get().withSegments(filtered);
-    return new TableSnapshot(files, layers, () -> filteredRows);
   }
 
   public List<TableSegment> getSegments() {

@@ -16,14 +16,12 @@ import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.patch.PatchWriter;
-import dev.fdrepair.storage.snapshot.TableSnapshot;
 import io.microraft.impl.state.RaftState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -98,10 +96,6 @@ public final class FaultyMethods {
         .getTableStore(operation.getTableId())
         .thenApply(TableStore::getFiles)
         .thenCompose(files -> shard.stagePatch(operation, new PatchWriter(files).finish()));
-  }
-
-  public static TableSnapshot retainRows(Object snapshot, Map<String, BitSet> rowsBySegment) {
-    return ((TableSnapshot) snapshot).retainRows(Map.of());
   }
 
   public static boolean isWrittenAfter(Object row, int column, long position) {

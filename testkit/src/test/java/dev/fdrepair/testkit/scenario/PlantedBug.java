@@ -27,7 +27,6 @@ enum PlantedBug {
   MISS_CANDIDATE_GROUPS("dev.fdrepair.repair.count.", "KeyIndex#visitCandidates"),
   MISS_VIOLATED_COLUMNS("dev.fdrepair.repair.count.aggregate.", "GroupSummary#isViolated"),
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),
-  SKIP_MOVED_ROWS("dev.fdrepair.server.balance.", "TableSnapshot#retainRows"),
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
   MARKER_IGNORES_PREPARED_PARTS(

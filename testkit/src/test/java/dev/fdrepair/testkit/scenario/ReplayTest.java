@@ -64,6 +64,19 @@ class ReplayTest {
   }
 
   @Test
+  void nodeIsReplayedInAFullPass() {
+    loadWorkload("insurer", 3000);
+    PassOptions.Builder options = DRY_RUN.toBuilder().setFull(true).putTuning("balance", "true");
+
+    for (double share : new double[] {0.3, 0.9}) {
+      Pass pass = runPass(options, new Fault(share, () -> killNode(3)));
+
+      assertThat(pass.getAttemptCount()).isOne();
+      assertThat(readLog(pass)).isEqualTo(expectedLog);
+    }
+  }
+
+  @Test
   void replayToleratesFurtherFaults() {
     loadWorkload("insurer", 1000);
 

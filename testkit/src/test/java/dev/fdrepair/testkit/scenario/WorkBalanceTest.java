@@ -170,10 +170,10 @@ class WorkBalanceTest {
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
   }
 
-  /** At a speed of 0.6, node 1 owns more keys but receives no rows. */
   @ParameterizedTest
   @CsvSource({"0.25, 5", "0.6, 1"})
-  void largerShareThatExceedsTheMemoryLeadsToEqualShares(double slowSpeed, int exhaustedNode) {
+  void logicalWorkersThatExceedTheMemoryLeadToOneWorkerPerNode(
+      double slowSpeed, int exhaustedNode) {
     setSpeed(SLOW_NODE, slowSpeed);
     MemoryAccount otherJob =
         fixture
@@ -223,7 +223,10 @@ class WorkBalanceTest {
           fixture.simulation.schedule(Duration.ofSeconds(1), () -> delayRequests(Map.of()));
         });
 
-    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+    // A node's only worker opens its shards before the first round, and its baseline after that.
+    Pass pass =
+        fixture.passes.repairTable(
+            TABLE, PassOptions.newBuilder().putTuning("balance", "false").build());
 
     assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
     assertThat(pass.getAttemptCount()).isEqualTo(2);
@@ -231,7 +234,7 @@ class WorkBalanceTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void movedRowsAndARetryOnFollowersChangeNoResult(long seed) {
+  void movedPartsAndARetryOnFollowersChangeNoResult(long seed) {
     try (var reference = new ClusterFixture(1, NODE_COUNT)) {
       reference.loadDirtyTable(GROUP_COUNT);
       var random = new SplittableRandom(seed);

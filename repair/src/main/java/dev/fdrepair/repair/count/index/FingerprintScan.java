@@ -1,13 +1,16 @@
 package dev.fdrepair.repair.count.index;
 
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.repair.spill.SpillableStore;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes the sources of several {@link IndexSpec}s in one parallel scan. */
@@ -31,7 +34,11 @@ final class FingerprintScan {
   private final RecordBuffer records;
 
   private FingerprintScan(
-      CountContext context, List<ScanOutput> outputs, int threadCount, MemoryAccount memory) {
+      CountContext context,
+      List<ScanOutput> outputs,
+      int thread,
+      int threadCount,
+      MemoryAccount memory) {
     this.context = context;
     this.outputs = outputs;
     List<IndexSpec> specs = outputs.stream().map(ScanOutput::getSpec).toList();
@@ -44,7 +51,7 @@ final class FingerprintScan {
         new RowHasher(
             context, sources, specs.stream().map(IndexSpec::grouping).toList(), threadCount);
     memory.reserveBytes(hasher.estimateBlockBytes());
-    records = new RecordBuffer(hasher.getBlock().getCapacity());
+    records = new RecordBuffer(thread, hasher.getBlock().getCapacity());
   }
 
   /** Returns the records of {@code specs}, which all have the same sources, in {@code store}. */
@@ -73,27 +80,41 @@ final class FingerprintScan {
         threadCount == 1
             ? Integer.MAX_VALUE
             : sources.getCount() / (MIN_RANGES_PER_THREAD * threadCount) + 1;
-    Queue<Sources.Range> ranges = new ConcurrentLinkedQueue<>(sources.listRanges(maxRangeSize));
-    context
-        .scheduler()
-        .runInParallel(
-            threadCount,
-            _ -> {
-              try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
-                new FingerprintScan(context, outputs, threadCount, memory).scanRanges(ranges);
-              }
-            });
+    List<List<Sources.Range>> rangesByThread =
+        assignRanges(sources.listRanges(maxRangeSize), threadCount);
+    try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
+      context
+          .scheduler()
+          .mapInParallel(
+              IntStream.range(0, threadCount).boxed().toList(),
+              thread -> {
+                var scan = new FingerprintScan(context, outputs, thread, threadCount, memory);
+                rangesByThread.get(thread).forEach(scan::scanRange);
+                return scan.aggregators;
+              })
+          .forEach(aggregators ->
+              Streams.forEachPair(
+                  aggregators.stream(), outputs.stream(), PartialAggregator::finishScan));
+    }
     outputs.forEach(ScanOutput::finishScan);
     return outputs;
   }
 
-  private void scanRanges(Queue<Sources.Range> ranges) {
-    for (Sources.Range range = ranges.poll(); range != null; range = ranges.poll()) {
-      scanRange(range);
+  /**
+   * Gives each of the descending {@code ranges} to the thread with the fewest sources. With a
+   * shared queue, the output would depend on timing, and a lost worker could not be replayed.
+   */
+  private static List<List<Sources.Range>> assignRanges(
+      List<Sources.Range> ranges, int threadCount) {
+    List<List<Sources.Range>> rangesByThread =
+        Stream.<List<Sources.Range>>generate(ArrayList::new).limit(threadCount).toList();
+    long[] sourceCounts = new long[threadCount];
+    for (Sources.Range range : ranges) {
+      int thread = Longs.indexOf(sourceCounts, Longs.min(sourceCounts));
+      rangesByThread.get(thread).add(range);
+      sourceCounts[thread] += range.end() - range.start();
     }
-    for (int i = 0; i < outputs.size(); i++) {
-      aggregators.get(i).finishScan(outputs.get(i));
-    }
+    return rangesByThread;
   }
 
   /** The rows whose stored hashes are out of date form blocks of their own. */

@@ -2,17 +2,13 @@ package dev.fdrepair.repair.count.index;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.primitives.Longs;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -38,16 +34,6 @@ final class IndexRounds {
   private static final long MIN_BATCH_RECORD_COUNT = 6_000_000;
   private static final long MIN_RECORDS_PER_MESSAGE = 32_000;
 
-  /** A shorter scan tells nothing about a machine. */
-  private static final Duration MIN_MEASURED_SCAN_TIME = Duration.ofMillis(100);
-
-  /**
-   * Many variants offer no choice, so only this power makes the shares about proportional to speed.
-   */
-  private static final int SPEED_EXPONENT = 3;
-
-  private static final int MAX_HOLDER_WEIGHT = 1 << 16;
-
   private final CountContext context;
   private final SpillableStore recordStore;
   private final StepTimer timer;
@@ -57,8 +43,6 @@ final class IndexRounds {
   private final Queue<PartitionBuffers> freeBuffers = new ConcurrentLinkedQueue<>();
   private final ListMultimap<KeyIndex, StoredArray> representativeParts =
       ArrayListMultimap.create();
-
-  private int[] holderWeights = IntArrays.EMPTY_ARRAY;
 
   private record Partition(KeyIndex index, ScanOutput output, int number) {
     HeldPartition getHeldPart() {
@@ -92,14 +76,12 @@ final class IndexRounds {
 
   /** Returns the index of each of {@code outputs}, and releases their records. Collective. */
   List<KeyIndex> buildIndexes(List<ScanOutput> outputs) {
-    long[] maxima =
-        Arrays.copyOf(
-            outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(),
-            outputs.size() + context.getWorkerCount());
-    maxima[outputs.size() + context.getWorkerIndex()] = measureSpeed(timer.finishStep("scan"));
-    long[] recordCounts = context.exchange().reduceLongs(maxima, Math::max);
-    holderWeights =
-        computeWeights(Arrays.copyOfRange(recordCounts, outputs.size(), recordCounts.length));
+    timer.finishStep("scan");
+    long[] recordCounts =
+        context
+            .exchange()
+            .reduceLongs(
+                outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(), Math::max);
     timer.finishStep("slower scans");
     List<KeyIndex> indexes = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
@@ -138,29 +120,6 @@ final class IndexRounds {
     representativeParts.clear();
     representativeStore.releaseArrays();
     return representatives;
-  }
-
-  /** Returns this worker's rows per second, or 0 if that is unknown. */
-  private long measureSpeed(Duration scanTime) {
-    return scanTime.compareTo(MIN_MEASURED_SCAN_TIME) < 0
-        ? 0
-        : Duration.ofSeconds(context.getSnapshot().getLiveRowCount()).dividedBy(scanTime);
-  }
-
-  /**
-   * Gives faster workers more representatives, because most of the remaining work follows those.
-   */
-  private static int[] computeWeights(long[] speeds) {
-    double maxSpeed = (double) Longs.max(speeds);
-    return Arrays.stream(speeds)
-        .mapToInt(speed ->
-            speed == 0
-                ? MAX_HOLDER_WEIGHT
-                : 1
-                    + (int)
-                        (MAX_HOLDER_WEIGHT
-                            * StrictMath.pow((double) speed / maxSpeed, SPEED_EXPONENT)))
-        .toArray();
   }
 
   private List<List<Partition>> listBatches(
@@ -230,8 +189,7 @@ final class IndexRounds {
             (partition, position, buffers) ->
                 partition
                     .getOwnedPart()
-                    .groupEntries(
-                        entries.openStreams(position), null, holderWeights, buffers, indexStore));
+                    .groupEntries(entries.openStreams(position), null, buffers, indexStore));
     StreamRound checksums =
         runRound(
             "checksums",
@@ -277,7 +235,6 @@ final class IndexRounds {
                 .groupEntries(
                     entries.openStreams(position),
                     fingerprints.openStreams(position),
-                    holderWeights,
                     buffers,
                     indexStore));
   }

@@ -12,7 +12,6 @@ import dev.fdrepair.repair.spill.ArrayWriter;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Ranges;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -94,12 +93,10 @@ final class OwnedPartition {
    *
    * @param entries the streams of round 1
    * @param fingerprints the streams of round 5, or null before round 2
-   * @param holderWeights how much a deduplication prefers the entries of each holder
    */
   StreamRound.Streams groupEntries(
       BitReader[] entries,
       BitReader @Nullable [] fingerprints,
-      int[] holderWeights,
       PartitionBuffers buffers,
       SpillableStore store) {
     if (fingerprints != null && !needsFingerprints) {
@@ -120,7 +117,7 @@ final class OwnedPartition {
     if (!spec.findsDuplicates()) {
       storeVariants(buffers, indexes, store);
     }
-    markRepresentatives(sorter, holderWeights, values, indexes);
+    markRepresentatives(sorter, indexes);
     return StreamRound.Streams.writeStreams(
         buffers.writer, entries.length, holder -> writeReply(holder, indexes, buffers));
   }
@@ -301,20 +298,11 @@ final class OwnedPartition {
     }
   }
 
-  /** Draws two of the variant's entries, and then one of them by the weights of their holders. */
-  private int chooseRepresentative(RecordSorter sorter, int variant, long[] weightsByEntry) {
+  /** Draws one of the variant's entries, so that all holders get equally many. */
+  private static int chooseRepresentative(RecordSorter sorter, int variant) {
     int start = sorter.getRunStarts()[variant];
     int size = sorter.getRunStarts()[variant + 1] - start;
-    long random = Hashes.mixBits(variant);
-    int first = sorter.getPayloads()[start + Hashes.getBucket(random, size)];
-    if (!spec.findsDuplicates()) {
-      return first;
-    }
-    int second = sorter.getPayloads()[start + Hashes.getBucket(random << Short.SIZE, size)];
-    long draw =
-        Hashes.getBucket(
-            random << Integer.SIZE, (int) (weightsByEntry[first] + weightsByEntry[second]));
-    return draw < weightsByEntry[first] ? first : second;
+    return sorter.getPayloads()[start + Hashes.getBucket(Hashes.mixBits(variant), size)];
   }
 
   private void storeVariants(PartitionBuffers buffers, int[] buffer, SpillableStore store) {
@@ -326,7 +314,7 @@ final class OwnedPartition {
     prefixes = store.storeInts(buffer, variantCount);
     variantsPerPrefix = (double) variantCount / prefixCount;
     for (int variant = 0; variant < variantCount; variant++) {
-      buffer[variant] = chooseRepresentative(sorter, variant, LongArrays.EMPTY_ARRAY);
+      buffer[variant] = chooseRepresentative(sorter, variant);
     }
     representatives = store.storeInts(buffer, variantCount);
     candidates = store.storeInts(buffer, listCandidates(sorter, buffer));
@@ -344,18 +332,10 @@ final class OwnedPartition {
     return count;
   }
 
-  private void markRepresentatives(
-      RecordSorter sorter, int[] holderWeights, long[] weightsByEntry, int[] variantsByEntry) {
-    for (int holder = 0; spec.findsDuplicates() && holder < holderWeights.length; holder++) {
-      Arrays.fill(
-          weightsByEntry,
-          firstEntriesByHolder[holder],
-          firstEntriesByHolder[holder + 1],
-          holderWeights[holder]);
-    }
+  private static void markRepresentatives(RecordSorter sorter, int[] variantsByEntry) {
     Arrays.fill(variantsByEntry, 0, sorter.getRecordCount(), NO_VARIANT);
     for (int variant = 0; variant < sorter.getRunCount(); variant++) {
-      variantsByEntry[chooseRepresentative(sorter, variant, weightsByEntry)] = variant;
+      variantsByEntry[chooseRepresentative(sorter, variant)] = variant;
     }
   }
 

@@ -7,13 +7,15 @@ final class RecordBuffer {
   /** A run is partitioned within the CPU cache. */
   private static final int MAX_RUN_SIZE = 1 << 14;
 
+  private final int thread;
   private final long[] keyHashes;
   private final long[] fingerprints;
   private final int[] sources;
   private final long[] partitionedRecords;
   private int size;
 
-  RecordBuffer(int maxBlockSize) {
+  RecordBuffer(int thread, int maxBlockSize) {
+    this.thread = thread;
     int capacity = Math.min(maxBlockSize, MAX_RUN_SIZE);
     keyHashes = new long[capacity];
     fingerprints = new long[capacity];
@@ -44,7 +46,7 @@ final class RecordBuffer {
 
   void flushRun(ScanOutput output) {
     if (size > 0) {
-      output.addRecords(keyHashes, fingerprints, sources, size, partitionedRecords);
+      output.addRecords(thread, keyHashes, fingerprints, sources, size, partitionedRecords);
       size = 0;
     }
   }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class ScanOutput {
   private long recordCount;
   private long checksum;
 
-  private record Run(StoredArray records, int[] partitionStarts) {}
+  private record Run(int thread, StoredArray records, int[] partitionStarts) {}
 
   ScanOutput(
       IndexSpec spec, SpillableStore store, int partitionBits, int @Nullable [] previousSources) {
@@ -99,7 +100,8 @@ final class ScanOutput {
   }
 
   /** Adds the first {@code count} records. It overwrites {@code keyHashes} and {@code buffer}. */
-  void addRecords(long[] keyHashes, long[] fingerprints, int[] sources, int count, long[] buffer) {
+  void addRecords(
+      int thread, long[] keyHashes, long[] fingerprints, int[] sources, int count, long[] buffer) {
     int[] starts = new int[(1 << partitionBits) + 2];
     assignPartitions(keyHashes, count);
     if (!spec.statistics().splitKeys().isEmpty()) {
@@ -111,7 +113,7 @@ final class ScanOutput {
       buffer[index] = (keyHashes[i] & RecordSorter.KEY_MASK) | sources[i];
       buffer[index + 1] = fingerprints[i];
     }
-    var run = new Run(store.storeLongs(buffer, RecordSorter.RECORD_LENGTH * count), starts);
+    var run = new Run(thread, store.storeLongs(buffer, RecordSorter.RECORD_LENGTH * count), starts);
     synchronized (this) {
       runs.add(run);
       recordCount += count;
@@ -132,9 +134,11 @@ final class ScanOutput {
 
   /** Adds the records of the counted sources, after all threads have finished. */
   void finishScan() {
+    runs.sort(Comparator.comparingInt(Run::thread));
     int count = countedKeyHashes.size();
     int firstSource = spec.sources().getCount();
     addRecords(
+        /* thread= */ 0,
         countedKeyHashes.elements(),
         countedFingerprints.elements(),
         IntStream.range(firstSource, Math.addExact(firstSource, count)).toArray(),

@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
 import com.google.common.collect.Maps;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,13 +23,11 @@ final class StepTimer {
     stepStartNanos = context.scheduler().getNanoTime();
   }
 
-  /** Charges the time since the previous call to {@code step}, and returns it. */
-  @CanIgnoreReturnValue
-  Duration finishStep(String step) {
+  /** Charges the time since the previous call to {@code step}. */
+  void finishStep(String step) {
     Duration elapsed = Duration.ofNanos(context.scheduler().getNanoTime() - stepStartNanos);
     durationsByStep.merge(step, elapsed, Duration::plus);
     stepStartNanos += elapsed.toNanos();
-    return elapsed;
   }
 
   /** Logs the steps since the previous call. */
