@@ -1,10 +1,10 @@
 package dev.fdrepair.repair.decision.model;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.collective.GroupIds;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
@@ -102,13 +102,12 @@ public final class Violation {
     }
     if (hasUnreadMajority) {
       sides.add(
-          isMarker(plurality)
-                  && !NullMarkers.isDominantMarker(
+          !NullMarkers.isDominantMarker(
                       rules.getTable(),
                       column,
                       plurality,
                       counted.rowCount(),
-                      group.countCells(column))
+                      group.countCells(column)) && isMarker(plurality)
               ? sides.size()
               : 0,
           new Side(plurality, counted));
@@ -225,8 +224,8 @@ public final class Violation {
       return true;
     }
     return value != null
-        && NullMarkers.isMissingValue(rules.getTable(), column, value)
-        && hasRealConflictingValue(value, MAX_LOSING_MARKER_RATIO);
+        && hasRealConflictingValue(value, MAX_LOSING_MARKER_RATIO)
+        && NullMarkers.isMissingValue(rules.getTable(), column, value);
   }
 
   /**
@@ -241,16 +240,21 @@ public final class Violation {
 
   private boolean hasRealConflictingValue(Value value, int maxWeightRatio) {
     Side marker = findSide(value);
-    return marker != null
-        && marker.support().time() == Recency.NONE
-        && Iterables.any(
-            group.getSummary().getColumn(column).topValues(),
-            aggregate ->
-                !aggregate.value().equals(value)
-                    && NullMarkers.isRealValue(rules.getTable(), column, aggregate.value())
-                    && !hasOnlyMovedRows(aggregate.value())
-                    && maxWeightRatio * aggregate.weight() >= marker.support().weight()
-                    && !ValueSimilarity.mayBeTypo(aggregate.value(), value));
+    if (marker == null || marker.support().time() != Recency.NONE) {
+      return false;
+    }
+    List<ValueAggregate> topValues = group.getSummary().getColumn(column).topValues();
+    for (int rank = 0; rank < topValues.size(); rank++) {
+      Value other = topValues.get(rank).value();
+      if (maxWeightRatio * topValues.get(rank).weight() >= marker.support().weight()
+          && !other.equals(value)
+          && NullMarkers.isRealValue(rules.getTable(), column, other)
+          && !hasOnlyMovedRows(other)
+          && !ValueSimilarity.mayBeTypo(other, value)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasOnlyMovedRows(Value value) {

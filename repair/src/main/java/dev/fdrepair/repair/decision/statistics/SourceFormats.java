@@ -1,14 +1,14 @@
 package dev.fdrepair.repair.decision.statistics;
 
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that write one column in a format of their own, such as upper case, without hyphens
@@ -53,20 +53,18 @@ final class SourceFormats {
    * source counts once, because a source with few values of its own has no format of its own.
    */
   SourceFormats(List<SampledColumn.Cell> cells, long[] sourceMasks, int sourceCount) {
-    record SourceValue(long sourceMask, @Nullable Value value, long format) {}
-    Set<SourceValue> countedValues = HashSet.newHashSet(cells.size());
+    var countedHashes = new LongOpenHashSet(cells.size());
     int[] valueCounts = new int[sourceCount];
     List<List<Value>> valuesBySource =
         Stream.<List<Value>>generate(ArrayList::new).limit(sourceCount).toList();
     int[][] countsByFeature = new int[Long.SIZE][sourceCount];
     for (int row = 0; row < cells.size(); row++) {
       long format = cells.get(row).computeLoadedFormat();
-      if (format != 0
-          && sourceMasks[row] != 0
-          && countedValues.add(new SourceValue(sourceMasks[row], cells.get(row).value(), format))) {
+      Value value = cells.get(row).value();
+      long hash = Hashes.combineHashes(Hashes.combineHashes(sourceMasks[row], format), Objects.hashCode(value));
+      if (format != 0 && sourceMasks[row] != 0 && countedHashes.add(hash)) {
         int source = Long.numberOfTrailingZeros(sourceMasks[row]);
         valueCounts[source]++;
-        Value value = cells.get(row).value();
         if (value != null) {
           valuesBySource.get(source).add(value);
         }
