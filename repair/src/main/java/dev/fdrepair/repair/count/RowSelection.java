@@ -12,7 +12,7 @@ public enum RowSelection {
   MINORITY_OR_DISPERSED,
   /** Every row of the group. */
   ALL,
-  /** Only the rows of the complete groups. The result counts no other group. */
+  /** Only the rows of the complete groups, without their summaries. The result counts no group. */
   NAMED_GROUPS;
 
   /** Whether the rows that do not dissent are selected too in the group with this summary. */

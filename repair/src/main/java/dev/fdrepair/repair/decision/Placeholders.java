@@ -11,6 +11,8 @@ import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.cost.LossFunction;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.placeholder.KeyLists;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The keys that identify nothing, such as a default phone number. Their groups can have millions of
@@ -77,17 +80,24 @@ final class Placeholders {
   }
 
   /** Returns the groups whose key cannot be a placeholder. */
-  List<GroupRows> getOtherGroups() {
-    // The result's index of each run of other groups. A dispersed group ends each but the last.
-    int runCount = dispersedIndexes.size() + 1;
-    int[] runStarts = new int[runCount + 1];
-    for (int run = 1; run < runCount; run++) {
-      runStarts[run] = dispersedIndexes.getInt(run - 1) - (run - 1);
-    }
-    runStarts[runCount] = groups.size() - dispersedIndexes.size();
-    return Lists.transform(
-        ContiguousSet.closedOpen(0, runStarts[runCount]).asList(),
-        index -> groups.get(index + Ranges.findRange(runStarts, index)));
+  Iterable<GroupRows> getOtherGroups() {
+    BitSet omittedIndexes = getDispersedIndexes();
+    return () ->
+        IntStream.range(0, groups.size())
+            .filter(index -> !omittedIndexes.get(index))
+            .mapToObj(groups::get)
+            .iterator();
+  }
+
+  /** Reads the minority cells of {@link #getOtherGroups}. */
+  MinorityCells readOtherGroups(EngineContext context, MemoryAccount memory) {
+    return new MinorityCells(context.rules(), groups, getDispersedIndexes(), context.scheduler(), memory);
+  }
+
+  private BitSet getDispersedIndexes() {
+    var indexes = new BitSet();
+    dispersedIndexes.forEach(indexes::set);
+    return indexes;
   }
 
   /** Adds to {@code columns} those in which {@code row} may hold a placeholder. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
@@ -16,6 +17,8 @@ import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.Ranges;
+import dev.fdrepair.repair.table.RowOrder;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.Outbox;
@@ -23,6 +26,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -37,7 +41,8 @@ final class RetractionCheck implements AutoCloseable {
   /** Bounds the histories that are read for one reloaded row. */
   private static final int MAX_COPY_RATIO = 16;
 
-  private static final int GROUPS_PER_TASK = 128;
+  private static final int GROUPS_PER_TASK = 1024;
+  private static final int ROWS_PER_READ = 128;
 
   /** An entry of the owner's hash map, which is at least a third full. */
   private static final long BYTES_PER_COPY = 36;
@@ -110,10 +115,11 @@ final class RetractionCheck implements AutoCloseable {
    * copy. The table must not have changed since the first count. Collective.
    *
    * @param groupsToLoad receives the groups of the other majorities
+   * @param expectsRows saves the round that tests whether any worker has a row; equal on all
    */
-  void releaseRewrites(PendingRewrites pending, GroupKeySet groupsToLoad) {
+  void releaseRewrites(PendingRewrites pending, GroupKeySet groupsToLoad, boolean expectsRows) {
     Exchange exchange = context.exchange();
-    if (exchange.sumLongs(majorityIds.getSize())[0] == 0) {
+    if (!expectsRows && exchange.sumLongs(majorityIds.getSize())[0] == 0) {
       return;
     }
     List<Integer> dependents =
@@ -139,24 +145,31 @@ final class RetractionCheck implements AutoCloseable {
     }
   }
 
-  /** Returns the id of the value of each copy in a violated column of {@code localGroups}. */
+  /** Returns the id of the value of each copy in a dependent of {@code localGroups}. */
   private List<LongList> listCopies(List<GroupRows> localGroups) {
     return context
         .scheduler()
         .mapInParallel(Lists.partition(localGroups, GROUPS_PER_TASK), this::listCopiesOfTask);
   }
 
+  /** Reads the rows in ascending order, because the storage overlaps the reads of one segment. */
   private LongList listCopiesOfTask(List<GroupRows> localGroups) {
     int[][] rowsByGroup = localGroups.stream().map(GroupRows::rows).toArray(int[][]::new);
-    RowHistory[] histories =
-        context.getTable().getSnapshot().getHistories(Ints.concat(rowsByGroup));
+    int[] groupStarts = new int[rowsByGroup.length + 1];
+    for (int group = 0; group < rowsByGroup.length; group++) {
+      groupStarts[group + 1] = groupStarts[group] + rowsByGroup[group].length;
+    }
+    RowOrder order = RowOrder.sortRows(Ints.concat(rowsByGroup));
     var ids = new LongArrayList();
-    int position = 0;
-    for (int index = 0; index < rowsByGroup.length; index++) {
-      for (int row : rowsByGroup[index]) {
-        RowHistory history = histories[position++];
-        if (!history.cellsByColumn().isEmpty()) {
-          addCopies(localGroups.get(index), row, history, ids);
+    for (int start = 0; start < order.rows().length; start += ROWS_PER_READ) {
+      int[] rows =
+          Arrays.copyOfRange(
+              order.rows(), start, Math.min(order.rows().length, start + ROWS_PER_READ));
+      RowHistory[] histories = context.getTable().getSnapshot().getHistories(rows);
+      for (int index = 0; index < rows.length; index++) {
+        if (Iterables.any(histories[index].cellsByColumn().values(), RowTimeline::isCopy)) {
+          int group = Ranges.findRange(groupStarts, order.originalIndexes()[start + index]);
+          addCopies(localGroups.get(group), rows[index], histories[index], ids);
         }
       }
     }
@@ -166,7 +179,7 @@ final class RetractionCheck implements AutoCloseable {
   private void addCopies(GroupRows group, int row, RowHistory history, LongList ids) {
     for (Rule rule : group.determinant().rules()) {
       int column = rule.dependent();
-      if (RowTimeline.isCopy(history.getCell(column)) && group.summary().isViolated(column)) {
+      if (RowTimeline.isCopy(history.getCell(column))) {
         ids.add(
             ClassIds.forGroup(
                 rule, group.key().values(), context.getTable().getValue(row, column)));

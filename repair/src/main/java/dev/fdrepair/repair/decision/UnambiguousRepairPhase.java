@@ -4,7 +4,6 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -39,7 +38,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
           BatchPlan.planBatches(
               context,
               cells.getFirstEntry(cells.getRowCount()),
-              entry -> cells.getRow(findPosition(cells::getFirstEntry, entry)),
+              cells::getRowOfEntry,
               cells::getGroup);
       var reduction = new ReductionBatch();
       Supplier<long[]> batchCount = reduction.addMaximums(plan.getBatchCount());
@@ -68,7 +67,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
             });
       }
       memory.resizeTo(0);
-      retractions.releaseRewrites(pending, result.groupsToLoad);
+      retractions.releaseRewrites(pending, result.groupsToLoad, model.costs().getErrorModel().hasManyReloadedCells());
       pending.applyRewrites();
       return result;
     }
@@ -76,21 +75,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
 
   private int findStartPosition(BatchPlan plan, int batch) {
     return batch < plan.getBatchCount()
-        ? findPosition(cells::getFirstEntry, plan.getStart(batch))
+        ? cells.findPosition(cells.getRowOfEntry(plan.getStart(batch)))
         : cells.getRowCount();
-  }
-
-  /** Returns the last position at which the ascending {@code function} is at most {@code value}. */
-  private int findPosition(IntUnaryOperator function, int value) {
-    int low = 0;
-    for (int high = cells.getRowCount() - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (function.applyAsInt(middle) <= value) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
   }
 }

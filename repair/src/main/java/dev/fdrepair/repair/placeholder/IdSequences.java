@@ -10,6 +10,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
@@ -25,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +45,16 @@ public final class IdSequences {
   private IdSequences() {}
 
   /**
-   * Returns the default numbers that compete in one of {@code groups}, are keys of another rule,
-   * and lie among no other ids. Collective. It takes no round unless a dependent is a determinant.
+   * Adds to {@code reduction} the default numbers that compete in one of {@code groups}, are keys
+   * of another rule, and lie among no other ids. Collective. It takes no round unless a dependent
+   * is a determinant.
    */
-  public static Set<Condition> findIsolatedMarkers(
-      GroupCounter counter, Exchange exchange, Scheduler scheduler, List<GroupRows> groups) {
+  public static Supplier<List<Condition>> findIsolatedMarkers(
+      GroupCounter counter, Scheduler scheduler, List<GroupRows> groups, ReductionBatch reduction) {
     Map<Integer, List<Grouping>> groupingsByColumn =
         indexDeterminedGroupings(counter.getDeterminants());
     if (groupingsByColumn.isEmpty()) {
-      return Set.of();
+      return List::of;
     }
     Set<GroupKey> keys = new LinkedHashSet<>();
     scheduler
@@ -59,15 +62,11 @@ public final class IdSequences {
             Lists.partition(groups, GROUPS_PER_TASK),
             part -> listDefaultKeys(part, groupingsByColumn))
         .forEach(keys::addAll);
-
-    Set<Condition> markers = shareKeys(exchange, keys);
-    return markers.isEmpty()
-        ? markers
-        : Sets.difference(
-                markers,
-                shareKeys(
-                    exchange, selectMembers(counter, List.copyOf(keys), MIN_TIE_NEIGHBOR_COUNT)))
-            .immutableCopy();
+    List<Condition> markers =
+        keys.stream().map(IdSequences::toCondition).collect(Collectors.toCollection(ArrayList::new));
+    markers.removeAll(
+        selectMembers(counter, List.copyOf(keys), MIN_TIE_NEIGHBOR_COUNT).stream().map(IdSequences::toCondition).toList());
+    return reduction.addRecord(KeyLists.KEY_UNION, KeyLists.mergeLists(markers, List.of()));
   }
 
   /** Returns the single-column {@code keys} of all workers. Collective. */

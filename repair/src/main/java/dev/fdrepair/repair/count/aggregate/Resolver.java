@@ -69,14 +69,15 @@ final class Resolver {
     for (int group = candidateGroups.nextSetBit(start);
         group >= 0 && group < end;
         group = candidateGroups.nextSetBit(group + 1)) {
-      if (!search.includesGroup(store, group)) {
-        continue;
-      }
-      if (!hasSeveralTuples(group)
+      if (!search.needsSummaries()) {
+        search.selectNamedGroup(store, group, /* isSplit= */ false);
+      } else if (!hasSeveralTuples(group)
           || !search.examineGroup(
               store, group, summarizer.summarizeGroup(store, group), /* isSplit= */ false)) {
         candidateGroups.clear(group);
-      } else if (channel.isFull()) {
+        continue;
+      }
+      if (channel.isFull()) {
         return group + 1;
       }
     }

@@ -303,8 +303,10 @@ final class SplitGroups {
 
   void searchGroups(ViolationSearch search) {
     for (int group = 0; group < localVariants.getGroupCount(); group++) {
-      if (search.includesGroup(localVariants, group)) {
+      if (search.needsSummaries()) {
         var _ = search.examineGroup(localVariants, group, getSummary(group), /* isSplit= */ true);
+      } else {
+        search.selectNamedGroup(localVariants, group, /* isSplit= */ true);
       }
     }
   }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * the violating groups, and selects the variants whose rows the call returns.
  */
 final class ViolationSearch {
+  private static final ByteSlice NO_SUMMARY = ByteSlice.of(new byte[0]);
+
   private final GroupingChannel channel;
   private final RowLocator locator;
   private final List<Integer> columns;
@@ -50,9 +52,17 @@ final class ViolationSearch {
     violatedColumns = new ColumnSummary[columns.size()];
   }
 
-  /** Whether the search must examine {@code group}. */
-  boolean includesGroup(GroupStore store, int group) {
-    return selection != RowSelection.NAMED_GROUPS || isComplete(store, group);
+  /** Whether the search needs {@link #examineGroup}, and not {@link #selectNamedGroup}. */
+  boolean needsSummaries() {
+    return selection != RowSelection.NAMED_GROUPS;
+  }
+
+  /** Selects all rows of {@code group} if a worker has named it. */
+  void selectNamedGroup(GroupStore store, int group, boolean isSplit) {
+    if (isComplete(store, group)) {
+      selectVariants(store, group, /* selectsAll= */ true, 0, isSplit);
+      locator.selectRows(store.getKey(group), NO_SUMMARY, addresses, isSplit);
+    }
   }
 
   /**
@@ -79,7 +89,8 @@ final class ViolationSearch {
       }
     }
     if (endPosition > 0) {
-      selectVariants(store, group, summary, endPosition, isSplit);
+      boolean selectsAll = selection.selectsAllRows(summary) || isComplete(store, group);
+      selectVariants(store, group, selectsAll, endPosition, isSplit);
       locator.selectRows(store.getKey(group), encodedSummary, addresses, isSplit);
     }
     return isViolated;
@@ -113,8 +124,7 @@ final class ViolationSearch {
   }
 
   private void selectVariants(
-      GroupStore store, int group, GroupSummary summary, int endPosition, boolean isSplit) {
-    boolean selectsAll = selection.selectsAllRows(summary) || isComplete(store, group);
+      GroupStore store, int group, boolean selectsAll, int endPosition, boolean isSplit) {
     addresses.clear();
     for (int variant = store.getFirstVariant(group);
         variant != GroupStore.NONE;

@@ -34,6 +34,7 @@ public final class MinorityCells {
   private final List<GroupRows> groups;
   private final int[] groupIndexes;
   private final int[] columns;
+  private final int[] rowsByEntry;
 
   /** The distinct rows, ascending, and the first entry of each. */
   private final IntArrayList rows = new IntArrayList();
@@ -50,6 +51,12 @@ public final class MinorityCells {
   /** Reads the violated columns of the selected rows of {@code groups}. */
   public MinorityCells(
       RuleIndex rules, List<GroupRows> groups, Scheduler scheduler, MemoryAccount memory) {
+    this(rules, groups, new BitSet(), scheduler, memory);
+  }
+
+  /** Omits the groups whose index is in {@code omittedIndexes}. */
+  public MinorityCells(
+      RuleIndex rules, List<GroupRows> groups, BitSet omittedIndexes, Scheduler scheduler, MemoryAccount memory) {
     this.rules = rules;
     table = rules.getTable();
     this.scheduler = scheduler;
@@ -59,12 +66,13 @@ public final class MinorityCells {
         IntStream.range(0, Math.ceilDiv(groups.size(), GROUPS_PER_TASK))
             .mapToObj(task -> task * GROUPS_PER_TASK)
             .toList();
-    for (Chunk chunk : scheduler.mapInParallel(starts, start -> readChunk(start, memory))) {
+    for (Chunk chunk : scheduler.mapInParallel(starts, start -> readChunk(start, omittedIndexes, memory))) {
       all.rows.addAll(chunk.rows);
       all.groupIndexes.addAll(chunk.groupIndexes);
       all.columns.addAll(chunk.columns);
     }
     RowOrder order = RowOrder.sortRows(all.rows.toIntArray());
+    rowsByEntry = order.rows();
     groupIndexes = new int[all.rows.size()];
     columns = new int[groupIndexes.length];
     for (int entry = 0; entry < groupIndexes.length; entry++) {
@@ -77,7 +85,7 @@ public final class MinorityCells {
       }
     }
     firstEntries.add(groupIndexes.length);
-    memory.releaseBytes((BYTES_PER_ENTRY - 4L * Integer.BYTES) * groupIndexes.length);
+    memory.releaseBytes((BYTES_PER_ENTRY - 5L * Integer.BYTES) * groupIndexes.length);
   }
 
   /** Applies {@code function} to the positions of all rows in several arrays, on all cores. */
@@ -113,6 +121,11 @@ public final class MinorityCells {
    */
   public int getFirstEntry(int position) {
     return firstEntries.getInt(position);
+  }
+
+  /** Returns the working table's index of the row of {@code entry}. */
+  public int getRowOfEntry(int entry) {
+    return rowsByEntry[entry];
   }
 
   public GroupRows getGroup(int entry) {
@@ -153,9 +166,12 @@ public final class MinorityCells {
     return position < 0 ? new BitSet() : getColumns(position);
   }
 
-  private Chunk readChunk(int start, MemoryAccount memory) {
+  private Chunk readChunk(int start, BitSet omittedIndexes, MemoryAccount memory) {
     var chunk = new Chunk();
     for (int index = start; index < Math.min(groups.size(), start + GROUPS_PER_TASK); index++) {
+      if (omittedIndexes.get(index)) {
+        continue;
+      }
       GroupRows group = groups.get(index);
       GroupSummary summary = group.summary();
       int[] groupRows = group.rows();
