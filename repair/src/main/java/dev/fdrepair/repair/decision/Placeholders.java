@@ -1,8 +1,7 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
@@ -11,13 +10,11 @@ import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.cost.LossFunction;
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.placeholder.KeyLists;
 import dev.fdrepair.repair.table.ClassIds;
-import dev.fdrepair.repair.table.Ranges;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -91,7 +88,8 @@ final class Placeholders {
 
   /** Reads the minority cells of {@link #getOtherGroups}. */
   MinorityCells readOtherGroups(EngineContext context, MemoryAccount memory) {
-    return new MinorityCells(context.rules(), groups, getDispersedIndexes(), context.scheduler(), memory);
+    return new MinorityCells(
+        context.rules(), groups, getDispersedIndexes(), context.scheduler(), memory);
   }
 
   private BitSet getDispersedIndexes() {

@@ -67,7 +67,8 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
             });
       }
       memory.resizeTo(0);
-      retractions.releaseRewrites(pending, result.groupsToLoad, model.costs().getErrorModel().hasManyReloadedCells());
+      retractions.releaseRewrites(
+          pending, result.groupsToLoad, model.costs().getErrorModel().hasManyReloadedCells());
       pending.applyRewrites();
       return result;
     }

@@ -3,7 +3,6 @@ package dev.fdrepair.repair.placeholder;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
@@ -63,9 +62,13 @@ public final class IdSequences {
             part -> listDefaultKeys(part, groupingsByColumn))
         .forEach(keys::addAll);
     List<Condition> markers =
-        keys.stream().map(IdSequences::toCondition).collect(Collectors.toCollection(ArrayList::new));
+        keys.stream()
+            .map(IdSequences::toCondition)
+            .collect(Collectors.toCollection(ArrayList::new));
     markers.removeAll(
-        selectMembers(counter, List.copyOf(keys), MIN_TIE_NEIGHBOR_COUNT).stream().map(IdSequences::toCondition).toList());
+        selectMembers(counter, List.copyOf(keys), MIN_TIE_NEIGHBOR_COUNT).stream()
+            .map(IdSequences::toCondition)
+            .toList());
     return reduction.addRecord(KeyLists.KEY_UNION, KeyLists.mergeLists(markers, List.of()));
   }
 

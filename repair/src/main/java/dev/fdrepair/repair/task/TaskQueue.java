@@ -9,6 +9,7 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,6 +35,9 @@ import java.util.stream.IntStream;
 public final class TaskQueue {
   /** A worker with fewer tasks finishes them about as soon as a thief would. */
   public static final int MIN_REMAINING_TASK_COUNT = 3;
+
+  /** Shipping tasks, and waiting for their lookups, takes about so long. */
+  private static final Duration MIN_REMAINING_TIME = Duration.ofMillis(250);
 
   private static final int MAX_STOLEN_TASK_COUNT = 8;
 
@@ -64,6 +68,8 @@ public final class TaskQueue {
   private final Exchange exchange;
   private final Scheduler scheduler;
   private final Tasks tasks;
+  private final int taskCount;
+  private final long startNanos;
 
   /** Also about the number of thieves of each worker. */
   private final int victimCount;
@@ -96,6 +102,8 @@ public final class TaskQueue {
     this.exchange = exchange;
     this.scheduler = scheduler;
     this.tasks = tasks;
+    this.taskCount = taskCount;
+    startNanos = scheduler.getNanoTime();
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
     victimCount = Math.min(maxVictimCount, workerCount - 1);
@@ -249,11 +257,20 @@ public final class TaskQueue {
     return bytesByTask;
   }
 
+  /** Whether this worker lags an idle one by more than the workers of equal nodes usually do. */
+  private synchronized boolean isBehind() {
+    int remainingCount = countRemainingTasks();
+    long nanosPerTask = (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask);
+    return taskLimit < taskCount
+        || 2 * remainingCount >= taskCount
+        || remainingCount * nanosPerTask >= MIN_REMAINING_TIME.toNanos();
+  }
+
   /** Takes an equal share for each thief and this worker, as far as it fits in {@code maxBytes}. */
   private synchronized SortedMap<Integer, Long> takeLastTasks(long maxBytes) {
     int remainingCount = countRemainingTasks();
     int count =
-        remainingCount < MIN_REMAINING_TASK_COUNT
+        remainingCount < MIN_REMAINING_TASK_COUNT || !isBehind()
             ? 0
             : Math.clamp(remainingCount / (victimCount + 1), 1, MAX_STOLEN_TASK_COUNT);
     SortedMap<Integer, Long> bytesByTask = new TreeMap<>();

@@ -107,7 +107,8 @@ public final class Violation {
                       column,
                       plurality,
                       counted.rowCount(),
-                      group.countCells(column)) && isMarker(plurality)
+                      group.countCells(column))
+                  && isMarker(plurality)
               ? sides.size()
               : 0,
           new Side(plurality, counted));

@@ -56,7 +56,11 @@ public final class MinorityCells {
 
   /** Omits the groups whose index is in {@code omittedIndexes}. */
   public MinorityCells(
-      RuleIndex rules, List<GroupRows> groups, BitSet omittedIndexes, Scheduler scheduler, MemoryAccount memory) {
+      RuleIndex rules,
+      List<GroupRows> groups,
+      BitSet omittedIndexes,
+      Scheduler scheduler,
+      MemoryAccount memory) {
     this.rules = rules;
     table = rules.getTable();
     this.scheduler = scheduler;
@@ -66,7 +70,8 @@ public final class MinorityCells {
         IntStream.range(0, Math.ceilDiv(groups.size(), GROUPS_PER_TASK))
             .mapToObj(task -> task * GROUPS_PER_TASK)
             .toList();
-    for (Chunk chunk : scheduler.mapInParallel(starts, start -> readChunk(start, omittedIndexes, memory))) {
+    for (Chunk chunk :
+        scheduler.mapInParallel(starts, start -> readChunk(start, omittedIndexes, memory))) {
       all.rows.addAll(chunk.rows);
       all.groupIndexes.addAll(chunk.groupIndexes);
       all.columns.addAll(chunk.columns);

@@ -61,7 +61,9 @@ final class SourceFormats {
     for (int row = 0; row < cells.size(); row++) {
       long format = cells.get(row).computeLoadedFormat();
       Value value = cells.get(row).value();
-      long hash = Hashes.combineHashes(Hashes.combineHashes(sourceMasks[row], format), Objects.hashCode(value));
+      long hash =
+          Hashes.combineHashes(
+              Hashes.combineHashes(sourceMasks[row], format), Objects.hashCode(value));
       if (format != 0 && sourceMasks[row] != 0 && countedHashes.add(hash)) {
         int source = Long.numberOfTrailingZeros(sourceMasks[row]);
         valueCounts[source]++;

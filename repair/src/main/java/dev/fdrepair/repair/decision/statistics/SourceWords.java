@@ -18,8 +18,7 @@ final class SourceWords {
   SourceWords(List<List<Value>> valuesBySource) {
     List<LongArrayList> wordsBySource =
         valuesBySource.stream().map(SourceWords::listWordsOfPhrases).toList();
-    var totalCounts =
-        new Long2IntOpenHashMap(wordsBySource.stream().mapToInt(List::size).sum());
+    var totalCounts = new Long2IntOpenHashMap(wordsBySource.stream().mapToInt(List::size).sum());
     wordsBySource.forEach(words -> words.forEach(word -> totalCounts.addTo(word, 1)));
     double valueCount = valuesBySource.stream().mapToInt(List::size).sum();
     for (int source = 0; source < wordsBySource.size(); source++) {

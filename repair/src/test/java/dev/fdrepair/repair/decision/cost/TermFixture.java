@@ -10,8 +10,8 @@ import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.VersionedTable;
-import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueAggregate;
@@ -107,7 +107,9 @@ public final class TermFixture {
             var minorities =
                 new MinorityCells(rules, List.of(), scheduler, MemoryAccount.createUnlimited());
             return new Models(
-                drawn, ErrorModel.estimateModel(rules, drawn, minorities, 1, exchange, new ReductionBatch()));
+                drawn,
+                ErrorModel.estimateModel(
+                    rules, drawn, minorities, 1, exchange, new ReductionBatch()));
           })
           .getFirst();
     }
