@@ -128,7 +128,12 @@ final class LoadAttempt {
                   .addAllShardRowCounts(Arrays.stream(rowCounts).boxed().toList())
                   .build();
             });
-    return new RunningPart(sender, context.sourceQueue().submitTask(task));
+    boolean holdsLock = request.getPlan().getId().getOperationId() != 0;
+    return new RunningPart(
+        sender,
+        holdsLock
+            ? context.getScheduler().startBackgroundTask("load-source", task)
+            : context.sourceQueue().submitTask(task));
   }
 
   private SendPartResponse.Builder createProgress() {

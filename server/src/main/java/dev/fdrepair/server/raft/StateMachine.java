@@ -65,10 +65,15 @@ public interface StateMachine<R> {
 
   /**
    * Whether the leader's node has long, CPU-bound work for this state, such as a pass. A busy group
-   * keeps its leader, and saves CPU by handling reads and writes in larger batches.
+   * keeps its leader.
    */
   default boolean isBusy() {
     return false;
+  }
+
+  /** Whether to save CPU by handling requests in larger batches, which delays each by some ms. */
+  default boolean pacesRequests() {
+    return isBusy();
   }
 
   /** Called after the replica's state, the term, the leader or the member list has changed. */

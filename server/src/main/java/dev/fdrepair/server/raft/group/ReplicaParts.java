@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * The parts of a replica that outlive its restarts.
  *
  * @param directory the directory that holds all of the replica's data
- * @param isBusy the latest result of {@link StateMachine#isBusy}, for other threads
+ * @param pacesRequests the latest result of {@link StateMachine#pacesRequests}, for other threads
  */
 public record ReplicaParts<R>(
     GroupContext context,
@@ -19,4 +19,4 @@ public record ReplicaParts<R>(
     Peers peers,
     FileStore files,
     StateMachine<R> stateMachine,
-    AtomicBoolean isBusy) {}
+    AtomicBoolean pacesRequests) {}

@@ -66,7 +66,7 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
     var _ =
         callOrStop(() -> {
           restoreSnapshot((Snapshot) chunks.getFirst());
-          publishBusyFlag();
+          publishPacing();
           return true;
         });
   }
@@ -110,12 +110,12 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
         UnreadablePageException.checkResult(
             parts.stateMachine().apply(position, command.payload()));
     applySequence = 2 * position;
-    publishBusyFlag();
+    publishPacing();
     return result;
   }
 
-  private void publishBusyFlag() {
-    parts.isBusy().setRelease(parts.stateMachine().isBusy());
+  private void publishPacing() {
+    parts.pacesRequests().setRelease(parts.stateMachine().pacesRequests());
   }
 
   private Snapshot createSnapshot(long position) {

@@ -54,15 +54,15 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
     this.status =
         GroupStatus.ofStopped(ReplicaState.AWAITING_REPORTS, peers.getPlacement(), "starting");
     Scheduler scheduler = context.environment().scheduler();
-    var isBusy = new AtomicBoolean();
+    var pacesRequests = new AtomicBoolean();
     this.reads =
         new RequestBatcher<>(
             scheduler,
             context.executor(),
-            isBusy::get,
+            pacesRequests::get,
             new ReadBarrier(context, this::getStatus, this::acceptsTerm)::confirmLeadership);
     this.proposals =
-        new RequestBatcher<>(scheduler, context.executor(), isBusy::get, this::proposeBatch);
+        new RequestBatcher<>(scheduler, context.executor(), pacesRequests::get, this::proposeBatch);
     this.files =
         fileService.createStore(
             context.group().value(), definition.directory().resolve(FILES_DIRECTORY), this);
@@ -70,7 +70,7 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
     this.lifecycle =
         new ReplicaLifecycle<>(
             new ReplicaParts<>(
-                context, id, definition.directory(), peers, files, stateMachine, isBusy),
+                context, id, definition.directory(), peers, files, stateMachine, pacesRequests),
             newStatus -> publishStatus(newStatus, stateMachine));
   }
 

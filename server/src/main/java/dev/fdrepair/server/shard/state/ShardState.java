@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
@@ -181,8 +182,8 @@ final class ShardState implements AutoCloseable {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 
-  boolean isAnyOperationOpen() {
-    return Iterables.any(tables.values(), table -> table.participant().isOperationOpen());
+  boolean isAnyOperationOpen(Predicate<OperationKind> kindFilter) {
+    return Iterables.any(tables.values(), table -> table.participant().isOperationOpen() && kindFilter.test(table.participant().getLatest().getOperation().getKind()));
   }
 
   void limitMemtables() {

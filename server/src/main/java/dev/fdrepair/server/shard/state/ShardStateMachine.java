@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
+import dev.fdrepair.client.controller.proto.OperationKind;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.FdRepairException;
@@ -204,7 +205,13 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   /** The leader holds an open operation's unstaged work, which a handover would discard. */
   @Override
   public boolean isBusy() {
-    return state.isAnyOperationOpen();
+    return state.isAnyOperationOpen(_ -> true);
+  }
+
+  /** Other loads queue behind an open one, whose steps are requests too. */
+  @Override
+  public boolean pacesRequests() {
+    return state.isAnyOperationOpen(kind -> kind != OperationKind.LOAD);
   }
 
   @Override
