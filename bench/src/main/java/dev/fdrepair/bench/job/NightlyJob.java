@@ -11,6 +11,7 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -117,7 +118,9 @@ final class NightlyJob {
     client.getEnvironment().scheduler().sleep(writeTime);
     startPeriod.accept("merge");
     var mergeTime = Stopwatch.createStarted();
-    long rowCount = loadFeeds(table, feeds);
+    List<Double> feedEndSeconds = Collections.synchronizedList(new ArrayList<>());
+    long rowCount =
+        loadFeeds(table, feeds, () -> feedEndSeconds.add(MainJob.getSeconds(mergeTime)));
     double mergeSeconds = MainJob.getSeconds(mergeTime);
     startPeriod.accept("nightly_pass");
     JobReport.Measurement pass =
@@ -127,7 +130,7 @@ final class NightlyJob {
     nodes.waitUntilIdle(AdminMethods.IS_COMPACTING, "compacting");
     return new NightlyReport.Night(
         indexSeconds,
-        feeds.size(),
+        feedEndSeconds,
         rowCount,
         mergeSeconds,
         pass,
@@ -136,7 +139,7 @@ final class NightlyJob {
   }
 
   /** Returns the number of rows. Each task acts like one command of a scheduler. */
-  private long loadFeeds(String table, List<NodeSource> feeds) {
+  private long loadFeeds(String table, List<NodeSource> feeds, Runnable onFeedEnd) {
     var request = LoadRequest.of(table, List.of(), List.of());
     Queue<NodeSource> remainingFeeds = new ConcurrentLinkedQueue<>(feeds);
     var rowCount = new AtomicLong();
@@ -144,6 +147,7 @@ final class NightlyJob {
         () -> {
           for (NodeSource feed; (feed = remainingFeeds.poll()) != null; ) {
             long feedRowCount = client.getLoader().loadRows(request, feed, _ -> {}).rowCount();
+            onFeedEnd.run();
             terminal.printProgress("merged " + rowCount.addAndGet(feedRowCount) + " rows");
           }
         };

@@ -37,12 +37,16 @@ record NightlyReport(
    */
   record Night(
       double indexSeconds,
-      int feeds,
+      List<Double> feedEndSeconds,
       long mergedRows,
       double mergeSeconds,
       JobReport.Measurement pass,
       double compactionSeconds,
       DiskMeter.Usage disk) {
+    int feeds() {
+      return feedEndSeconds.size();
+    }
+
     double getTotalSeconds() {
       return mergeSeconds + pass.seconds() + compactionSeconds;
     }
@@ -62,7 +66,8 @@ record NightlyReport(
     Map<String, Object> toJson() {
       Map<String, Object> json = new LinkedHashMap<>();
       json.put("index_seconds", indexSeconds);
-      json.put("feeds", feeds);
+      json.put("feeds", feeds());
+      json.put("feed_end_seconds", feedEndSeconds);
       json.put("merged_rows", mergedRows);
       json.put("merge_seconds", mergeSeconds);
       json.put("plan", pass.pass().getStatistics().getPlan());

@@ -3,7 +3,6 @@ package dev.fdrepair.storage.base;
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
-import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.ColumnCache;
@@ -15,9 +14,11 @@ import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.index.HashIndex;
+import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import dev.fdrepair.storage.proto.StoredKeyFormats;
+import dev.fdrepair.storage.segment.KeyFormats;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,7 @@ public final class BaseSegment implements RowBatch {
   private final int columnCount;
   private final boolean isSmall;
   private final Supplier<HistoryColumn> histories;
-  private final Supplier<List<KeyFormats>> keyFormats =
-      Suppliers.memoize(() -> ReadScope.readVerified(this::readKeyFormats));
+  private final Supplier<List<KeyFormats>> keyFormats;
   private final WholeRowReader wholeRows;
 
   private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
@@ -49,6 +49,12 @@ public final class BaseSegment implements RowBatch {
 
   /** Wraps {@code segment}, whose {@code fileName} is empty unless it is durable. */
   public BaseSegment(TableFiles files, String fileName, Segment segment) {
+    this(files, fileName, segment, List.of());
+  }
+
+  private BaseSegment(
+      TableFiles files, String fileName, Segment segment, List<StoredKeyFormats> storedFormats) {
+    keyFormats = Suppliers.memoize(() -> readKeyFormats(storedFormats));
     this.fileName = fileName;
     this.segment = segment;
     columnCount = files.getSchema().getColumnCount();
@@ -60,8 +66,12 @@ public final class BaseSegment implements RowBatch {
   }
 
   public static BaseSegment open(TableFiles files, String fileName) {
+    FramedFile file = files.openFile(fileName, FileKind.SEGMENT);
     return new BaseSegment(
-        files, fileName, readSegment(files, files.openFile(fileName, FileKind.SEGMENT)));
+        files,
+        fileName,
+        readSegment(files, file),
+        file.parseMetadata(SegmentFileMetadata.parser()).getKeyFormatsList());
   }
 
   /** Moves the rows of {@code builder} into a new, fsynced file. */
@@ -159,14 +169,11 @@ public final class BaseSegment implements RowBatch {
     return keyFormats.get();
   }
 
-  private List<KeyFormats> readKeyFormats() {
-    List<KeyFormats> columns = new ArrayList<>();
-    for (ColumnVector column : segment.getKeyColumns()) {
-      var formats = new KeyFormats();
-      column.visitDictionary((_, bytes, offset, length) -> formats.addCell(bytes, offset, length));
-      columns.add(formats);
-    }
-    return columns;
+  private List<KeyFormats> readKeyFormats(List<StoredKeyFormats> stored) {
+    return stored.isEmpty()
+        ? ReadScope.readVerified(
+            () -> segment.getKeyColumns().stream().map(KeyFormats::readColumn).toList())
+        : stored.stream().map(KeyFormats::fromMessage).toList();
   }
 
   public HistoryColumn getHistories() {

@@ -47,6 +47,14 @@ public final class CodedColumn {
                 entries.getBytes(), entries.getOffset(code), entries.getOffset(code + 1)));
   }
 
+  /** See {@link ColumnVector#visitDictionary}. */
+  public void visitDictionary(ColumnVector.ValueVisitor visitor) {
+    for (int code = 1; code < entries.getCount(); code++) {
+      int start = entries.getOffset(code);
+      visitor.visitValue(code, entries.getBytes(), start, entries.getOffset(code + 1) - start);
+    }
+  }
+
   public long hashCell(int row, Hasher64 hasher) {
     int code = codes[row];
     int start = entries.getOffset(code);

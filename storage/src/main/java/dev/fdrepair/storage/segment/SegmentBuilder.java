@@ -175,9 +175,17 @@ public final class SegmentBuilder {
    * Appends the segment to {@code file}, empties the builder and returns the segment's metadata.
    */
   public SegmentFileMetadata writeSegment(FramedFile.Writer file, Compression compression) {
-    int rowCount = getRowCount();
+    SegmentFileMetadata.Builder metadata =
+        SegmentFileMetadata.newBuilder().addRowCounts(getRowCount());
+    if (layout.rowHashes() != null) {
+      for (CodedColumn key : getCodedKeys()) {
+        var formats = new KeyFormats();
+        key.visitDictionary((_, bytes, offset, length) -> formats.addCell(bytes, offset, length));
+        metadata.addKeyFormats(formats.toMessage());
+      }
+    }
     encodeSections(compression, file::appendSection);
-    return SegmentFileMetadata.newBuilder().addRowCounts(rowCount).build();
+    return metadata.build();
   }
 
   /** Returns the segment in memory that the garbage collector frees, and empties the builder. */

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.shard.state;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
@@ -35,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -183,7 +183,11 @@ final class ShardState implements AutoCloseable {
   }
 
   boolean isAnyOperationOpen(Predicate<OperationKind> kindFilter) {
-    return Iterables.any(tables.values(), table -> table.participant().isOperationOpen() && kindFilter.test(table.participant().getLatest().getOperation().getKind()));
+    return Iterables.any(
+        tables.values(),
+        table ->
+            table.participant().isOperationOpen()
+                && kindFilter.test(table.participant().getLatest().getOperation().getKind()));
   }
 
   void limitMemtables() {

@@ -1,8 +1,8 @@
 package dev.fdrepair.server.shard.state;
 
-import dev.fdrepair.client.controller.proto.OperationKind;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;

@@ -1,9 +1,12 @@
-package dev.fdrepair.storage.base;
+package dev.fdrepair.storage.segment;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.proto.StoredKeyFormats;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -35,11 +38,37 @@ public final class KeyFormats {
 
   private boolean isEmpty = true;
 
+  /** Returns the formats of all cells of {@code column}. */
+  public static KeyFormats readColumn(ColumnVector column) {
+    var formats = new KeyFormats();
+    column.visitDictionary((_, bytes, offset, length) -> formats.addCell(bytes, offset, length));
+    return formats;
+  }
+
+  public static KeyFormats fromMessage(StoredKeyFormats stored) {
+    var formats = new KeyFormats();
+    formats.isEmpty = false;
+    formats.mask = stored.hasMask() ? stored.getMask().toByteArray() : null;
+    formats.prefix = stored.hasPrefix() ? stored.getPrefix().toByteArray() : null;
+    return formats;
+  }
+
+  StoredKeyFormats toMessage() {
+    StoredKeyFormats.Builder stored = StoredKeyFormats.newBuilder();
+    if (mask != null) {
+      stored.setMask(ByteString.copyFrom(mask));
+    }
+    if (prefix != null) {
+      stored.setPrefix(ByteString.copyFrom(prefix));
+    }
+    return stored.build();
+  }
+
   public void addCell(Value cell) {
     addCell(cell.getBytes(), 0, cell.getLength());
   }
 
-  public void addCell(byte[] bytes, int offset, int length) {
+  void addCell(byte[] bytes, int offset, int length) {
     if (isEmpty && length <= MAX_CELL_BYTES) {
       mask = new byte[length];
       int prefixLength = length;
