@@ -9,6 +9,7 @@ import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.PeerRequests.Service;
@@ -16,6 +17,7 @@ import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
+import dev.fdrepair.rpc.exchange.WorkerPlan.LogLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -93,13 +95,23 @@ class NetworkExchangeTest {
     try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 2)) {
       Scheduler scheduler = cluster.environment.scheduler();
       List<NetworkExchange> hosts = openExchanges(cluster);
-      var plan = new WorkerPlan(List.of(List.of(0), List.of(1, 0)), _ -> 1, 1 << 20, () -> false);
+      var plan =
+          new WorkerPlan(
+              List.of(List.of(0), List.of(1, 0)),
+              _ -> 1,
+              new LogLimits(1 << 10, ScratchSpace.HEAP),
+              () -> false);
       var isLost = new AtomicBoolean();
       Function<Exchange, byte[]> function =
           exchange -> {
             boolean isReplay = isLost.get();
             byte[] received =
-                exchange.reduceAll(new byte[] {isReplay ? payload : 7}, Bytes::concat);
+                exchange
+                    .exchangeAndReduce(
+                        new byte[2][200_000], new byte[] {isReplay ? payload : 7}, Bytes::concat)
+                    .reduced();
+            // These payloads exceed the heap of the log.
+            checkRounds(exchange);
             PeerRequests requests = exchange.getRequests();
             requests.serveRequests(Service.LOOKUPS, _ -> new byte[] {isReplay ? response : 7});
             if (exchange.getWorkerIndex() == 0) {
@@ -126,7 +138,8 @@ class NetworkExchangeTest {
   }
 
   private static WorkerPlan createPlan(List<Integer> nodesByWorker) {
-    return new WorkerPlan(Lists.transform(nodesByWorker, List::of), _ -> 1, 0, () -> false);
+    return new WorkerPlan(
+        Lists.transform(nodesByWorker, List::of), _ -> 1, LogLimits.NONE, () -> false);
   }
 
   @Test
@@ -192,6 +205,7 @@ class NetworkExchangeTest {
   private static void checkRounds(Exchange exchange) {
     int worker = exchange.getWorkerIndex();
     int workerCount = exchange.getWorkerCount();
+    int initialRoundCount = exchange.getRoundCount();
     for (int round = 0; round < ROUND_COUNT; round++) {
       byte[][] outgoing = new byte[workerCount][];
       byte[][] expected = new byte[workerCount][];
@@ -207,7 +221,7 @@ class NetworkExchangeTest {
       assertThat(Arrays.deepEquals(result.incoming(), expected)).isTrue();
       assertThat(result.reduced()).containsExactly(IntStream.range(0, workerCount).toArray());
     }
-    assertThat(exchange.getRoundCount()).isEqualTo(3 * ROUND_COUNT);
+    assertThat(exchange.getRoundCount() - initialRoundCount).isEqualTo(3 * ROUND_COUNT);
   }
 
   /**

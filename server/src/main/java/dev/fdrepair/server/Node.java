@@ -19,6 +19,7 @@ import dev.fdrepair.rpc.netty.Credentials;
 import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.backup.BackupService;
 import dev.fdrepair.server.backup.RestoreStager;
+import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.controller.HeartbeatSender;
@@ -63,6 +64,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -97,6 +99,7 @@ public final class Node implements AutoCloseable {
   private final VersionFollower versions;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
+  private volatile BooleanSupplier warmUpDetector = () -> false;
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
   private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
 
@@ -258,6 +261,11 @@ public final class Node implements AutoCloseable {
     workers.setDiskHangDetector(() -> probe.isOverdueBy(HANDOVER_TIME));
   }
 
+  /** Lets a pass avoid this node while {@code detector} says that it is compiling its code. */
+  void setWarmUpDetector(BooleanSupplier detector) {
+    warmUpDetector = detector;
+  }
+
   /** Makes {@link #getStatus} show the state of {@code credentials}. */
   void reportCredentials(Credentials credentials) {
     credentialsReporter =
@@ -340,7 +348,16 @@ public final class Node implements AutoCloseable {
         new ScratchDirectory(environment.disk(), options.dataDirectory().resolve("job-scratch"));
     var snapshots =
         new LocalSnapshots(
-            scheduler, createClient(), shards, options.jobMemoryBytes(), scratchSpace);
+            scheduler,
+            createClient(),
+            shards,
+            options.jobMemoryBytes(),
+            scratchSpace,
+            new WorkBalancer(
+                scheduler,
+                shards,
+                controllerClient::getShardMap,
+                () -> warmUpDetector.getAsBoolean()));
     new ConnectionKeepAlive(
             scheduler,
             transport,

@@ -161,6 +161,7 @@ public final class NodeProcess implements AutoCloseable {
             options.jobMemoryBytes(),
             () -> node.getStatus().getState() == NodeStatus.State.UP,
             node.getWorkers()::hasForegroundWorker);
+    node.setWarmUpDetector(isWarmingUp);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
     var listeners =

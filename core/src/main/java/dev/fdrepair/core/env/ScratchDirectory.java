@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class ScratchDirectory {
 
+  private static final int FREE_BYTES_PER_OPTIONAL_BYTE = 4;
+
   private final Disk disk;
   private final Path directory;
   private final AtomicLong fileCount = new AtomicLong();
@@ -25,7 +27,12 @@ public final class ScratchDirectory {
 
   /** Returns an empty space, which any thread may use and close. */
   public Space openSpace() {
-    return new Space();
+    return new Space(0);
+  }
+
+  /** Returns a space for data that a job can do without, which leaves most of the disk free. */
+  public Space openOptionalSpace() {
+    return new Space(FREE_BYTES_PER_OPTIONAL_BYTE);
   }
 
   /** Arrays that are freed together. An access after {@link #close} throws. */
@@ -33,12 +40,18 @@ public final class ScratchDirectory {
     private final Arena arena = Arena.ofShared();
     private final Queue<ScratchBuffer> buffers = new ConcurrentLinkedQueue<>();
 
-    private Space() {}
+    private final AtomicLong byteCount = new AtomicLong();
+    private final int freeBytesPerByte;
+
+    private Space(int freeBytesPerByte) {
+      this.freeBytesPerByte = freeBytesPerByte;
+    }
 
     @Override
     public ScratchBuffer allocateBytes(int length) {
       disk.createDirectories(directory);
-      DiskReserve.checkFreeSpace(disk, directory, directory, length);
+      DiskReserve.checkFreeSpace(
+          disk, directory, directory, length + freeBytesPerByte * byteCount.addAndGet(length));
       Path file = directory.resolve(Long.toString(fileCount.incrementAndGet()));
       try {
         var buffer = new ScratchBuffer(disk.mapScratchFile(file, length, arena));

@@ -42,7 +42,7 @@ final class LogicalExchange implements Exchange {
   LogicalExchange(HostContext host, int workerIndex) {
     this.host = host;
     this.workerIndex = workerIndex;
-    log = new WorkerLog(workerIndex, host.plan().maxLogBytes(), getMemory());
+    log = new WorkerLog(workerIndex, host.plan().logLimits(), getMemory());
     requests = new LogicalRequests(host, workerIndex, log);
     roundEndNanos = host.scheduler().getNanoTime();
   }
@@ -64,7 +64,9 @@ final class LogicalExchange implements Exchange {
     Arrays.setAll(
         outgoing,
         worker ->
-            host.locations().getNode(worker) == host.localNode() ? NO_BYTES : outgoing[worker]);
+            outgoing[worker].length == 0 || host.locations().getNode(worker) == host.localNode()
+                ? NO_BYTES
+                : outgoing[worker]);
     log.addRound(new WorkerLog.Round(outgoing, completed.digest, result.reduced(), totalDigest));
     entry = new CompletableFuture<>();
     completed.result.complete(result);

@@ -9,6 +9,7 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
 import dev.fdrepair.rpc.exchange.LogicalExchange.RoundEntry;
 import dev.fdrepair.rpc.proto.RoundTotals;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class LogicalWorkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogicalWorkers.class);
 
+  /** Within a round, the other hosts' times are unknown, so the machine is tested this often. */
+  private static final Duration LONG_STEP_TIME = Duration.ofSeconds(1);
+
   private final NetworkExchange job;
   private final HostContext host;
   private final Function<Exchange, byte[]> function;
@@ -46,12 +50,16 @@ final class LogicalWorkers {
   private final HostPace pace = new HostPace();
   private volatile @Nullable NetworkExchange hosts;
 
+  /** Whether any host had dropped a log in the last round. */
+  private boolean hasDroppedLog;
+
   LogicalWorkers(
       NetworkExchange job,
       WorkerPlan plan,
       Function<Exchange, byte[]> function,
       BinaryOperator<byte[]> combiner) {
     this.job = job;
+    hasDroppedLog = plan.logLimits().maxHeapBytes() == 0;
     this.function = function;
     this.combiner = combiner;
     var locations = new WorkerLocations(Lists.transform(plan.nodesByWorker(), List::getFirst));
@@ -182,9 +190,7 @@ final class LogicalWorkers {
   /** Returns the combined results after the last round. */
   private Optional<byte[]> runRound(NetworkExchange exchange, WorkerPlacement placement) {
     List<LogicalExchange> localWorkers = List.copyOf(workers.values());
-    List<RoundEntry> entries =
-        exchange.awaitLocalStep(
-            Futures.collectResults(localWorkers.stream().map(LogicalExchange::getEntry).toList()));
+    List<RoundEntry> entries = awaitEntries(exchange, localWorkers);
     boolean isLast = entries.getFirst().isLast();
     if (entries.stream().anyMatch(entry -> entry.isLast() != isLast)) {
       throw new IllegalStateException("a logical worker has ended while another runs a round");
@@ -212,14 +218,36 @@ final class LogicalWorkers {
               new RoundResult(result.incoming()[index], result.reduced()),
               result.totals().getDigest());
     }
-    // More work, such as a large group, also causes a delay, but would do so on any node.
-    if (pace.pollDelay()
-        && result.totals().getDroppedLogCount() == 0
+    hasDroppedLog = result.totals().getDroppedLogCount() > 0;
+    if (pace.pollDelay()) {
+      leaveIfSlow(exchange);
+    }
+    return Optional.empty();
+  }
+
+  private List<RoundEntry> awaitEntries(
+      NetworkExchange exchange, List<LogicalExchange> localWorkers) {
+    CompletableFuture<List<RoundEntry>> entries =
+        Futures.collectResults(localWorkers.stream().map(LogicalExchange::getEntry).toList());
+    while (true) {
+      CompletableFuture<Boolean> isEntered =
+          host.scheduler()
+              .withTimeout(entries, LONG_STEP_TIME, "the step")
+              .handle((_, failure) -> failure == null);
+      if (exchange.awaitLocalStep(isEntered)) {
+        return entries.resultNow();
+      }
+      leaveIfSlow(exchange);
+    }
+  }
+
+  /** More work, such as a large group, also causes a delay, but would do so on any node. */
+  private void leaveIfSlow(NetworkExchange exchange) {
+    if (!hasDroppedLog
         && canReplayElsewhere(exchange.listNodes())
         && host.plan().slowdownTest().getAsBoolean()) {
       job.abort(new SlowHostException(host.localNode()));
     }
-    return Optional.empty();
   }
 
   private boolean canReplayElsewhere(List<Integer> nodes) {

@@ -2,30 +2,51 @@ package dev.fdrepair.rpc.exchange;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.WorkerCall;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one logical worker has sent in its rounds, and its calls to and from other nodes. The logs
  * of the surviving workers are the whole input of a lost one.
  *
- * <p>A log must never make a job exceed its budget. So it reserves nothing, and is dropped instead
- * when it reaches its limit or the job's pool fills up. Thread-safe.
+ * <p>A log must never make a job fail. So it reserves no memory, spills its rounds when the job's
+ * pool fills up, and is dropped if that is impossible. The host's task owns the rounds, and any
+ * thread may use the other methods.
  */
 final class WorkerLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerLog.class);
+
+  /** A smaller round is not worth a file. */
+  private static final int MIN_SPILLED_BYTES = 128 << 10;
+
   private final int worker;
-  private final long maxBytes;
+  private final WorkerPlan.LogLimits limits;
   private final MemoryAccount memory;
-  private final List<Round> rounds = new ArrayList<>();
+  private final List<Supplier<Round>> rounds = new ArrayList<>();
+  private final Queue<Integer> spillableRounds = new ArrayDeque<>();
+  private long spillableBytes;
+  private int roundCount;
+  private volatile boolean isDropped;
+
+  @GuardedBy("this")
   private final ListMultimap<CallKey, WorkerCall> calls =
       MultimapBuilder.hashKeys().arrayListValues().build();
-  private int roundCount;
-  private long byteCount;
-  private boolean isDropped;
+
+  @GuardedBy("this")
+  private long callBytes;
 
   /**
    * @param outgoing by receiver, or empty for only a reduction
@@ -33,47 +54,68 @@ final class WorkerLog {
    * @param totalDigest the sum of all workers' digests
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Round(byte[][] outgoing, long digest, byte[] reduced, long totalDigest) {}
+  record Round(byte[][] outgoing, long digest, byte[] reduced, long totalDigest) {
+    long countPayloadBytes() {
+      return Arrays.stream(outgoing).mapToLong(payload -> payload.length).sum();
+    }
+
+    Round withOutgoing(byte[][] payloads) {
+      return new Round(payloads, digest, reduced, totalDigest);
+    }
+  }
 
   private record CallKey(int interval, int peer) {}
 
-  WorkerLog(int worker, long maxBytes, MemoryAccount memory) {
+  WorkerLog(int worker, WorkerPlan.LogLimits limits, MemoryAccount memory) {
     this.worker = worker;
-    this.maxBytes = maxBytes;
+    this.limits = limits;
     this.memory = memory;
-    isDropped = maxBytes == 0;
+    isDropped = limits.maxHeapBytes() == 0;
   }
 
-  synchronized boolean isDropped() {
+  boolean isDropped() {
     return isDropped;
   }
 
   /** Returns the number of rounds that the worker has completed. */
-  synchronized int getRoundCount() {
+  int getRoundCount() {
     return roundCount;
   }
 
-  synchronized void addRound(Round round) {
+  void addRound(Round round) {
     roundCount++;
-    long roundBytes = round.reduced.length;
-    for (byte[] payload : round.outgoing) {
-      roundBytes += payload.length;
+    if (isDropped) {
+      rounds.clear();
+      return;
     }
-    if (tryAddBytes(roundBytes)) {
-      rounds.add(round);
+    if (round.countPayloadBytes() >= MIN_SPILLED_BYTES) {
+      spillableRounds.add(rounds.size());
+      spillableBytes += round.countPayloadBytes();
+    }
+    rounds.add(() -> round);
+    try {
+      while (spillableBytes > (memory.isPoolNearlyFull() ? 0 : limits.maxHeapBytes())) {
+        spillRound(spillableRounds.remove());
+      }
+    } catch (FdRepairException | UncheckedIOException | ArithmeticException failure) {
+      dropLog(String.valueOf(failure.getMessage()));
+      rounds.clear();
     }
   }
 
   synchronized void addCall(WorkerCall call) {
-    if (tryAddBytes(call.getSerializedSize())) {
+    callBytes += call.getSerializedSize();
+    if (callBytes > limits.maxHeapBytes()) {
+      dropLog("its calls exceed " + limits.maxHeapBytes() + " bytes");
+    } else if (!isDropped) {
       int peer = call.getCaller() == worker ? call.getCallee() : call.getCaller();
       calls.put(new CallKey(call.getInterval(), peer), call);
     }
   }
 
-  synchronized Round getRound(int round) {
+  Round getRound(int round) {
     checkRetained();
-    return rounds.get(round);
+    return rounds.get(round).get();
   }
 
   /** Returns the calls to and from {@code peer}, in order. */
@@ -82,20 +124,42 @@ final class WorkerLog {
     return List.copyOf(calls.get(new CallKey(interval, peer)));
   }
 
-  private void checkRetained() {
-    if (isDropped) {
-      throw new FdRepairException(
-          ErrorCode.UNAVAILABLE, "the messages of worker " + worker + " did not fit into its log");
+  private void spillRound(int index) {
+    Round round = rounds.get(index).get();
+    ScratchBuffer buffer = limits.space().allocateBytes(Math.toIntExact(round.countPayloadBytes()));
+    int[] offsets = new int[round.outgoing.length + 1];
+    for (int receiver = 0; receiver < round.outgoing.length; receiver++) {
+      byte[] payload = round.outgoing[receiver];
+      buffer.putBytes(offsets[receiver], payload, 0, payload.length);
+      offsets[receiver + 1] = offsets[receiver] + payload.length;
     }
+    spillableBytes -= buffer.getLength();
+    Round header = round.withOutgoing(new byte[0][]);
+    rounds.set(index, () -> header.withOutgoing(readPayloads(buffer, offsets)));
   }
 
-  private boolean tryAddBytes(long addedBytes) {
-    byteCount += addedBytes;
-    if (!isDropped && (byteCount > maxBytes || memory.isPoolNearlyFull())) {
-      isDropped = true;
-      rounds.clear();
-      calls.clear();
+  private static byte[][] readPayloads(ScratchBuffer buffer, int[] offsets) {
+    var payloads = new byte[offsets.length - 1][];
+    for (int receiver = 0; receiver < payloads.length; receiver++) {
+      payloads[receiver] = new byte[offsets[receiver + 1] - offsets[receiver]];
+      buffer.getBytes().get(offsets[receiver], payloads[receiver]);
     }
-    return !isDropped;
+    buffer.verifyChecksum();
+    return payloads;
+  }
+
+  private synchronized void dropLog(String reason) {
+    if (!isDropped) {
+      LOGGER.info(
+          "Worker {} keeps no log, so a lost node will cost the attempt: {}", worker, reason);
+    }
+    isDropped = true;
+    calls.clear();
+  }
+
+  private void checkRetained() {
+    if (isDropped) {
+      throw new FdRepairException(ErrorCode.UNAVAILABLE, "worker " + worker + " has kept no log");
+    }
   }
 }

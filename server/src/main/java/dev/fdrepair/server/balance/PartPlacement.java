@@ -66,7 +66,8 @@ public final class PartPlacement {
   }
 
   /** Returns this placement in terms of the nodes of {@code hosts}. */
-  WorkerPlan createPlan(NetworkExchange hosts, long maxLogBytes, BooleanSupplier slowdownTest) {
+  WorkerPlan createPlan(
+      NetworkExchange hosts, WorkerPlan.LogLimits logLimits, BooleanSupplier slowdownTest) {
     Map<Integer, Double> speedsByNode = new HashMap<>();
     for (int host = 0; host < speeds.length; host++) {
       speedsByNode.put(hosts.getNodeId(host), speeds[host]);
@@ -80,7 +81,7 @@ public final class PartPlacement {
                     .toList())
             .toList(),
         node -> requireNonNull(speedsByNode.get(node)),
-        maxLogBytes,
+        logLimits,
         slowdownTest);
   }
 

@@ -33,6 +33,9 @@ public final class PartSurvey {
   /** Above this share of the median speed, no move of whole parts makes a job faster. */
   private static final double MAX_SLOW_SPEED = 0.55;
 
+  /** The speed of a restarted process that must still compile a pass's code. */
+  private static final double COLD_SPEED = 0.25;
+
   private final List<Report> reports;
 
   /** Over the hosts that have run a probe, or 0. */
@@ -188,9 +191,15 @@ public final class PartSurvey {
 
   /** A probe predicts small differences badly, so all but the slow hosts have the speed 1. */
   double[] estimateSpeeds() {
+    boolean areMostWarm =
+        2 * reports.stream().filter(Report::getHasRunLargePass).count() > reports.size();
     return reports.stream()
-        .mapToDouble(Report::getProbeSpeed)
-        .map(speed -> isSlow(speed) ? speed / medianProbeSpeed : 1)
+        .mapToDouble(report -> {
+          if (areMostWarm && report.getIsWarmingUp() && !report.getHasRunLargePass()) {
+            return COLD_SPEED;
+          }
+          return isSlow(report.getProbeSpeed()) ? report.getProbeSpeed() / medianProbeSpeed : 1;
+        })
         .toArray();
   }
 

@@ -14,6 +14,7 @@ import dev.fdrepair.server.pass.proto.PartReports;
 import dev.fdrepair.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Finds out what a job's nodes can read, and whether any is very slow. Thread-safe. */
@@ -26,11 +27,18 @@ public final class WorkBalancer {
   private final Scheduler scheduler;
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
+  private final BooleanSupplier warmUpDetector;
+  private volatile boolean hasRunLargePass;
 
-  public WorkBalancer(Scheduler scheduler, ShardHost host, Supplier<ShardMap> shardMaps) {
+  public WorkBalancer(
+      Scheduler scheduler,
+      ShardHost host,
+      Supplier<ShardMap> shardMaps,
+      BooleanSupplier warmUpDetector) {
     this.scheduler = scheduler;
     this.host = host;
     this.shardMaps = shardMaps;
+    this.warmUpDetector = warmUpDetector;
   }
 
   /**
@@ -44,6 +52,7 @@ public final class WorkBalancer {
         PartReports.Report.newBuilder().addAllAssignedShards(job.shards()).addAllCopies(copies);
     if (isLarge && exchange.getWorkerCount() > 1) {
       report.setProbeSpeed((float) scheduler.measureSpeed(SHORT_PROBE_DURATION));
+      report.setHasRunLargePass(hasRunLargePass).setIsWarmingUp(warmUpDetector.getAsBoolean());
     }
     int node = exchange.getNodeId(exchange.getWorkerIndex());
     for (int shard : Iterables.concat(job.shards(), host.listActiveShards(job.shardCount()))) {
@@ -62,13 +71,18 @@ public final class WorkBalancer {
     return gatherReports(exchange, report);
   }
 
-  /** Returns the plan of this node's logical workers. See {@link WorkerPlan#maxLogBytes}. */
-  public WorkerPlan planWorkers(JobContext job, PartPlacement placement, long maxLogBytes) {
+  /** Returns the plan of this node's logical workers. */
+  public WorkerPlan planWorkers(
+      JobContext job, PartPlacement placement, WorkerPlan.LogLimits logLimits) {
     PartSurvey survey = placement.getSurvey();
+    hasRunLargePass |= survey.hasProbes() && !logLimits.equals(WorkerPlan.LogLimits.NONE);
     return placement.createPlan(
         job.exchange(),
-        maxLogBytes,
-        () -> survey.hasProbes() && survey.isSlow(confirmSlowProbe(survey)));
+        logLimits,
+        () ->
+            survey.hasProbes()
+                && survey.isSlow(scheduler.measureSpeed(SHORT_PROBE_DURATION))
+                && survey.isSlow(confirmSlowProbe(survey)));
   }
 
   /** Returns a speed that is low only if two long probes in a row are. */

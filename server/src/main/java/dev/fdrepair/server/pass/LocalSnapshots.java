@@ -19,6 +19,7 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.rpc.exchange.WorkerPlan.LogLimits;
 import dev.fdrepair.server.balance.PartPlacement;
 import dev.fdrepair.server.balance.PartSurvey;
 import dev.fdrepair.server.balance.WorkBalancer;
@@ -54,8 +55,8 @@ public final class LocalSnapshots {
   /** An estimate of what a job over all rows sends in its largest round. */
   private static final int ROUND_BYTES_PER_ROW = 4;
 
-  /** The logs of a node's logical workers take at most one part in this many of its heap. */
-  private static final int LOG_HEAP_DIVISOR = 10;
+  /** The logged rounds of a node's workers spill beyond one part in this many of its heap. */
+  private static final int LOG_HEAP_DIVISOR = 16;
 
   private final Scheduler scheduler;
   private final FdRepairClient client;
@@ -108,13 +109,14 @@ public final class LocalSnapshots {
       FdRepairClient client,
       ShardHost host,
       long memoryBudgetBytes,
-      ScratchDirectory scratchDirectory) {
+      ScratchDirectory scratchDirectory,
+      WorkBalancer balancer) {
     this.scheduler = scheduler;
     this.client = client;
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.scratchDirectory = scratchDirectory;
-    balancer = new WorkBalancer(scheduler, host, client.getControllerClient()::getShardMap);
+    this.balancer = balancer;
     tupleCache =
         new SegmentTupleCache(
             client.getEnvironment().memory().openAccount(MemoryPool.JOBS), memoryBudgetBytes);
@@ -199,13 +201,21 @@ public final class LocalSnapshots {
               local -> reader.apply(part, local));
         };
     long logBytes = client.getEnvironment().memory().getHeapBytes() / LOG_HEAP_DIVISOR;
-    byte[] result =
-        hosts.runLogicalWorkers(
-            balancer.planWorkers(
-                job, placement, partJob.isReplayable ? logBytes / localParts.size() : 0),
-            exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
-            partJob::combineResults);
-    return Optional.of(partJob.parseResult(result));
+    ScratchDirectory.Space logSpace = scratchDirectory.openOptionalSpace();
+    LogLimits logLimits =
+        partJob.isReplayable
+            ? new LogLimits(logBytes / localParts.size(), logSpace)
+            : LogLimits.NONE;
+    try {
+      byte[] result =
+          hosts.runLogicalWorkers(
+              balancer.planWorkers(job, placement, logLimits),
+              exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
+              partJob::combineResults);
+      return Optional.of(partJob.parseResult(result));
+    } finally {
+      scheduler.startDetachedTask("free-scratch", logSpace::close);
+    }
   }
 
   private List<Part> openShards(JobContext job, List<Integer> shardNumbers, ViewSelector view) {

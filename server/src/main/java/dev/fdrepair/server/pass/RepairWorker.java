@@ -76,7 +76,9 @@ public final class RepairWorker {
           parameters.getOptions().getFull() ? List.of() : lease.describeCopies();
       PartSurvey survey =
           snapshots.surveyParts(
-              job, copies, isWorthBalancing(parameters, assignedParts, job.cancellation()));
+              job,
+              copies,
+              isWorthBalancing(parameters, assignedParts, !copies.isEmpty(), job.cancellation()));
       Optional<PartPlacement> placement = survey.placeIndex();
       if (placement.isPresent()) {
         return repairIndexedParts(job, parameters, placement.get(), lease);
@@ -127,12 +129,17 @@ public final class RepairWorker {
     }
   }
 
+  /** A table with an index is large, but its scheduled passes can take only milliseconds. */
   private static boolean isWorthBalancing(
-      RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
+      RepairParameters parameters,
+      List<WorkerShare.Part> parts,
+      boolean hasIndex,
+      Cancellation cancellation) {
     return EngineOptions.findBalanceChoice(parameters.getOptions())
         .orElseGet(() ->
-            BaselineChanges.estimateEquivalentRowCount(parameters, parts, cancellation)
-                >= LocalSnapshots.MIN_BALANCED_ROW_COUNT);
+            (hasIndex && !parameters.getIsScheduled())
+                || BaselineChanges.estimateEquivalentRowCount(parameters, parts, cancellation)
+                    >= LocalSnapshots.MIN_BALANCED_ROW_COUNT);
   }
 
   private PassStatistics repairShare(

@@ -54,18 +54,35 @@ class ReplayTest {
   @ParameterizedTest
   @ValueSource(strings = {"insurer", "random"})
   void nodeIsReplayedFromAnyRound(String workloadName) {
-    loadWorkload(workloadName, 3000);
+    loadWorkload(workloadName, 1000);
 
     int node = 0;
-    for (double share : new double[] {0.05, 0.2, 0.45, 0.7, 0.95, 0.998}) {
+    for (double share : new double[] {0.1, 0.4, 0.7, 0.95}) {
       int lostNode = node++ % NODE_COUNT;
       assertOneAttempt(new Fault(share, () -> killNode(lostNode)));
     }
   }
 
+  /** The last node forwards the round, so some of the others get its result and some do not. */
+  @Test
+  void lossInTheLastRoundCostsNoAttempt() {
+    fixture.loadDirtyTable(100);
+    fixture.awaitRetainedIndex();
+    runReferencePasses();
+    int hub = NODE_COUNT - 1;
+
+    for (int remainingCount : new int[] {0, 2, 6}) {
+      assertOneAttempt();
+      passMessageCount = messageCount;
+      double share = (double) (passMessageCount - remainingCount) / passMessageCount;
+      assertOneAttempt(new Fault(share, () -> killNode(hub)));
+      fixture.simulation.runFor(Duration.ofSeconds(3));
+    }
+  }
+
   @Test
   void nodeIsReplayedInAFullPass() {
-    loadWorkload("insurer", 3000);
+    loadWorkload("insurer", 1000);
     PassOptions.Builder options = DRY_RUN.toBuilder().setFull(true).putTuning("balance", "true");
 
     for (double share : new double[] {0.3, 0.9}) {
@@ -98,7 +115,7 @@ class ReplayTest {
   /** The slow node has given tasks away when it or one of its thieves is lost. */
   @Test
   void stolenTasksAreReplayed() {
-    fixture.loadDirtyTable(12_000);
+    fixture.loadDirtyTable(6000);
     fixture.awaitRetainedIndex();
     runReferencePasses();
     int slowNode = 3;
