@@ -21,7 +21,7 @@ record DirectoryStore(Path root) implements ObjectStore {
   private static final int BUFFER_BYTES = 256 << 10;
 
   /** Bounds the dirty pages that another writer's fsync on the same file system may wait for. */
-  private static final long SYNC_INTERVAL_BYTES = 16 << 20;
+  private static final long SYNC_INTERVAL_BYTES = 1 << 20;
 
   @Override
   public String describeKey(String key) {

@@ -85,11 +85,7 @@ final class BackupRestorer {
                     .setSummary(summary)
                     .setCatalogPosition(manifest.getCatalogPosition())),
         List.of());
-    requireShards(
-        manifest.getTablesList().stream()
-            .mapToInt(TableObjects::getShardObjectsCount)
-            .max()
-            .orElse(0));
+    requireShards(manifest, records, controllerFiles);
     context.clock().observeTime(manifest.getLogicalTime());
     for (int index = 0; index < records.size(); index++) {
       String name = summary.getTables(index).getName();
@@ -112,14 +108,40 @@ final class BackupRestorer {
   }
 
   /**
-   * A table keeps its shard count. If the cluster has a multiple of it, a split follows the
-   * restore.
+   * A table keeps its shard count. Shards cannot be removed again, so only an intact backup adds
+   * any.
    */
-  private void requireShards(int shardCount) {
-    if (shardCount > context.controller().getShardMap().getShardCount()) {
-      run.setPhase("raising the shard count to " + shardCount);
-      context.splitScheduler().awaitShardCount(shardCount, run.getCancellation());
+  private void requireShards(
+      BackupManifest manifest, List<GroupBackup> records, GroupTransfer controllerFiles) {
+    int shardCount = context.controller().getShardMap().getShardCount();
+    int requiredCount =
+        manifest.getTablesList().stream()
+            .mapToInt(TableObjects::getShardObjectsCount)
+            .max()
+            .orElse(0);
+    if (requiredCount <= shardCount) {
+      return;
     }
+    run.setPhase("verifying the backup");
+    records.forEach(controllerFiles::verifyFiles);
+    TransferRequest.Builder request =
+        TransferRequest.newBuilder()
+            .setLocation(location)
+            .setClusterId(manifest.getSummary().getClusterId());
+    request.getOperationBuilder().setOperationId(run.getJob().getId());
+    for (TableObjects table : manifest.getTablesList()) {
+      run.runTransfers(
+          IntStream.range(0, table.getShardObjectsCount())
+              .mapToObj(group ->
+                  request
+                      .setShard(group % shardCount)
+                      .setVerifiedGroup(group)
+                      .setObjectName(table.getShardObjects(group))
+                      .build())
+              .toList());
+    }
+    run.setPhase("raising the shard count to " + requiredCount);
+    context.splitScheduler().awaitShardCount(requiredCount, run.getCancellation());
   }
 
   /** Returns {@code manifest} with only the selected tables, under their new names. */

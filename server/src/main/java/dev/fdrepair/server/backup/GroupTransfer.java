@@ -64,6 +64,13 @@ record GroupTransfer(
         });
   }
 
+  /** Reads the stored files of {@code backup}, and throws if one is damaged or missing. */
+  void verifyFiles(GroupBackup backup) {
+    queue.transferAll(
+        backup.getFilesList(),
+        file -> objects.readFile(file, chunk -> byteCountListener.accept(chunk.remaining())));
+  }
+
   static List<String> listNames(GroupBackup backup) {
     return backup.getFilesList().stream().map(BackupFile::getName).toList();
   }
@@ -81,7 +88,9 @@ record GroupTransfer(
               try (Arena arena = Arena.ofConfined()) {
                 objects.writeFile(
                     file,
-                    new MappedStream(disk.mapFile(path, arena), byteCountListener),
+                    new MappedStream(
+                        disk.mapFile(path, arena),
+                        byteCountListener.andThen(queue::awaitUploadTime)),
                     () -> FramedFile.verifyChecksums(disk, path));
               }
               return true;

@@ -152,8 +152,14 @@ final class TransferService {
                 environment.disk(),
                 queue,
                 replica.getGroup(),
-                repository.getGroup(request.getClusterId(), request.getShard()),
+                repository.getGroup(
+                    request.getClusterId(),
+                    request.hasVerifiedGroup() ? request.getVerifiedGroup() : request.getShard()),
                 this::recordBytes);
+        if (request.hasVerifiedGroup()) {
+          files.verifyFiles(files.objects().readBackup(request.getObjectName()));
+          return TransferStatus.getDefaultInstance();
+        }
         return request.getOperation().getKind() == OperationKind.BACKUP
             ? uploadCut(files)
             : stageTable(files);

@@ -295,8 +295,9 @@ class OnlineBackupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".backup", ".group", ".segment"})
-  void damagedOrIncompleteBackupIsRefusedAndChangesNothing(String suffix) throws IOException {
+  @CsvSource({".backup, 3", ".group, 3", ".segment, 3", ".segment, 2"})
+  void damagedOrIncompleteBackupIsRefusedAndChangesNothing(String suffix, int nodeCount)
+      throws IOException {
     var _ = backUpTwoTables();
     Path file =
         listFiles().stream().filter(path -> path.toString().endsWith(suffix)).toList().getLast();
@@ -304,7 +305,7 @@ class OnlineBackupTest {
     byte[] damagedContent = content.clone();
     damagedContent[content.length / 2] ^= 1;
 
-    try (var copy = new ClusterFixture(2, 3)) {
+    try (var copy = new ClusterFixture(2, nodeCount)) {
       for (byte[] bytes : List.of(damagedContent, Arrays.copyOf(content, content.length - 1))) {
         Files.write(file, bytes);
         assertRefused(copy, file + " fails its checksum");
@@ -610,7 +611,9 @@ class OnlineBackupTest {
   }
 
   private void assertRefused(ClusterFixture fixture, String expectedMessage) {
+    int shardCount = fixture.admin.getClusterStatus().getShardCount();
     assertThatThrownBy(() -> restoreBackup(fixture, LATEST)).hasMessageContaining(expectedMessage);
+    assertThat(fixture.admin.getClusterStatus().getShardCount()).isEqualTo(shardCount);
     assertThat(fixture.admin.listTables()).isEmpty();
   }
 

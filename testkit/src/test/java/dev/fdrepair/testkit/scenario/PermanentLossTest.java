@@ -4,6 +4,7 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -61,6 +62,27 @@ class PermanentLossTest {
       RecoveryPlan plan = recovery.planForLostNodes(Set.of(lostNode));
 
       assertThat(plan.groups()).isNotEmpty().allMatch(group -> group.action() == Action.RESUME);
+      assertThat(recovery.executePlan(plan, TIMEOUT)).isEmpty();
+      assertUsable(fixture);
+    }
+  }
+
+  @Test
+  void declaringAZoneLostEndsTheWaitOfARestartedControllerMember() {
+    try (var fixture = createCluster(9)) {
+      Set<Integer> zone = Set.of(0, 3, 6);
+      List<Integer> members = fixture.cluster.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP);
+      int restartedMember = Iterables.find(members, member -> !zone.contains(member));
+      zone.stream().sorted().forEach(node -> fixture.cluster.getProcess(node).losePower());
+      fixture.simulation.runFor(Duration.ofSeconds(15));
+      fixture.cluster.getProcess(restartedMember).losePower();
+      fixture.cluster.startNode(restartedMember);
+      RecoveryClient recovery = fixture.client.getRecoveryClient();
+
+      RecoveryPlan plan = recovery.planForLostNodes(zone);
+
+      assertThat(plan.listGroups(Action.RESUME)).contains(ShardMap.CONTROLLER_GROUP);
+      assertThat(plan.mayLoseData()).isFalse();
       assertThat(recovery.executePlan(plan, TIMEOUT)).isEmpty();
       assertUsable(fixture);
     }
