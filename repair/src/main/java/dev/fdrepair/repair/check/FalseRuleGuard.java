@@ -124,8 +124,15 @@ public final class FalseRuleGuard {
     if (examinedRules.isEmpty()) {
       return List.of();
     }
+    // A coverage costs thousands of lookups, and can only remove groups.
+    Set<Integer> possibleRules =
+        SuspectGroup.findFrequentRules(
+            context, table, examinedRules, violations.localGroups(), MIN_GROUP_COUNT);
+    if (possibleRules.isEmpty()) {
+      return List.of();
+    }
     Map<Integer, Coverage> coverages =
-        Coverage.estimateByRule(table, counter, context.exchange(), examinedRules);
+        Coverage.estimateByRule(table, counter, context.exchange(), possibleRules);
     Map<Integer, Suspect> bimodalSuspects = new TreeMap<>();
     Map<Integer, Suspect> suspects = new TreeMap<>();
     SuspectGroup.drawSamples(context, table, coverages, violations.localGroups())

@@ -17,11 +17,14 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,7 +48,7 @@ record SuspectGroup(
   /** Longer values are not compared, which also bounds the size of the sample. */
   private static final int MAX_VALUE_LENGTH = 1024;
 
-  private static final int GROUPS_PER_TASK = 16_384;
+  private static final int GROUPS_PER_TASK = 4096;
 
   private static final Reduction<List<SuspectGroup>> SAMPLE_UNION =
       new Reduction<>(
@@ -84,6 +87,42 @@ record SuspectGroup(
         .reduceAll(context.exchange(), selectSample(sliceSamples.stream().flatMap(List::stream)))
         .stream()
         .collect(Collectors.groupingBy(SuspectGroup::getHypothesis));
+  }
+
+  /**
+   * Returns a superset of those of {@code ruleIndexes} that have at least {@code minGroupCount}
+   * suspect groups, covered or not. It takes one round. Collective.
+   */
+  static Set<Integer> findFrequentRules(
+      WorkerContext context,
+      WorkingTable table,
+      Set<Integer> ruleIndexes,
+      List<GroupRows> groups,
+      int minGroupCount) {
+    var counts = new AtomicLongArray(table.getRuleSet().rules().size());
+    List<List<GroupRows>> slices = Lists.partition(groups, GROUPS_PER_TASK);
+    context
+        .scheduler()
+        .runInParallel(
+            slices.size(),
+            index -> {
+              for (GroupRows group : slices.get(index)) {
+                for (Rule rule : group.determinant().rules()) {
+                  if (counts.get(rule.index()) < minGroupCount
+                      && ruleIndexes.contains(rule.index())
+                      && group.summary().isViolated(rule.dependent())
+                      && detectPattern(table, rule, group).isPresent()) {
+                    counts.incrementAndGet(rule.index());
+                  }
+                }
+              }
+            });
+    long[] localCounts = new long[counts.length()];
+    Arrays.setAll(localCounts, rule -> Math.min(minGroupCount, counts.get(rule)));
+    long[] totals = context.exchange().sumLongs(localCounts);
+    return ruleIndexes.stream()
+        .filter(rule -> totals[rule] >= minGroupCount)
+        .collect(Collectors.toSet());
   }
 
   /**
