@@ -99,6 +99,11 @@ public enum ClusterVersion {
     return isAtLeast(V8);
   }
 
+  /** Whether a dry run can still be applied after a load or a repair that changed nothing. */
+  public boolean keepsDryRunsAfterEmptyCommits() {
+    return isAtLeast(V8);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }

@@ -52,6 +52,7 @@ import dev.fdrepair.server.pass.PatchStager;
 import dev.fdrepair.server.pass.RepairJobRunner;
 import dev.fdrepair.server.pass.RepairWorker;
 import dev.fdrepair.server.pass.RetainedIndexStore;
+import dev.fdrepair.server.pass.ReviewStager;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftService;
@@ -328,6 +329,7 @@ public final class Node implements AutoCloseable {
   private Function<OperationKind, Stager> createStagers(
       JobCoordinator jobs, Participants participants) {
     var repairStager = new RepairJobRunner(environment.random(), controller, jobs);
+    var reviewStager = new ReviewStager(new UndoStager(participants), createClient());
     return kind ->
         switch (kind) {
           case RESTORE -> new RestoreStager(controller);
@@ -335,7 +337,7 @@ public final class Node implements AutoCloseable {
           case CREATE, DROP, APPLY, BACKUP, RECOVER -> Stager.NOTHING;
           case LOAD -> new LoadStager(controller);
           case REPAIR -> repairStager;
-          case UNDO -> new UndoStager(participants);
+          case UNDO -> reviewStager;
           case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
               throw new IllegalArgumentException("no stager has the operation kind " + kind);
         };

@@ -9,6 +9,7 @@ import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.log.UndoPatch;
 import dev.fdrepair.storage.proto.StoredManifest;
+import dev.fdrepair.storage.review.DecisionSelector;
 import dev.fdrepair.storage.review.ReviewPatches;
 import dev.fdrepair.storage.row.Cell;
 import java.util.BitSet;
@@ -162,7 +163,10 @@ class ExceptionOverlayTest {
     RewriteLog log = fixture.store.findRewriteLog(fixture.runPass(CITY, "Boston")).orElseThrow();
     long rejectId = fixture.addMarker();
     UndoPatch patch =
-        new ReviewPatches(fixture.files, List.of(log.getDecisionId(0)), _ -> determinants)
+        new ReviewPatches(
+                fixture.files,
+                DecisionSelector.ofIds(List.of(log.getDecisionId(0))),
+                _ -> determinants)
             .writeRejection(fixture.store.openBeforePatch(rejectId), log, /* isDryRun= */ false);
     fixture.store.stagePatch(rejectId, patch.fileName());
     return rejectId;

@@ -21,6 +21,7 @@ import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.log.UndoPatch;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.patch.PatchWriter;
+import dev.fdrepair.storage.review.DecisionSelector;
 import dev.fdrepair.storage.review.ReviewPatches;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -369,7 +370,8 @@ class RandomHistoryTest {
             .filter(_ -> random.nextBoolean())
             .toList();
     List<Integer> determinants = selectColumns();
-    var patches = new ReviewPatches(fixture.files, decisionIds, _ -> determinants);
+    var patches =
+        new ReviewPatches(fixture.files, DecisionSelector.ofIds(decisionIds), _ -> determinants);
     long reviewId = fixture.addMarker();
     TableSnapshot snapshot = fixture.store.openBeforePatch(reviewId);
     UndoPatch patch =

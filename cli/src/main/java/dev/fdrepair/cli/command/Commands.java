@@ -37,7 +37,10 @@ public final class Commands {
         ExplainCommand.class,
         ReportCommand.class,
         UndoCommand.class,
+        AcceptCommand.class,
         RejectCommand.class,
-        ExceptionsCommand.class);
+        ExceptionsCommand.class,
+        ResolveCommand.class,
+        ResolutionsCommand.class);
   }
 }

@@ -7,6 +7,7 @@ import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.DecisionLine;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.ReviewQueue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Option;
     name = "decisions",
     description = {
       "List the decisions of a pass or dry run, the riskiest first.",
-      "`reject` takes their ids."
+      "`accept` and `reject` take their ids."
     })
 final class DecisionsCommand extends PassCommand {
   private static final int DEFAULT_TEXT_LIMIT = 100;
@@ -49,6 +50,11 @@ final class DecisionsCommand extends PassCommand {
   @Option(names = "--output", paramLabel = "FILE", description = "Write a CSV or Parquet file.")
   @Nullable Path output;
 
+  @Option(
+      names = "--pending",
+      description = "Omit the decisions that are accepted or rejected, or whose group is resolved.")
+  boolean isPendingOnly;
+
   @Mixin CsvDialectOptions csv;
 
   @Override
@@ -62,7 +68,12 @@ final class DecisionsCommand extends PassCommand {
               + TerminalText.formatCount(statistics.getWithheldDecisions(), "withheld decision")
               + ". Under a schedule of less than an hour, only a dry run lists them.");
     }
-    Iterable<DecisionLine> decisions = log.readDecisions(maxConfidence);
+    Iterable<DecisionLine> decisions =
+        isPendingOnly
+            ? Iterables.transform(
+                ReviewQueue.openQueue(client, log).readPendingDecisions(maxConfidence),
+                decision -> DecisionLine.of(log, decision))
+            : log.readDecisions(maxConfidence);
     Iterable<DecisionLine> selected = limit == null ? decisions : Iterables.limit(decisions, limit);
     if (output != null) {
       long count = writeFile(selected, output);

@@ -25,7 +25,7 @@ final class RepairCommand extends TableCommand {
       order = 30,
       converter = PassNumberConverter.class,
       description =
-          "Commit exactly what dry run N showed. Refused if the rules or the table version have changed.")
+          "Commit exactly what dry run N showed. Refused if the rules have changed, or a load or pass has changed the table.")
   @Nullable Integer dryRunNumber;
 
   @Override

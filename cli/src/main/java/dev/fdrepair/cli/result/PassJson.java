@@ -47,6 +47,17 @@ public final class PassJson {
       json.put("cells_skipped", counts.cellsSkipped());
       json.put("schedule_disabled", pass.getScheduleDisabled());
     }
+    if (pass.hasRejectedMaxConfidence()) {
+      json.put("max_confidence", PassLog.toDecimal(pass.getRejectedMaxConfidence()));
+    }
+    if (pass.hasResolution()) {
+      json.put("rule", pass.getResolution().getRule());
+      json.put("key", List.copyOf(pass.getResolution().getKeyList()));
+      json.put("value", pass.getResolution().getValue());
+    }
+    if (pass.getDeletedResolution() != 0) {
+      json.put("deleted_resolution", pass.getDeletedResolution());
+    }
     if (pass.hasLoadUndo()) {
       LoadUndoCounts rows = pass.getStatistics().getLoadUndo();
       json.put("undone_load", pass.getLoadUndo().getLoad());

@@ -13,6 +13,7 @@ import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.admin.proto.Resolution;
 import dev.fdrepair.client.load.proto.LoadUndoCounts;
 import dev.fdrepair.core.rules.Rule;
 import java.time.Duration;
@@ -51,13 +52,14 @@ public final class PassText {
             case REPAIR -> describeRepair(pass);
             case UNDO -> List.of(describeRestoration(pass, "undid"));
             case UNDO_LOAD -> List.of(describeLoadUndo(pass));
+            case RESOLVE -> describeResolve(pass);
+            case DELETE_RESOLUTION ->
+                List.of(
+                    "Pass %d deleted the resolution of pass %d. Repairs now decide its group like any other."
+                        .formatted(pass.getNumber(), pass.getDeletedResolution()));
             case REJECT ->
                 List.of(
-                    describeRestoration(
-                        pass,
-                        "rejected "
-                            + formatCount(pass.getReviewedDecisionIdsCount(), "decision")
-                            + " of"),
+                    describeRestoration(pass, "rejected " + describeRejected(pass) + " of"),
                     describeExceptions(pass));
             case DELETE_EXCEPTIONS ->
                 List.of(
@@ -71,6 +73,27 @@ public final class PassText {
       lines.add(SCHEDULE_DISABLED);
     }
     return TerminalText.joinLines(lines);
+  }
+
+  private static String describeRejected(Pass reject) {
+    return reject.hasRejectedMaxConfidence()
+        ? "the decisions up to confidence " + reject.getRejectedMaxConfidence()
+        : formatCount(reject.getReviewedDecisionIdsCount(), "decision");
+  }
+
+  private static List<String> describeResolve(Pass pass) {
+    Resolution resolution = pass.getResolution();
+    return List.of(
+        "Pass %d resolved %s for %s as %s: %s."
+            .formatted(
+                pass.getNumber(),
+                resolution.getRule(),
+                ReviewText.quoteKey(resolution.getKeyList()),
+                TerminalText.quoteCell(resolution.getValue()),
+                pass.getCountsPending()
+                    ? "the number of rewrites is " + UNKNOWN_COUNT
+                    : formatCount(pass.getStatistics().getRewrites(), "rewrite")),
+        "Every repair now gives the group this value; see `resolutions`.");
   }
 
   private static String describeExceptions(Pass reject) {
@@ -144,6 +167,8 @@ public final class PassText {
       case UNDO_LOAD -> "undo of " + describeUndoneLoad(pass);
       case REJECT -> "reject from pass " + pass.getUndonePass();
       case DELETE_EXCEPTIONS -> "deletion of exceptions";
+      case RESOLVE -> "resolve";
+      case DELETE_RESOLUTION -> "deletion of resolution " + pass.getDeletedResolution();
     };
   }
 

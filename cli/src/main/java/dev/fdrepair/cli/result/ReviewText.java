@@ -2,7 +2,9 @@ package dev.fdrepair.cli.result;
 
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;
 import dev.fdrepair.client.DecisionLine;
@@ -80,5 +82,23 @@ public final class ReviewText {
       }
     }
     return exceptions.isEmpty() ? "No exceptions." : table.toString();
+  }
+
+  public static String formatResolutions(List<ResolutionView> resolutions) {
+    var table = new TextTable("PASS", "TIME", "RULE", "KEY", "VALUE", "INACTIVE BECAUSE");
+    for (ResolutionView resolution : resolutions) {
+      table.addRow(
+          (long) resolution.pass(),
+          resolution.time(),
+          resolution.rule(),
+          quoteKey(resolution.key()),
+          TerminalText.quoteCell(resolution.value()),
+          Strings.nullToEmpty(resolution.inactiveReason()));
+    }
+    return resolutions.isEmpty() ? "No resolutions." : table.toString();
+  }
+
+  static String quoteKey(List<String> key) {
+    return String.join(", ", Lists.transform(key, TerminalText::quoteCell));
   }
 }

@@ -2,8 +2,10 @@ package dev.fdrepair.cli.result;
 
 import static dev.fdrepair.cli.terminal.TerminalText.quoteCell;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param decision why the new value won
  * @param rules the rules that formed the class or gave evidence
  * @param values the most frequent values of the class
+ * @param supportingRows the keys of a few rows that had the new value
  */
 public record RewriteView(
     int pass,
@@ -36,8 +39,13 @@ public record RewriteView(
     List<CountedValue> values,
     String decisionId,
     @Nullable Double confidence,
-    boolean spreadsEdit) {
+    boolean spreadsEdit,
+    List<List<String>> supportingRows) {
   public static RewriteView of(PassLog log, RewriteEntry entry) {
+    return of(log, entry, List.of());
+  }
+
+  public static RewriteView of(PassLog log, RewriteEntry entry, List<Key> supportingKeys) {
     Explanation explanation = entry.explanation();
     return new RewriteView(
         entry.pass(),
@@ -58,7 +66,10 @@ public record RewriteView(
             .toList(),
         PassLog.formatId(entry.decisionId()),
         PassLog.toDecimal(entry.confidence()),
-        entry.spreadsEdit());
+        entry.spreadsEdit(),
+        supportingKeys.stream()
+            .map(key -> key.values().stream().map(Value::toString).toList())
+            .toList());
   }
 
   public String toText() {
@@ -74,6 +85,11 @@ public record RewriteView(
     if (!values.isEmpty()) {
       lines.add("  class   " + classId + " with " + TerminalText.formatCount(classCells, "cell"));
       lines.add("  values  " + CountedValue.formatValues(values));
+    }
+    if (!supportingRows.isEmpty()) {
+      lines.add(
+          "  support rows such as "
+              + String.join("; ", Lists.transform(supportingRows, ReviewText::quoteKey)));
     }
     if (confidence != null) {
       lines.add(

@@ -4,6 +4,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
+import dev.fdrepair.client.admin.proto.AcceptRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
@@ -20,6 +21,7 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassRequest;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
+import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.SetRulesRequest;
@@ -108,6 +110,12 @@ public final class AdminMethods {
 
   public static final Method<StartPassRequest, PassRequest> START_PASS =
       Method.of("admin.startPass", Role.ADMIN, StartPassRequest.parser(), PassRequest.parser());
+
+  public static final Method<AcceptRequest, Empty> ACCEPT_DECISIONS =
+      Method.of("admin.acceptDecisions", Role.ADMIN, AcceptRequest.parser(), Empty.parser());
+
+  public static final Method<PassRequest, ReviewState> GET_REVIEW_STATE =
+      Method.of("admin.getReviewState", Role.READER, PassRequest.parser(), ReviewState.parser());
 
   public static final Method<PassRequest, Pass> GET_PASS =
       Method.of("admin.getPass", Role.READER, PassRequest.parser(), Pass.parser());

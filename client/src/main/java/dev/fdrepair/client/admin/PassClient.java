@@ -3,6 +3,7 @@ package dev.fdrepair.client.admin;
 import com.google.common.collect.AbstractSequentialIterator;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
+import dev.fdrepair.client.admin.proto.AcceptRequest;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.ListPassesRequest;
@@ -10,8 +11,10 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.Resolution;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
@@ -21,6 +24,7 @@ import dev.fdrepair.client.routing.ChangeOutcomes;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnicodeText;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -80,22 +84,65 @@ public final class PassClient {
    * from a dry run, and records their exceptions. Returns the reject's own pass number.
    */
   public int startReject(String table, int pass, Collection<Long> decisionIds) {
-    if (pass < 1) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT, "expected a pass number from 1, but got " + pass);
-    }
-    return startPass(
+    return startReview(
+        table, Review.newBuilder().setPass(checkPassNumber(pass)).addAllDecisionIds(decisionIds));
+  }
+
+  /**
+   * Like {@link #startReject}, for all decisions with at most {@code maxConfidence}, however many.
+   */
+  public int startRejectUpTo(String table, int pass, double maxConfidence) {
+    return startReview(
         table,
-        StartPassRequest.newBuilder()
-            .setReview(Review.newBuilder().setPass(pass).addAllDecisionIds(decisionIds)));
+        Review.newBuilder().setPass(checkPassNumber(pass)).setMaxConfidence((float) maxConfidence));
+  }
+
+  /**
+   * Starts to give {@code value} to the group {@code key} of {@code rule}, as every later repair
+   * then does too. Returns the pass number, which identifies the resolution.
+   *
+   * @param rule a current rule with one dependent, such as {@code zip -> city}
+   * @param key the determinant's values, in schema order
+   */
+  public int startResolve(String table, String rule, List<String> key, String value) {
+    key.forEach(cell -> UnicodeText.checkEncodable(cell, "the key"));
+    var resolution =
+        Resolution.newBuilder()
+            .setRule(rule)
+            .addAllKey(key)
+            .setValue(UnicodeText.checkEncodable(value, "the value"));
+    return startReview(table, Review.newBuilder().setResolution(resolution));
+  }
+
+  /** Starts to delete the resolution of pass number {@code pass}. Its cells keep their values. */
+  public int startResolutionDeletion(String table, int pass) {
+    return startReview(table, Review.newBuilder().setDeletedResolution(checkPassNumber(pass)));
+  }
+
+  /**
+   * Marks decisions of pass number {@code pass} as reviewed, also where other passes repeat them.
+   */
+  public void acceptDecisions(String table, int pass, Collection<Long> decisionIds) {
+    calls.changeState(
+        AdminMethods.ACCEPT_DECISIONS,
+        AcceptRequest.newBuilder()
+            .setTable(table)
+            .setTableId(calls.fetchTableId(table))
+            .setPass(checkPassNumber(pass))
+            .addAllDecisionIds(decisionIds)
+            .build());
+  }
+
+  /**
+   * Returns the table's resolutions, and unless {@code pass} is 0, that pass's reviewed decisions.
+   */
+  public ReviewState getReviewState(String table, int pass) {
+    return calls.callLeader(AdminMethods.GET_REVIEW_STATE, createPassRequest(table, pass));
   }
 
   /** Starts to delete exceptions, and returns the pass number of that change. */
   public int startExceptionDeletion(String table, Collection<Long> exceptionIds) {
-    return startPass(
-        table,
-        StartPassRequest.newBuilder()
-            .setReview(Review.newBuilder().addAllDecisionIds(exceptionIds)));
+    return startReview(table, Review.newBuilder().addAllDecisionIds(exceptionIds));
   }
 
   /**
@@ -249,6 +296,18 @@ public final class PassClient {
   public ViolationReport checkTable(String table, Consumer<String> phaseListener) {
     var request = InspectRequest.newBuilder().setKind(InspectRequest.Kind.CHECK);
     return inspectTable(request.setTable(table), phaseListener);
+  }
+
+  private static int checkPassNumber(int pass) {
+    if (pass < 1) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected a pass number from 1, but got " + pass);
+    }
+    return pass;
+  }
+
+  private int startReview(String table, Review.Builder review) {
+    return startPass(table, StartPassRequest.newBuilder().setReview(review));
   }
 
   private int startPass(String table, StartPassRequest.Builder request) {

@@ -9,7 +9,17 @@ public enum PassKind {
   UNDO,
   REJECT,
   DELETE_EXCEPTIONS,
-  UNDO_LOAD;
+  UNDO_LOAD,
+  RESOLVE,
+  DELETE_RESOLUTION;
+
+  /** Whether it is a reviewer's change, of which there can be many between two repairs. */
+  public boolean isReview() {
+    return switch (this) {
+      case REPAIR, UNDO, UNDO_LOAD -> false;
+      case REJECT, DELETE_EXCEPTIONS, RESOLVE, DELETE_RESOLUTION -> true;
+    };
+  }
 
   /** Reports a dry run whose last apply was aborted as an aborted pass. */
   public static Pass resolveAbortedApply(Pass pass) {
@@ -34,7 +44,13 @@ public enum PassKind {
     if (pass.hasLoadUndo()) {
       return UNDO_LOAD;
     }
-    if (pass.getReviewedDecisionIdsCount() == 0) {
+    if (pass.hasResolution()) {
+      return RESOLVE;
+    }
+    if (pass.getDeletedResolution() != 0) {
+      return DELETE_RESOLUTION;
+    }
+    if (pass.getReviewedDecisionIdsCount() == 0 && !pass.hasRejectedMaxConfidence()) {
       return UNDO;
     }
     return pass.getUndonePass() == 0 ? DELETE_EXCEPTIONS : REJECT;

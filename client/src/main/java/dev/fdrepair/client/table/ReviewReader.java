@@ -13,6 +13,9 @@ import dev.fdrepair.client.table.proto.DecisionsRequest;
 import dev.fdrepair.client.table.proto.ExceptionPage;
 import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.proto.ExceptionsRequest;
+import dev.fdrepair.client.table.proto.RowHistoryRequest;
+import dev.fdrepair.client.table.proto.RowHistoryResponse;
+import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -87,8 +90,37 @@ public final class ReviewReader {
           // The merge reads the first page of every shard.
           return Iterators.filter(
               Iterators.mergeSorted(shards, ReviewMessages.DECISION_ORDER),
-              decision -> !removedIds.contains(decision.getId()));
+              decision ->
+                  !removedIds.contains(decision.getId()) && !isRemovedByConfidence(pass, decision));
         });
+  }
+
+  /** A withheld decision has no rewrites to remove. */
+  private static boolean isRemovedByConfidence(Pass pass, DecisionRecord decision) {
+    return pass.hasRemovedMaxConfidence()
+        && decision.getConfidence() <= pass.getRemovedMaxConfidence()
+        && decision.getRewrites() > 0;
+  }
+
+  /** Returns the stored history of a row, with its files in the loads {@code loadOperationIds}. */
+  public RowHistoryResponse readRowHistory(Key key, Collection<Long> loadOperationIds) {
+    var request =
+        RowHistoryRequest.newBuilder()
+            .setTableId(table.getTableId())
+            .setKey(CellWriter.encodeCells(key.values()))
+            .addAllLoadOperationIds(loadOperationIds);
+    return table.readFollowingSplits(current ->
+        table.awaitPage(
+            table
+                .getRouter()
+                .callLeader(
+                    current.getShard(key),
+                    ReviewMessages.READ_ROW_HISTORY,
+                    request
+                        .setShard(current.getShard(key))
+                        .setShardCount(current.getShardCount())
+                        .build(),
+                    table.getPageTimeout())));
   }
 
   /** Returns the exceptions that are in force, in order of id. */

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param ignoredValues determinant values that put a row in no group, like NULL
  * @param protectedColumns columns that are never rewritten, in addition to the primary key
  * @param referenceValues by the index of a rule with a {@code from} clause, the dependent's value
- *     for each key of the reference table. The parser leaves it empty, and a job reads the tables
+ *     for each key of the reference table, and by that of another rule, for each group that a
+ *     reviewer has resolved. The parser leaves it empty, and a job reads the values
  */
 public record RuleSet(
     List<Rule> rules,
@@ -59,6 +60,11 @@ public record RuleSet(
    */
   public @Nullable Value findReferenceValue(Rule rule, List<Value> key) {
     return referenceValues.getOrDefault(rule.index(), Map.of()).get(key);
+  }
+
+  /** Whether a reference table or a reviewer may prescribe values under {@code rule}. */
+  public boolean hasPrescribedValues(Rule rule) {
+    return rule.referenceTable() != null || referenceValues.containsKey(rule.index());
   }
 
   /** A row's vote counts as the largest {@code weight} among the trusts that it matches, or 1. */

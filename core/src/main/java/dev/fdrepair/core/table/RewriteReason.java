@@ -21,9 +21,11 @@ public enum RewriteReason {
    */
   UNDO_INSERT,
   /** The undo of a load inserted the row again, with this cell. */
-  UNDO_DELETE;
+  UNDO_DELETE,
+  /** A reviewer chose the value of the cell's group. */
+  RESOLVE;
 
-  /** Whether a repair, and not an undo, has this reason. */
+  /** Whether a repair, and not an undo or a reviewer, has this reason. */
   public boolean isRepair() {
     return compareTo(UNDO) < 0;
   }

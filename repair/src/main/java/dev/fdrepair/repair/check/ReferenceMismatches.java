@@ -6,6 +6,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.KeyCandidates;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.WorkerContext;
@@ -90,7 +91,21 @@ public final class ReferenceMismatches {
     keyColumns = rule.determinant().stream().map(batch::getColumn).toList();
     dependent = batch.getColumn(rule.dependent());
     prefixNumbers = keyColumns.stream().map(_ -> new Long2IntOpenHashMap()).toList();
-    ApplicableRows.findRows(batch, rules, rule).stream().forEach(this::addRow);
+    // Reviewers resolve few groups, whereas a reference table lists most.
+    BitSet rows =
+        rule.referenceTable() == null
+            ? KeyCandidates.findRows(
+                batch,
+                rule.determinant(),
+                rules.referenceValues().getOrDefault(rule.index(), Map.of()).keySet())
+            : null;
+    if (rows == null || !rows.isEmpty()) {
+      BitSet applicableRows = ApplicableRows.findRows(batch, rules, rule);
+      if (rows != null) {
+        applicableRows.and(rows);
+      }
+      applicableRows.stream().forEach(this::addRow);
+    }
   }
 
   /**

@@ -276,7 +276,9 @@ record DecisionWriter(
       return "the row's dependents contradict the old key and match this one";
     }
     if (rules.findReferenceValue(group, repair.column()) != null) {
-      return "the reference table's value";
+      return rules.getRule(group.getDeterminant(), repair.column()).referenceTable() == null
+          ? "chosen by a reviewer"
+          : "the reference table's value";
     }
     if (repair.time() != Recency.NONE) {
       return rules.prefersNewest(repair.column())

@@ -207,7 +207,9 @@ final class DetachFallback {
     String conflicting =
         constraint == null
                 || rules.findReferenceValue(violation.getGroup(), violation.getColumn()) != null
-            ? "table \"%s\"".formatted(rule.referenceTable())
+            ? (rule.referenceTable() == null
+                ? "a value that `resolutions` lists"
+                : "table \"%s\"".formatted(rule.referenceTable()))
             : "row (%s)".formatted(constraint.primaryKey());
     String message =
         "%s: row (%s) conflicts with %s; %s"

@@ -91,7 +91,7 @@ final class FallbackStates implements CellStates {
   private boolean hasReferenceValue(int row, int column, IntPredicate inputFilter) {
     for (int determinant : rules.getDeterminantsOf(column)) {
       Rule rule = rules.getRule(determinant, column);
-      if (rule.referenceTable() != null
+      if (table.getRuleSet().hasPrescribedValues(rule)
           && Iterables.all(rules.listDetachableInputs(determinant), inputFilter::test)) {
         List<Value> key = table.getKey(row, rule);
         Value reference = key == null ? null : table.getRuleSet().findReferenceValue(rule, key);

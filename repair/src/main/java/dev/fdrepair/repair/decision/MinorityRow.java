@@ -27,7 +27,7 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
       groupIndex += entry == start || cells.continuesGroup(entry) ? 0 : 1;
       Group group = row.getViolatingGroup(groupIndex);
       Violation violation = createViolation(row, group, cells.getColumn(entry));
-      if (violation.getRule().referenceTable() != null) {
+      if (violation.hasReference()) {
         return null;
       }
       if (violation.hasUnreadMajority()) {

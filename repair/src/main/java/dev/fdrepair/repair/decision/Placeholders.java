@@ -70,7 +70,7 @@ final class Placeholders {
   static boolean mayHavePlaceholder(WorkingTable table, GroupRows group, Rule rule) {
     return rule.determinant().size() == 1
         && !rule.isApproximate()
-        && (rule.referenceTable() == null
+        && (!table.getRuleSet().hasPrescribedValues(rule)
             || group.determinant().rules().stream()
                 .allMatch(other ->
                     table.getRuleSet().findReferenceValue(other, group.key().values()) == null));

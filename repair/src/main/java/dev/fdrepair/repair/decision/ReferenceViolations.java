@@ -56,7 +56,7 @@ final class ReferenceViolations {
     determinants =
         counter.getDeterminants().stream()
             .filter(determinant ->
-                determinant.rules().stream().anyMatch(rule -> rule.referenceTable() != null))
+                determinant.rules().stream().anyMatch(table.getRuleSet()::hasPrescribedValues))
             .toList();
   }
 
@@ -66,7 +66,7 @@ final class ReferenceViolations {
     Snapshot snapshot = table.getSnapshot();
     for (Rule rule : table.getRuleSet().rules()) {
       for (int batch = 0;
-          rule.referenceTable() != null && batch < snapshot.getBatchCount();
+          table.getRuleSet().hasPrescribedValues(rule) && batch < snapshot.getBatchCount();
           batch++) {
         int firstRow = snapshot.getFirstRow(batch);
         ReferenceMismatches.findRows(snapshot.getBatch(batch), table.getRuleSet(), rule).stream()

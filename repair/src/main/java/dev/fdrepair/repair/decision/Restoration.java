@@ -250,6 +250,7 @@ final class Restoration implements RowCells {
             || timeline.getHistory(column).getWriteTime() != loadTime
             || group.isKnown()
             || rule.referenceTable() != null
+            || rules.findReferenceValue(group, column) != null
             || rules.getPreference(column) != null
             || !row.isRewritable(column)
             || isMisspelled(keyRepair)) {

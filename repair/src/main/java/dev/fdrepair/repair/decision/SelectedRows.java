@@ -158,7 +158,15 @@ final class SelectedRows implements AutoCloseable {
     int determinant = groupRows.determinant().index();
     var group = new Group(determinant, groupRows.key(), groupRows.summary());
     // The rows that only contradict a reference table do not know that worker.
-    if (Iterables.all(groupRows.determinant().rules(), rule -> rule.referenceTable() == null)) {
+    if (Iterables.all(
+        groupRows.determinant().rules(),
+        rule ->
+            rule.referenceTable() == null
+                && context
+                        .getTable()
+                        .getRuleSet()
+                        .findReferenceValue(rule, groupRows.key().values())
+                    == null)) {
       group.setMajorityWorker(groupRows.majorityWorker());
     }
     List<Violation> violations = new ArrayList<>(1);

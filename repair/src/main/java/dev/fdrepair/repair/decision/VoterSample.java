@@ -42,7 +42,7 @@ record VoterSample(int iteration) {
     Group group = violation.getGroup();
     int column = violation.getColumn();
     long rowCount = group.countRows(column, value);
-    if (violation.getRule().referenceTable() != null
+    if (violation.hasReference()
         || group.getSummary().isMinority(column, value)
         || (iteration > 0 && rowCount <= MAX_LATE_UNSAMPLED_ROW_COUNT)) {
       return true;

@@ -99,6 +99,8 @@ public record Catalog(CatalogState state) {
       case REQUEST_COMMIT -> OperationTransitions.requestCommit(base, command.getRequestCommit());
       case COMMIT_LOAD -> LoadTransitions.requestCommit(base, command.getCommitLoad());
       case SET_LOAD_POLICY -> LoadTransitions.setPolicy(base, command.getSetLoadPolicy());
+      case ACCEPT_DECISIONS ->
+          ReviewTransitions.acceptDecisions(base, command.getAcceptDecisions());
       case DECIDE -> OperationTransitions.decideOperation(base, command.getDecide());
       case CLOSE -> OperationTransitions.closeOperation(base, command.getClose());
       case CHANGE_SHARD_MAP -> ShardMapTransitions.applyCommand(base, command.getChangeShardMap());

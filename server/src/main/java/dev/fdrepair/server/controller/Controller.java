@@ -1,7 +1,6 @@
 package dev.fdrepair.server.controller;
 
 import com.google.protobuf.ByteString;
-import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
@@ -181,10 +180,7 @@ public final class Controller {
               ? PassRecordLimits.REDUCED
               : PassRecordLimits.DEFAULT;
       limits.limitDecision(command.getDecideBuilder());
-    } else if (command.getStartPass().getReview().hasRemovedStatistics()) {
-      Review.Builder review = command.getStartPassBuilder().getReviewBuilder();
-      review.setRemovedStatistics(
-          PassRecordLimits.DEFAULT.limitStatistics(review.getRemovedStatistics()));
+
     } else if (CatalogLimits.isLimited(command)) {
       command.setGrowthLimits(growthLimits);
     }

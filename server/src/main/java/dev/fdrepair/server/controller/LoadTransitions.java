@@ -62,6 +62,7 @@ final class LoadTransitions {
             .setRulesVersion(operation.getTable().getRulesVersion())
             .clearUndos()
             .setTimeMillis(operation.getDecision().getTimeMillis())
+            .setLogicalTime(operation.getDecision().getLogicalTime())
             .setTableVersion(operation.getDecision().getTableVersion())
             .build());
     long byteCount = loads.stream().mapToLong(LoadRecord::getSerializedSize).sum();

@@ -160,10 +160,14 @@ final class OperationTransitions {
             LoadTransitions.recordLoad(catalog, table.getLoadHistory(), operation));
       }
     }
+    if (isCommitted) {
+      ReviewTransitions.recordCommit(catalog, table, operation, command.getStatistics());
+      ResolutionTransitions.recordCommit(table, operation);
+    }
     return catalog.withTable(
         operation.getPassNumber() == 0
             ? table.build()
-            : new PassHistory(ReviewTransitions.updateDryRun(table.build(), operation))
+            : new PassHistory(table.build())
                 .recordDecision(operation, command, !catalog.isLegacyReplay()));
   }
 

@@ -2,6 +2,7 @@ package dev.fdrepair.server.controller;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.RulesVersion;
@@ -234,7 +235,7 @@ public record PassHistory(TableRecord table) {
             .setCountsPending(
                 state == Pass.State.COMMITTED
                     || (state == Pass.State.DRY_RUN && operation.getReview().hasLoadUndo()))
-            .mergeStatistics(command.getStatistics());
+            .mergeStatistics(command.getStatistics().toBuilder().clearRemoved().build());
     TableRecord.Builder changed = replacePass(pass).toBuilder();
     if (state == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR) {
       changed.setLastCommittedRepair(pass.getNumber()).clearDeletedRepair();
@@ -328,14 +329,15 @@ public record PassHistory(TableRecord table) {
     int laterCount = 0;
     int laterChangeCount = 0;
     int laterReviewCount = 0;
-    // Only reviews can commit between a dry run and its APPLY, so the others are in commit order.
+    // Only reviews and repairs without rewrites can commit between a dry run and its APPLY, so the
+    // other changes are in commit order.
     for (int index = table.getPassesCount() - 1; index >= 0; index--) {
       Pass pass = table.getPasses(index);
       if (pass.getState() != state || !pass.getSnapshotRetained()) {
         continue;
       }
       boolean isChange = hasChangedCells(pass);
-      boolean isReview = countsReviewsSeparately && pass.getReviewedDecisionIdsCount() > 0;
+      boolean isReview = countsReviewsSeparately && PassKind.of(pass).isReview();
       int age =
           (isChange ? laterChangeCount : laterCount)
               + (isReview || index < firstVersionedIndex ? laterReviewCount : 0);

@@ -27,6 +27,11 @@ record PassRecordLimits(int maxCountListBytes, int maxMessageListLength) {
     if (decision.hasStatistics()) {
       decision.setStatistics(limitStatistics(decision.getStatistics()));
     }
+    if (decision.getStatistics().hasRemoved()) {
+      decision
+          .getStatisticsBuilder()
+          .setRemoved(DEFAULT.limitStatistics(decision.getStatistics().getRemoved()));
+    }
   }
 
   PassStatistics limitStatistics(PassStatistics statistics) {

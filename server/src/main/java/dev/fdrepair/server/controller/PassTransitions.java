@@ -151,7 +151,7 @@ final class PassTransitions {
         "the rules have changed since dry run " + number);
     checkPrecondition(
         dryRun.getBaseVersion() == table.getTable().getVersion(),
-        "a load, a pass or an undo has committed since dry run " + number);
+        "a load, a pass or an undo has changed the table since dry run " + number);
     List<String> limitViolations = dryRun.getStatistics().getLimitViolationsList();
     checkPrecondition(limitViolations.isEmpty(), String.join("; ", limitViolations));
     Pass.Builder pass =
@@ -172,16 +172,21 @@ final class PassTransitions {
     int number = request.getUndoPass();
     Pass undone = history.getPass(number);
     checkPrecondition(
-        undone.getState() == Pass.State.COMMITTED && undone.getKind() == OperationKind.REPAIR,
-        "pass " + number + " is not a committed repair");
+        undone.getState() == Pass.State.COMMITTED
+            && (undone.getKind() == OperationKind.REPAIR || undone.hasResolution()),
+        "pass " + number + " is not a committed repair or resolve");
+    // The next scheduled pass would repeat a repair, but not a resolve.
+    TableRecord unscheduled =
+        undone.hasResolution() ? table : table.toBuilder().clearScheduleIntervalMillis().build();
     Pass.Builder pass =
         Pass.newBuilder()
             .setOptions(resolveOptions(PassOptions.getDefaultInstance()))
             .setUndonePass(number)
-            .setScheduleDisabled(table.getScheduleIntervalMillis() > 0);
+            .setScheduleDisabled(
+                table.getScheduleIntervalMillis() != unscheduled.getScheduleIntervalMillis());
     return openNewPass(
         catalog,
-        table.toBuilder().clearScheduleIntervalMillis().build(),
+        unscheduled,
         pass,
         createOperation(OperationKind.UNDO, request).setSourceOperationId(undone.getOperationId()));
   }

@@ -56,6 +56,11 @@ final class EngineOptions {
     if (options.getPolicy() != PassOptions.Policy.MERGE) {
       return;
     }
+    if (history.table().getResolutionsCount() > 0) {
+      throw new FdRepairException(
+          ErrorCode.ABORTED,
+          "a table with resolutions needs --policy guarded; `resolutions` lists and deletes them");
+    }
     Schema schema = Schemas.fromTable(history.table().getTable());
     String text = history.getRules(0).getText();
     for (Rule rule :

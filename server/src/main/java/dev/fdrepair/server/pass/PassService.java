@@ -4,10 +4,12 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.AcceptRequest;
 import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.OperationDecision;
@@ -61,6 +63,14 @@ public final class PassService {
     dispatcher.register(AdminMethods.ABORT_PASS, this::abortPass);
     dispatcher.register(AdminMethods.SET_SCHEDULE, this::setSchedule);
     dispatcher.register(AdminMethods.DELETE_PASSES, this::deletePasses);
+    dispatcher.register(AdminMethods.ACCEPT_DECISIONS, this::acceptDecisions);
+    dispatcher.register(
+        AdminMethods.GET_REVIEW_STATE,
+        request ->
+            controller.readPasses(
+                request.getTable(),
+                request.getTableId(),
+                passes -> readReviewState(passes, request.getPass())));
     dispatcher.register(
         AdminMethods.GET_PASS,
         request ->
@@ -122,6 +132,39 @@ public final class PassService {
                 .setTable(request.getTable())
                 .setPass(operation.getPassNumber())
                 .build());
+  }
+
+  private CompletableFuture<Empty> acceptDecisions(AcceptRequest request) {
+    return controller
+        .readCatalog()
+        .thenCompose(_ ->
+            scheduler.startTask(
+                "check-acceptance",
+                () -> {
+                  reviews.checkAcceptance(request);
+                  return CatalogCommand.newBuilder().setAcceptDecisions(request);
+                }))
+        .thenCompose(controller::executeCommand)
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private static ReviewState readReviewState(PassArchive passes, int number) {
+    ReviewState.Builder state =
+        ReviewState.newBuilder().addAllResolutions(passes.getTable().getResolutionsList());
+    if (number <= 0) {
+      return state.build();
+    }
+    passes
+        .streamPasses(number)
+        .filter(pass -> pass.getUndonePass() == number && pass.getState() == Pass.State.COMMITTED)
+        .forEach(pass -> {
+          state.addAllRejectedDecisionIds(pass.getReviewedDecisionIdsList());
+          if (pass.hasRejectedMaxConfidence()) {
+            state.setRejectedMaxConfidence(
+                Math.max(state.getRejectedMaxConfidence(), pass.getRejectedMaxConfidence()));
+          }
+        });
+    return state.addAllAcceptedDecisionIds(passes.getTable().getAcceptedDecisionIdsList()).build();
   }
 
   private CompletableFuture<Pass> awaitPass(PassRequest request) {

@@ -138,6 +138,7 @@ public final class RepairJobRunner implements Stager {
                 options.getMaxRewriteShare() < 1
                     ? GuardedRules.listRuleIndexes(history, controller, attempt.cancellation())
                     : List.of())
+            .setResolvedTable(history.table().getResolutionsCount() > 0 ? table.getName() : "")
             .setSeed(random.nextLong());
     return RepairParameters.newBuilder()
         .setInput(input)

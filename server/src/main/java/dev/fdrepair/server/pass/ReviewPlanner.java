@@ -1,45 +1,52 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.Loads;
-import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.Resolutions;
+import dev.fdrepair.client.admin.proto.AcceptRequest;
+import dev.fdrepair.client.admin.proto.Resolution;
 import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.proto.LoadRecord;
 import dev.fdrepair.client.load.proto.LoadUndo;
-import dev.fdrepair.client.table.Key;
-import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.GroupFilter;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
-import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import java.util.LinkedHashMap;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSelector;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.repair.table.NullMarkers;
+import dev.fdrepair.server.controller.ControllerService;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Validates a reject or a deletion of exceptions against the shards, and completes its {@link
- * Review} for the controller. Thread-safe.
+ * Validates a review against the shards, and completes its {@link Review} for the controller.
+ * Thread-safe.
  */
 final class ReviewPlanner {
   /** The ids are part of every step of the operation, on every shard. */
   private static final int MAX_DECISION_COUNT = 1_000;
 
-  /** The controller's leader reads the rejected rewrites within one request. */
-  private static final int MAX_CELL_COUNT = 100_000;
-
-  private static final int MAX_BATCH_KEY_BYTES = 512 << 10;
+  /** The key and the value of a resolution, which every step of the operation and its pass have. */
+  private static final int MAX_RESOLUTION_BYTES = 4096;
 
   private final FdRepairClient client;
 
@@ -54,11 +61,18 @@ final class ReviewPlanner {
           .setLoadUndo(planLoadUndo(tableName, requested.getLoadUndo()))
           .build();
     }
-    Set<Long> ids = new LinkedHashSet<>(requested.getDecisionIdsList());
-    if (ids.isEmpty()) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected at least one decision id");
+    if (requested.hasResolution()) {
+      return Review.newBuilder()
+          .setResolution(planResolution(tableName, requested.getResolution()))
+          .build();
     }
-    RowLimits.checkLimit("the number of ids", ids.size(), MAX_DECISION_COUNT);
+    if (requested.getDeletedResolution() != 0) {
+      return Review.newBuilder().setDeletedResolution(requested.getDeletedResolution()).build();
+    }
+    if (requested.hasMaxConfidence()) {
+      return planRejectUpTo(tableName, requested.getPass(), requested.getMaxConfidence());
+    }
+    Set<Long> ids = checkIds(requested.getDecisionIdsList());
     Table table = client.openTable(tableName);
     Review.Builder review = Review.newBuilder().setPass(requested.getPass()).addAllDecisionIds(ids);
     if (requested.getPass() == 0) {
@@ -69,13 +83,92 @@ final class ReviewPlanner {
       return review.build();
     }
     PassLog log = PassLog.openLog(client, table, requested.getPass());
-    List<DecisionRecord> decisions = findRejectableDecisions(log, ids);
-    if (log.pass().getState() == Pass.State.DRY_RUN) {
-      RewriteStatistics counts = countRewrites(log, ids);
-      decisions.forEach(counts::countDecision);
-      review.setRemovedStatistics(counts.toStatistics());
-    }
+    checkRejectable(findDecisions(log, ids));
     return review.putAllDeterminants(ReviewMessages.encodeDeterminants(log.rules())).build();
+  }
+
+  /** Blocks. Throws NOT_FOUND if an id is unknown. */
+  void checkAcceptance(AcceptRequest request) {
+    Set<Long> ids = checkIds(request.getDecisionIdsList());
+    var _ =
+        findDecisions(
+            PassLog.openLog(client, client.openTable(request.getTable()), request.getPass()), ids);
+  }
+
+  private static Set<Long> checkIds(List<Long> requestedIds) {
+    Set<Long> ids = new LinkedHashSet<>(requestedIds);
+    if (ids.isEmpty()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected at least one decision id");
+    }
+    RowLimits.checkLimit("the number of ids", ids.size(), MAX_DECISION_COUNT);
+    return ids;
+  }
+
+  private Review planRejectUpTo(String tableName, int pass, float maxConfidence) {
+    if (Float.isNaN(maxConfidence) || maxConfidence < 0 || maxConfidence > 1) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "the maximum confidence must be from 0 to 1, but is " + maxConfidence);
+    }
+    PassLog log = PassLog.openLog(client, client.openTable(tableName), pass);
+    // This throws for a pass that has no decisions.
+    var _ = log.readDecisions(maxConfidence);
+    return Review.newBuilder()
+        .setPass(pass)
+        .setMaxConfidence(maxConfidence)
+        .putAllDeterminants(ReviewMessages.encodeDeterminants(log.rules()))
+        .build();
+  }
+
+  private Resolution planResolution(String tableName, Resolution requested) {
+    Table table = client.openTable(tableName);
+    Schema schema = table.getSchema();
+    RulesVersion current = client.getAdminClient().getRules(tableName);
+    if (current.getVersion() == 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "table \"" + tableName + "\" has no rules; set them with `rules set`");
+    }
+    RuleSet rules =
+        RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, current.getText(), schema);
+    Rule rule = RuleSelector.selectRule(rules.rules(), schema, requested.getRule());
+    List<String> keyNames = Lists.transform(rule.determinant(), schema::getColumnName);
+    if (requested.getKeyCount() != keyNames.size()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected a key with the values of %s, but got %d values"
+              .formatted(String.join(",", keyNames), requested.getKeyCount()));
+    }
+    Resolution resolution = Resolutions.withRule(requested, rule);
+    List<Value> key = Resolutions.decodeKey(resolution);
+    var value = Value.of(resolution.getValue());
+    RowLimits.checkLimit(
+        "the byte count of the key and the value",
+        value.getLength() + key.stream().mapToLong(Value::getLength).sum(),
+        MAX_RESOLUTION_BYTES);
+    Optional<String> obstacle =
+        NullMarkers.isMissingValue(value) || Iterables.any(key, NullMarkers::isMissingValue)
+            ? Optional.of("the key or the value is blank, or a marker of a missing value")
+            : Resolutions.findObstacle(resolution, rules, schema);
+    if (obstacle.isPresent()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          rule.toMessageSubject() + " cannot be resolved: " + obstacle.get());
+    }
+    if (table
+        .scan(
+            Scan.ALL
+                .withColumns(keyNames)
+                .withFilter(GroupFilter.createFilter(schema, rule, key))
+                .withLimit(1))
+        .toList()
+        .isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.NOT_FOUND,
+          "%s has no group in which %s is %s"
+              .formatted(rule.toMessageSubject(), String.join(",", keyNames), key));
+    }
+    return resolution.toBuilder().setRulesVersion(current.getVersion()).build();
   }
 
   /** Adds the columns of the rules under which passes may have spread the load's values. */
@@ -99,12 +192,16 @@ final class ReviewPlanner {
                 .toList());
   }
 
-  private static List<DecisionRecord> findRejectableDecisions(PassLog log, Set<Long> ids) {
+  private static List<DecisionRecord> findDecisions(PassLog log, Set<Long> ids) {
     List<DecisionRecord> decisions = log.table().getReviewReader().findDecisions(log.pass(), ids);
     checkIdsExist(
         ids,
         Lists.transform(decisions, DecisionRecord::getId),
         "pass " + log.pass().getNumber() + " has no decision");
+    return decisions;
+  }
+
+  private static void checkRejectable(List<DecisionRecord> decisions) {
     for (DecisionRecord decision : decisions) {
       if (decision.getRewrites() == 0) {
         throw new FdRepairException(
@@ -114,11 +211,6 @@ final class ReviewPlanner {
                 + " was withheld, so it has no rewrites to reject");
       }
     }
-    RowLimits.checkLimit(
-        "the number of rejected cells",
-        decisions.stream().mapToLong(DecisionRecord::getRewrites).sum(),
-        MAX_CELL_COUNT);
-    return decisions;
   }
 
   private static void checkIdsExist(Set<Long> ids, List<Long> existingIds, String problem) {
@@ -126,40 +218,6 @@ final class ReviewPlanner {
     if (!unknownIds.isEmpty()) {
       throw new FdRepairException(
           ErrorCode.NOT_FOUND, problem + " " + PassLog.formatId(unknownIds.iterator().next()));
-    }
-  }
-
-  private static RewriteStatistics countRewrites(PassLog log, Set<Long> ids) {
-    var counts = new RewriteStatistics(log.table().getSchema(), log.rules());
-    boolean hasSources =
-        !log.pass().getStatistics().getSourceColumn().isEmpty() && log.pass().getSnapshotRetained();
-    Map<Key, Long> countsByKey = new LinkedHashMap<>();
-    long keyBytes = 0;
-    for (RewriteEntry entry : log.table().getRewriteLog().readRewrites(log.pass(), ids)) {
-      counts.countRewrite(entry.ruleIndex(), entry.column(), entry.reason());
-      if (hasSources) {
-        countsByKey.merge(entry.key(), 1L, Long::sum);
-        keyBytes += entry.key().values().stream().mapToLong(Value::getLength).sum();
-      }
-      if (countsByKey.size() == RowLimits.MAX_KEYS_PER_REQUEST || keyBytes >= MAX_BATCH_KEY_BYTES) {
-        countSources(log, countsByKey, counts);
-        countsByKey.clear();
-        keyBytes = 0;
-      }
-    }
-    if (!countsByKey.isEmpty()) {
-      countSources(log, countsByKey, counts);
-    }
-    return counts;
-  }
-
-  private static void countSources(
-      PassLog log, Map<Key, Long> countsByKey, RewriteStatistics counts) {
-    try (TableView snapshot = log.table().openBeforePass(log.pass().getNumber())) {
-      snapshot
-          .getAll(List.copyOf(countsByKey.keySet()), log.pass().getStatistics().getSourceColumn())
-          .forEach((key, row) ->
-              counts.countSource(row.values().getFirst(), countsByKey.getOrDefault(key, 0L)));
     }
   }
 }

@@ -22,6 +22,7 @@ import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.shard.index.GlobalIndexService;
 import dev.fdrepair.server.shard.review.ReviewService;
 import dev.fdrepair.server.shard.review.RewriteLogService;
+import dev.fdrepair.server.shard.review.RowHistoryService;
 import dev.fdrepair.server.shard.scan.ScanService;
 import dev.fdrepair.server.shard.state.CommandResult;
 import dev.fdrepair.server.shard.state.DecisionRelay;
@@ -100,6 +101,8 @@ public final class ShardHost {
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher, memory);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher, memory);
     new ReviewService(this::getReplica).registerHandlers(dispatcher, memory);
+    new RowHistoryService(environment.scheduler(), clock, this::getReplica)
+        .registerHandlers(dispatcher, memory);
     new ParticipantService(environment.scheduler(), this::getReplica, controller)
         .registerHandlers(dispatcher);
     new GlobalIndexService(environment, controller, this::getReplica).registerHandlers(dispatcher);

@@ -70,20 +70,33 @@ public final class RowChangeLog {
    * shard, it omits the rows that have since been deleted.
    */
   public void forEachLoadChange(long operationId, Consumer<RowChange> action) {
+    readLoad(operationId, /* includesInitialRows= */ true, action);
+  }
+
+  /**
+   * Like {@link #forEachLoadChange}, without a large load into an empty shard, which takes a scan.
+   */
+  public void forEachRecordedLoadChange(long operationId, Consumer<RowChange> action) {
+    readLoad(operationId, /* includesInitialRows= */ false, action);
+  }
+
+  private void readLoad(long operationId, boolean includesInitialRows, Consumer<RowChange> action) {
     checkRetained(
         operationId > compacted.getExpiredOperationId(), "the changes of operation " + operationId);
     Consumer<ChangeBlock> reader =
         block -> {
-          forEachInitialRow(
-              block,
-              key ->
-                  action.accept(
-                      new RowChange(
-                          key,
-                          RowChange.Type.INSERT,
-                          block.getPosition(),
-                          List.of(),
-                          RowChange.UNKNOWN_FILE)));
+          if (includesInitialRows) {
+            forEachInitialRow(
+                block,
+                key ->
+                    action.accept(
+                        new RowChange(
+                            key,
+                            RowChange.Type.INSERT,
+                            block.getPosition(),
+                            List.of(),
+                            RowChange.UNKNOWN_FILE)));
+          }
           block.getRowsList().forEach(row -> action.accept(ChangeCodec.decodeChange(block, row)));
         };
     blocks.readLoadBlocks(compacted.getArchive(), operationId).forEachRemaining(reader);

@@ -69,6 +69,12 @@ public final class RewriteLog {
     return PatchFormat.readDecisionId(entry.segment(), entry.row());
   }
 
+  /** Like {@link #getDecisionId}, for the decision's confidence. */
+  public float getConfidence(int index) {
+    Patch.Entry entry = patch.getEntry(index);
+    return PatchFormat.readConfidence(entry.segment(), entry.row());
+  }
+
   public DecisionBlocks getDecisionBlocks() {
     return patch.decisionBlocks();
   }

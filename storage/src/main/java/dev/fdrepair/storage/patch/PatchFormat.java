@@ -153,6 +153,10 @@ public final class PatchFormat {
     return Ids.readCell(segment, row).decisionId();
   }
 
+  public static float readConfidence(Segment segment, int row) {
+    return Ids.readCell(segment, row).confidence();
+  }
+
   public static CellEffect readEffect(Segment segment, int row) {
     StoredRewriteCause cause = readCause(segment, row);
     Ids ids = Ids.readCell(segment, row);

@@ -19,11 +19,9 @@ import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +33,16 @@ public final class ReviewPatches {
 
   private final TableFiles files;
 
-  private final Set<Long> decisionIds;
+  private final DecisionSelector decisions;
   private final IntFunction<List<Integer>> determinants;
 
   /** {@code determinants} maps a column to the columns whose write ends an exception in it. */
   public ReviewPatches(
-      TableFiles files, Collection<Long> decisionIds, IntFunction<List<Integer>> determinants) {
+      TableFiles files, DecisionSelector decisions, IntFunction<List<Integer>> determinants) {
 
     this.files = files;
 
-    this.decisionIds = Set.copyOf(decisionIds);
+    this.decisions = decisions;
     this.determinants = determinants;
   }
 
@@ -100,7 +98,7 @@ public final class ReviewPatches {
           .mapToObj(index -> log.getEntry(index).rewrite())
           .forEach(rewrite ->
               writer.addRewrite(
-                  decisionIds.contains(rewrite.decisionId()) ? createMarking(rewrite) : rewrite));
+                  decisions.containsRewrite(rewrite) ? createMarking(rewrite) : rewrite));
       DecisionBlocks blocks = log.getDecisionBlocks();
       IntStream.range(0, blocks.getBlockCount())
           .mapToObj(blocks::readBlock)
@@ -113,7 +111,7 @@ public final class ReviewPatches {
   public UndoPatch writeExceptionDeletion(TableSnapshot snapshot) {
     try (var writer = new PatchWriter(files)) {
       MarkedCell.findCells(snapshot.getBatches())
-          .filter(cell -> decisionIds.contains(cell.exceptionId()))
+          .filter(cell -> decisions.ids().contains(cell.exceptionId()))
           .forEach(cell ->
               writer.addRewrite(
                   new CellRewrite(
@@ -131,7 +129,8 @@ public final class ReviewPatches {
 
   private int[] findEntries(RewriteLog log) {
     return IntStream.range(0, log.getEntryCount())
-        .filter(index -> decisionIds.contains(log.getDecisionId(index)))
+        .filter(
+            index -> decisions.containsDecision(log.getDecisionId(index), log.getConfidence(index)))
         .toArray();
   }
 
@@ -203,7 +202,7 @@ public final class ReviewPatches {
   /** {@code visitedColumns} ends the recursion under cyclic rules. */
   private boolean restoresCell(
       MergedRow row, CellRewrite rewrite, RewriteLog log, BitSet visitedColumns) {
-    return decisionIds.contains(rewrite.decisionId())
+    return decisions.containsRewrite(rewrite)
         && isRestorable(row, rewrite, log.getMarkerPosition())
         && (visitedColumns.get(rewrite.column())
             || !hasChangedDeterminant(row, rewrite, log, /* isDryRun= */ false, visitedColumns));

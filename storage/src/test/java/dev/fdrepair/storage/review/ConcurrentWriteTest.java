@@ -130,7 +130,7 @@ class ConcurrentWriteTest {
             ? snapshot.writeUndoPatch(log)
             : new ReviewPatches(
                     fixture.files,
-                    Lists.transform(columns, Integer::longValue),
+                    DecisionSelector.ofIds(Lists.transform(columns, Integer::longValue)),
                     column -> column == CITY ? List.of(ZIP) : List.of())
                 .writeRejection(snapshot, log, /* isDryRun= */ false);
     fixture.store.stagePatch(operationId, patch.fileName());

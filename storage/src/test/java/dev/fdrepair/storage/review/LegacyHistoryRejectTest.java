@@ -274,7 +274,8 @@ class LegacyHistoryRejectTest {
   private UndoPatch writePatch(TableSnapshot snapshot, RewriteLog log) {
     return new ReviewPatches(
             fixture.files,
-            IntStream.range(0, log.getEntryCount()).mapToObj(log::getDecisionId).toList(),
+            DecisionSelector.ofIds(
+                IntStream.range(0, log.getEntryCount()).mapToObj(log::getDecisionId).toList()),
             column -> column == CITY ? List.of(ZIP) : List.of())
         .writeRejection(snapshot, log, /* isDryRun= */ false);
   }

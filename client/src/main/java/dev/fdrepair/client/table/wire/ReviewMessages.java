@@ -12,6 +12,8 @@ import dev.fdrepair.client.table.proto.ExceptionPage;
 import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.proto.ExceptionsRequest;
 import dev.fdrepair.client.table.proto.ExemptCell;
+import dev.fdrepair.client.table.proto.RowHistoryRequest;
+import dev.fdrepair.client.table.proto.RowHistoryResponse;
 import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
@@ -39,6 +41,17 @@ public final class ReviewMessages {
               ExceptionsRequest.parser(),
               ExceptionPage.parser())
           .withTrafficClass(TrafficClass.BULK);
+
+  public static final Method<RowHistoryRequest, RowHistoryResponse> READ_ROW_HISTORY =
+      Method.of(
+              "review.readRowHistory",
+              Role.READER,
+              RowHistoryRequest.parser(),
+              RowHistoryResponse.parser())
+          .withTrafficClass(TrafficClass.BULK);
+
+  /** The loads whose files one request may find. */
+  public static final int MAX_SEARCHED_LOAD_COUNT = 32;
 
   /** The greatest expected damage first. */
   public static final Comparator<DecisionRecord> DECISION_ORDER =
@@ -89,7 +102,7 @@ public final class ReviewMessages {
         .build();
   }
 
-  private static String truncateValue(Value value) {
+  public static String truncateValue(Value value) {
     return Abbreviations.truncateText(value.toString(), MAX_TEXT_LENGTH);
   }
 }

@@ -58,7 +58,7 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
   static boolean replacesEntity(RuleIndex rules, CellRepair first) {
     return first.reason() == RewriteReason.VOTE
         && first.conflict().violation() != null
-        && rules.getRule(first.conflict()).referenceTable() == null
+        && !first.conflict().getViolation().hasReference()
         && first.time() == Recency.NONE
         && !first.overrulesEdit()
         && !first.followsLoad()

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision.model;
 import dev.fdrepair.core.rules.Rule;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Finds the rules that follow from others, and therefore add no evidence. Immutable.
@@ -16,16 +17,16 @@ final class ImpliedRules {
   private final BitSet impliedRules = new BitSet();
 
   /** Of rules that imply each other, the first remains independent. */
-  ImpliedRules(List<Rule> rules) {
+  ImpliedRules(List<Rule> rules, Predicate<Rule> hasPrescribedValues) {
     for (Rule rule : rules) {
-      if (rule.referenceTable() == null
+      if (!hasPrescribedValues.test(rule)
           && rules.stream().anyMatch(other -> subsumesRule(other, rule))) {
         subsumedRules.set(rule.index());
       }
     }
     impliedRules.or(subsumedRules);
     for (Rule rule : rules.reversed()) {
-      if (rule.referenceTable() == null && followsFromChain(rule, rules)) {
+      if (!hasPrescribedValues.test(rule) && followsFromChain(rule, rules)) {
         impliedRules.set(rule.index());
       }
     }

@@ -56,7 +56,8 @@ public final class RuleIndex {
     int columnCount = table.getSchema().getColumnCount();
     int count = determinants.size();
     graph = new RuleGraph(columnCount, table.getRuleSet().rules());
-    impliedRules = new ImpliedRules(table.getRuleSet().rules());
+    impliedRules =
+        new ImpliedRules(table.getRuleSet().rules(), table.getRuleSet()::hasPrescribedValues);
     paths =
         new RuleGraph(
             columnCount,
@@ -210,7 +211,7 @@ public final class RuleIndex {
    */
   public @Nullable Value findReferenceValue(Group group, int dependent) {
     Rule rule = getRule(group.getDeterminant(), dependent);
-    return rule.referenceTable() == null
+    return table.getRuleSet().referenceValues().isEmpty()
         ? null
         : table.getRuleSet().findReferenceValue(rule, group.getKey().values());
   }

@@ -63,6 +63,11 @@ public final class Violation {
     return rules.getRule(group.getDeterminant(), column);
   }
 
+  /** Whether the rule has a reference table, or a reviewer has resolved the group. */
+  public boolean hasReference() {
+    return getRule().referenceTable() != null || rules.findReferenceValue(group, column) != null;
+  }
+
   /** Returns the bytes that identify this violation on all workers. */
   public Value getId() {
     return GroupIds.encodeGroup(getRule().index(), group.getKey().values());

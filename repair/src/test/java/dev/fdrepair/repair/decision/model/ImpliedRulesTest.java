@@ -34,7 +34,7 @@ class ImpliedRulesTest {
   void classifiesEachRule(String text, String expected) {
     Schema schema = Schema.of(List.of("id", "a", "b", "c", "d"), List.of("id"), List.of());
     List<Rule> rules = RulesParser.parseRules("rules", text.replace("; ", "\n"), schema).rules();
-    var implied = new ImpliedRules(rules);
+    var implied = new ImpliedRules(rules, rule -> rule.referenceTable() != null);
 
     assertThat(rules)
         .map(rule -> implied.isSubsumed(rule) ? "S" : implied.isImplied(rule) ? "I" : "-")
