@@ -4,6 +4,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.function.BinaryOperator;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Collective communication among the workers of one job attempt. Every worker must make the same
@@ -25,6 +26,14 @@ public interface Exchange {
   /** Whether {@code worker} computes on the same cores as this one. */
   default boolean sharesNodeWith(int worker) {
     return worker == getWorkerIndex();
+  }
+
+  /**
+   * Returns the instance of {@code type} that another worker of this node has created since the
+   * same round, or else a new one. It is for thread-safe caches of what all workers compute alike.
+   */
+  default <T> T shareOnNode(Class<T> type, Supplier<T> factory) {
+    return factory.get();
   }
 
   /** Returns the worker that owns {@code hash}. The shares of the workers can differ. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 
 /** An exchange whose workers own hashes in proportion to their weights. */
 public final class WeightedExchange implements Exchange {
@@ -60,6 +61,11 @@ public final class WeightedExchange implements Exchange {
   @Override
   public boolean sharesNodeWith(int worker) {
     return delegate.sharesNodeWith(worker);
+  }
+
+  @Override
+  public <T> T shareOnNode(Class<T> type, Supplier<T> factory) {
+    return delegate.shareOnNode(type, factory);
   }
 
   @Override

@@ -3,10 +3,9 @@ package dev.fdrepair.repair.table;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.similarity.ValueFeature;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
@@ -80,29 +79,36 @@ public final class ValueDomain {
   /** Derives the domain from the distinct non-NULL {@code values} of a sample. */
   public ValueDomain(Collection<Value> values, ToIntFunction<Value> cellCounts) {
     categories = findCategories(values, cellCounts);
-    List<Value> data =
-        values.stream().filter(value -> !NullMarkers.resemblesMarker(value)).toList();
-    var formats = new long[data.size()];
+    var formats = new LongArrayList(values.size());
     long letterCount = 0;
     long digitCount = 0;
     int valuesWithDigitCount = 0;
     int numberCount = 0;
-    for (int index = 0; index < formats.length; index++) {
-      Value value = data.get(index);
+    int alphanumericCount = 0;
+    int untaggedCount = 0;
+    int shortCount = 0;
+    for (Value value : values) {
+      if (NullMarkers.resemblesMarker(value)) {
+        continue;
+      }
       int valueLetterCount = countLetters(value);
       int valueDigitCount = countDigits(value);
       letterCount += valueLetterCount;
       digitCount += valueDigitCount;
       valuesWithDigitCount += Math.min(1, valueDigitCount);
       numberCount += valueLetterCount == 0 && valueDigitCount > 0 ? 1 : 0;
-      formats[index] = hashFormat(value);
+      alphanumericCount += hasOnlySymbols(value) ? 0 : 1;
+      untaggedCount += beginsWith(value, '#') ? 0 : 1;
+      shortCount += value.getLength() <= MAX_LABEL_LENGTH ? 1 : 0;
+      formats.add(hashFormat(value));
     }
-    codeFormat = findCodeFormat(formats);
-    hasDigits = isNearlyAll(valuesWithDigitCount, data.size());
-    hasAlphanumerics = holdsForNearlyAll(data, value -> !hasOnlySymbols(value));
-    hasNoTags = holdsForNearlyAll(data, value -> !beginsWith(value, '#'));
-    hasLabelLength = holdsForNearlyAll(data, value -> value.getLength() <= MAX_LABEL_LENGTH);
-    hasWords = numberCount - 1 <= MAX_STRAY_NUMBER_SHARE * data.size();
+    int count = formats.size();
+    codeFormat = findCodeFormat(formats.toLongArray());
+    hasDigits = isNearlyAll(valuesWithDigitCount, count);
+    hasAlphanumerics = isNearlyAll(alphanumericCount, count);
+    hasNoTags = isNearlyAll(untaggedCount, count);
+    hasLabelLength = isNearlyAll(shortCount, count);
+    hasWords = numberCount - 1 <= MAX_STRAY_NUMBER_SHARE * count;
     type =
         digitCount > 2 * letterCount && hasDigits
             ? Type.NUMERIC
@@ -149,11 +155,7 @@ public final class ValueDomain {
     return type == Type.TEXT && countLetters(value) == 0;
   }
 
-  private static boolean holdsForNearlyAll(List<Value> values, Predicate<Value> property) {
-    return isNearlyAll(values.stream().filter(property).count(), values.size());
-  }
-
-  private static boolean isNearlyAll(long count, int totalCount) {
+  private static boolean isNearlyAll(int count, int totalCount) {
     return totalCount > 0 && count >= MIN_CONFORMING_SHARE * totalCount;
   }
 

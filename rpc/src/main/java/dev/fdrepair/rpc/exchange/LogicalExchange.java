@@ -4,8 +4,11 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 
 /**
  * The exchange of one of the {@link LogicalWorkers}. The worker's task enters each round, and the
@@ -16,6 +19,7 @@ final class LogicalExchange implements Exchange {
 
   private final HostContext host;
   private final int workerIndex;
+  private final ConcurrentMap<Object, Object> sharedObjects;
   private final WorkerLog log;
   private final LogicalRequests requests;
   private volatile CompletableFuture<RoundEntry> entry = new CompletableFuture<>();
@@ -39,7 +43,9 @@ final class LogicalExchange implements Exchange {
       boolean isLast,
       CompletableFuture<RoundResult> result) {}
 
-  LogicalExchange(HostContext host, int workerIndex) {
+  /** All workers of the node have the same {@code sharedObjects}, for {@link #shareOnNode}. */
+  LogicalExchange(HostContext host, int workerIndex, ConcurrentMap<Object, Object> sharedObjects) {
+    this.sharedObjects = sharedObjects;
     this.host = host;
     this.workerIndex = workerIndex;
     log = new WorkerLog(workerIndex, host.plan().logLimits(), getMemory());
@@ -91,6 +97,11 @@ final class LogicalExchange implements Exchange {
   @Override
   public boolean sharesNodeWith(int worker) {
     return host.plan().getInitialNode(worker) == host.plan().getInitialNode(workerIndex);
+  }
+
+  @Override
+  public <T> T shareOnNode(Class<T> type, Supplier<T> factory) {
+    return type.cast(sharedObjects.computeIfAbsent(List.of(type, roundCount), _ -> factory.get()));
   }
 
   @Override

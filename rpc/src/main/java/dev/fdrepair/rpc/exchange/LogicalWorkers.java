@@ -2,6 +2,7 @@ package dev.fdrepair.rpc.exchange;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Future;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -47,6 +49,7 @@ final class LogicalWorkers {
   private final BinaryOperator<byte[]> combiner;
   private final SortedMap<Integer, LogicalExchange> workers = new TreeMap<>();
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
+  private final ConcurrentMap<Object, Object> sharedObjects = new MapMaker().weakValues().makeMap();
   private final HostPace pace = new HostPace();
   private volatile @Nullable NetworkExchange hosts;
 
@@ -169,7 +172,7 @@ final class LogicalWorkers {
   private void startWorkers() {
     for (int worker = 0; worker < host.plan().getWorkerCount(); worker++) {
       if (host.locations().getNode(worker) == host.localNode() && !workers.containsKey(worker)) {
-        var exchange = new LogicalExchange(host, worker);
+        var exchange = new LogicalExchange(host, worker, sharedObjects);
         workers.put(worker, exchange);
         CompletableFuture<?> task =
             host.scheduler()

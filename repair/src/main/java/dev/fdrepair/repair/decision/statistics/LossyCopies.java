@@ -5,8 +5,8 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.similarity.Corruptions;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Recognizes a value that was made from a conflicting one by upper-casing, truncating, padding or
@@ -20,20 +20,17 @@ public final class LossyCopies {
   private static final double LOST_INFORMATION_EVIDENCE = 1;
 
   private final TableSample sample;
-  private final List<Supplier<SourceFormats>> formats;
+  private final IntFunction<SourceFormats> formatsFactory;
 
   LossyCopies(TableSample sample, Sources sources) {
     this.sample = sample;
     Supplier<long[]> sourceMasks = Suppliers.memoize(() -> sources.listSampledMasks(sample));
-    formats =
-        IntStream.range(0, sample.getColumnCount())
-            .<Supplier<SourceFormats>>mapToObj(column ->
-                Suppliers.memoize(() ->
-                    new SourceFormats(
-                        sources.values().isEmpty() ? List.of() : sample.listCells(column),
-                        sourceMasks.get(),
-                        sources.values().size())))
-            .toList();
+    formatsFactory =
+        column ->
+            new SourceFormats(
+                sources.values().isEmpty() ? List.of() : sample.listCells(column),
+                sourceMasks.get(),
+                sources.values().size());
   }
 
   /**
@@ -84,7 +81,7 @@ public final class LossyCopies {
 
   /** Returns the mask of the sources whose own format turns {@code original} into {@code value}. */
   public long findReformattingSources(int column, Value value, Value original) {
-    SourceFormats columnFormats = formats.get(column).get();
+    SourceFormats columnFormats = sample.getModels().getFormats(column, formatsFactory);
     long sourceMask = columnFormats.findSources(value, original);
     if (sourceMask == 0) {
       return 0;

@@ -100,6 +100,7 @@ public final class TermFixture {
                 TableSample.drawSample(
                     table,
                     exchange,
+                    scheduler,
                     new SlabPool(Long.MAX_VALUE, exchange.getMemory(), ScratchSpace.HEAP),
                     rowCount,
                     1,
