@@ -5,6 +5,8 @@ import static dev.fdrepair.repair.verify.PartitionRange.PARTITION_COUNT;
 import dev.fdrepair.core.Hashes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that one thread encodes for one round. A <em>chunk</em> is the records of one owner
@@ -42,6 +44,14 @@ final class RecordBuffer implements RecordSource.Sink {
       chunksOfRecords.add(chunk);
       chunkSizes[chunk] += records.getSize() - start;
     }
+  }
+
+  @Override
+  public @Nullable LongPredicate findKeyFilter() {
+    return range.equals(PartitionRange.ALL)
+        ? null
+        : keyHash ->
+            range.containsPartition(Hashes.getBucket(keyHash, chunkSizes.length) % PARTITION_COUNT);
   }
 
   int getSize() {

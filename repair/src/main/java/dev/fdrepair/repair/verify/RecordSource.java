@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.verify;
 
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
 /** A part of one worker's records. It can be read any number of times. */
 @FunctionalInterface
 interface RecordSource {
@@ -20,5 +23,10 @@ interface RecordSource {
   @FunctionalInterface
   interface Sink {
     void addRecord(GroupRecord record);
+
+    /** Returns a test of the key hashes that this sink keeps, or null if it keeps all. */
+    default @Nullable LongPredicate findKeyFilter() {
+      return null;
+    }
   }
 }

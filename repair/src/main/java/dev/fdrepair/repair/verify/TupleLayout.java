@@ -25,6 +25,11 @@ record TupleLayout(Scope scope, List<Integer> columns, List<CellCodec> codecs) {
             .toList());
   }
 
+  TupleLayout withoutDependents() {
+    int keyCount = scope.getKeyColumns().size();
+    return new TupleLayout(scope, columns.subList(0, keyCount), codecs.subList(0, keyCount));
+  }
+
   /** Returns a mask of the dependents in which two records with equal keys differ. */
   int findDifferingDependents(GroupRecord left, GroupRecord right) {
     int keyCount = scope.getKeyColumns().size();

@@ -7,6 +7,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -96,7 +97,13 @@ public final class Verifier {
   }
 
   private List<RuleViolations> verifyRules() {
-    checkCombinedScopes();
+    // Each further read of the table would otherwise encode every scope again. All workers need the
+    // same order.
+    if (!tryCheckCombinedScopes()) {
+      planner.getCombinedScopes().stream()
+          .sorted(Comparator.comparingInt(Scope::index))
+          .forEach(this::checkScope);
+    }
     for (ColocatedScopes colocation : planner.getColocations()) {
       if (colocation.scopes().size() == 1 || !tryCheckTogether(colocation)) {
         colocation.scopes().forEach(this::checkScope);
@@ -105,7 +112,37 @@ public final class Verifier {
     return counts.sumCounts(exchange);
   }
 
-  private void checkCombinedScopes() {
+  /** Returns false, and counts nothing, if the groups exceed a worker's budget. */
+  private boolean tryCheckCombinedScopes() {
+    var groups =
+        new OwnedGroups(
+            PartitionRange.ALL,
+            layoutsByScope,
+            getBudgetBytes(TABLE_BUDGET_SHARE - COMBINER_BUDGET_SHARE),
+            0);
+    try (MemoryAccount senderMemory = memory.openChild();
+        MemoryAccount groupMemory = memory.openChild()) {
+      sender.setSources(createCombinedSources(senderMemory));
+      if (!tryCollectAll(groups, groupMemory)) {
+        return false;
+      }
+      countViolations(groups);
+      return true;
+    }
+  }
+
+  /** Returns false as soon as any worker evicts a partition. */
+  private boolean tryCollectAll(OwnedGroups groups, MemoryAccount groupMemory) {
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = exchangeRecords(groups, groupMemory);
+      if (!groups.getRange().equals(PartitionRange.ALL)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<RecordSource> createCombinedSources(MemoryAccount senderMemory) {
     int parallelism = context.scheduler().getParallelism();
     long combinerBytes = getBudgetBytes(COMBINER_BUDGET_SHARE) / parallelism;
     int batchesPerTask =
@@ -115,11 +152,11 @@ public final class Verifier {
       TupleLayout layout = layoutsByScope.get(scope.index());
       for (List<RowBatch> batches :
           Lists.partition(context.batches(), Math.max(1, batchesPerTask))) {
-        sources.add(
-            workspace -> new CombiningCursor(batches, layout, workspace, combinerBytes, memory));
+        sources.add(workspace ->
+            new CombiningCursor(batches, layout, workspace, combinerBytes, senderMemory));
       }
     }
-    checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE - COMBINER_BUDGET_SHARE));
+    return sources;
   }
 
   private void checkScope(Scope scope) {
@@ -144,11 +181,8 @@ public final class Verifier {
       sender.setSources(
           createBatchSources(
               batch -> workspace -> new RowCursor(batch, layout, workspace, senderMemory)));
-      for (boolean hasMore = true; hasMore; ) {
-        hasMore = exchangeRecords(tuples, tupleMemory);
-        if (!tuples.getRange().equals(PartitionRange.ALL)) {
-          return false;
-        }
+      if (!tryCollectAll(tuples, tupleMemory)) {
+        return false;
       }
       checkRecords(
           colocation.createGroupSources(context, layout, tuples.getTables()),
