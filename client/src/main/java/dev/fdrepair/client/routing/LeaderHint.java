@@ -18,8 +18,11 @@ import java.util.function.IntConsumer;
  * leader therefore does not grow with the number of calls. Thread-safe.
  */
 final class LeaderHint {
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
-  private static final int MAX_PROBE_INTERVAL_FACTOR = 3;
+  /** The first rounds cover an election after a handover or a restart, whose end a call must not miss by much. */
+private static final int FAST_ROUND_COUNT = 12;
+
+private static final Duration FAST_PROBE_INTERVAL = Duration.ofMillis(20);
+private static final Duration PROBE_INTERVAL = Duration.ofMillis(150);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int NO_NODE = -1;
@@ -86,7 +89,7 @@ final class LeaderHint {
         router
             .getScheduler()
             .schedule(
-                PROBE_INTERVAL.multipliedBy(Math.min(roundCount, MAX_PROBE_INTERVAL_FACTOR)),
+                roundCount <= FAST_ROUND_COUNT ? FAST_PROBE_INTERVAL : PROBE_INTERVAL,
                 this::repeatRound);
   }
 
