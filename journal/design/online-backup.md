@@ -79,25 +79,14 @@ to a directory ran 57 to 66% of the time, and were deleted in between.
 | 2 | 18.7 | 42.8 | 2.3 | 271 |
 | 3 | 37.0 | 41.8 | 1.1 | 152 |
 
-## A running cluster takes the shard count
+## A restored table keeps its shard count
 
-For a cluster without tables or open operations:
-
-1. Add `shard_count`, the initial replicas of added groups and the highest count so far to `ShardMapChanges`. Only add groups. Surplus ones stay empty and
-   in `streamGroups`, which avoids a protocol for deleting them.
-2. Record the new groups, save the map on all nodes, which register them, and wait until their replicas are active. `DataLoss` must exempt a group that has never
-   been within the count, because it looks like a lost majority. Then record the count, and save the map on all nodes again.
-3. Put the count into `TableDescriptor` and `LoadPlan`, and partition by those. A client or node with an old map would otherwise put rows on the wrong shard. For an
-   unknown group, the router must refresh its map.
-4. After a failure, abort the staged tables, wait for their close, and change the count back.
-
-A load reads the map from the controller first, and compares its count with the descriptor's once it has the table. The empty surplus groups still count as load when
-a later resize balances the replicas.
+At first an empty cluster took the backup's count, up or down, and a cluster with tables refused another count. Since each table has
+[its own count](splitting.md), a restore only adds groups if the cluster has too few, and the usual split then brings the table up to the cluster's count.
 
 ## Open
 
 - Measure on separate, idle machines, with files larger than the memory. An upload reads cold files through the page cache, and is not throttled.
-- A backup of fewer shards than a cluster with tables has, as after a split, is refused. It needs the split's own procedure on the staged table.
 - Only the leader downloads, and its followers copy from it. Each replica could read the store itself.
 - The retained index is in no checkpoint, so a restored table must build it again.
 - A directory keeps the hidden temporary file of a killed upload.

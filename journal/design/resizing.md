@@ -44,6 +44,12 @@ None of the rejected ones was built.
 The first `add-node` did not wait for nodes that are down. A new node records its start before the leader has its first heartbeat, so for a moment it was neither
 joining nor up, and the command returned after 2.8 s with 6 replicas still to move. It now waits for every node that is not lost, slow or in maintenance.
 
+## A removal that was reported too early
+
+Seeds 188 and 197 of the resize scenario failed, and a wait of 2 s before its final power loss hid that. The cause was a real outage: `remove-node` returned
+while only the controller's log had the removal. A cold start takes its node list from the saved maps, so the remaining nodes waited for ever for a majority
+that included machines which were already switched off. The progress is now complete only once a majority of the controller has saved the map, and the wait is gone.
+
 ## Open
 
 If all members of the controller lose their disks and have a directory from before the growth, they form a new, empty cluster beside the others. The timelines keep
