@@ -84,7 +84,9 @@ public final class FdRepairClient implements AutoCloseable {
 
   /** Returns a handle that is valid until the table is dropped, or throws TABLE_NOT_FOUND. */
   public Table openTable(String name) {
-    return openTable(admin.getTable(name));
+    TableDescriptor table = admin.getTable(name);
+    var _ = environment.scheduler().await(tables.fetchNewGroups(table));
+    return openTable(table);
   }
 
   /** Returns a handle of {@code table} without contacting the cluster. */

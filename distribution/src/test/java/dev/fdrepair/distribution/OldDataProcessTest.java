@@ -11,6 +11,7 @@ import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.ReviewReader;
@@ -18,6 +19,7 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
@@ -35,6 +37,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,15 +127,39 @@ class OldDataProcessTest {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
       try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
-        Table orders = client.openTable(ORDERS);
-        PassClient passes = client.getPassClient();
-        checkOrders(orders);
-        checkIndexes(orders);
-        checkDecisionsAndExceptions(orders, passes);
-        checkDryRunAndArchivedLog(orders, passes);
-        checkSchedule(client);
+        checkOrdersAndSchedule(client);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bac4071", "703d3f02"})
+  @Timeout(120)
+  void filesOfAnEarlierReleaseAreSplit(String release) throws IOException {
+    try (LocalCluster cluster = restoreCluster(release)) {
+      cluster.start(NodeOptions.TEMPORARY);
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        Scheduler scheduler = client.getEnvironment().scheduler();
+        var membership = new MembershipClient(client.getControllerClient());
+        scheduler.await(membership.splitShards(12));
+        while (!scheduler.await(membership.getRebalanceProgress()).getIsComplete()) {
+          scheduler.sleep(Duration.ofMillis(100));
+        }
+
+        assertThat(client.openTable(ORDERS).getDescriptor().getShardCount()).isEqualTo(12);
+        checkOrdersAndSchedule(client);
+      }
+    }
+  }
+
+  private static void checkOrdersAndSchedule(FdRepairClient client) {
+    Table orders = client.openTable(ORDERS);
+    PassClient passes = client.getPassClient();
+    checkOrders(orders);
+    checkIndexes(orders);
+    checkDecisionsAndExceptions(orders, passes);
+    checkDryRunAndArchivedLog(orders, passes);
+    checkSchedule(client);
   }
 
   /** This release may find other violations in the rows that an earlier one has repaired. */

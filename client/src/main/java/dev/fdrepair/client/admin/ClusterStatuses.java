@@ -46,8 +46,10 @@ public final class ClusterStatuses {
     IntStream.range(0, shardMap.getShardCount())
         .filter(shard -> !leaderByGroup.containsKey(shard))
         .forEach(cluster::addLeaderlessShards);
+    // Without the controller's leader, shardMap can lack the groups that a split has added.
     for (NodeStatus.Builder node : cluster.getNodesBuilderList()) {
       node.getReplicasBuilderList().stream()
+          .filter(replica -> replica.getGroup() < shardMap.getGroupCount())
           .filter(replica -> !replica.getActive() && !leaderByGroup.containsKey(replica.getGroup()))
           .forEach(replica -> appendDownNodes(replica, shardMap, nodes));
     }

@@ -18,11 +18,14 @@ import java.util.function.IntConsumer;
  * leader therefore does not grow with the number of calls. Thread-safe.
  */
 final class LeaderHint {
-  /** The first rounds cover an election after a handover or a restart, whose end a call must not miss by much. */
-private static final int FAST_ROUND_COUNT = 12;
+  /**
+   * The first rounds cover an election after a handover or a restart, whose end a call must not
+   * miss by much.
+   */
+  private static final int FAST_ROUND_COUNT = 12;
 
-private static final Duration FAST_PROBE_INTERVAL = Duration.ofMillis(20);
-private static final Duration PROBE_INTERVAL = Duration.ofMillis(150);
+  private static final Duration FAST_PROBE_INTERVAL = Duration.ofMillis(20);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(150);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int NO_NODE = -1;

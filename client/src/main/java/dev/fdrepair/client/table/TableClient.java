@@ -114,7 +114,7 @@ public final class TableClient {
    * Updates the shard map if it lacks shards of {@code table}. Without it, their requests go to
    * wrong nodes first.
    */
-  CompletableFuture<?> fetchNewGroups(TableDescriptor table) {
+  public CompletableFuture<?> fetchNewGroups(TableDescriptor table) {
     return table.getShardCount() > controller.getShardMap().getGroupCount()
         ? controller.readShardMap()
         : CompletableFuture.allOf();

@@ -36,6 +36,28 @@ class ClusterStatusesTest {
     assertThat(getDetail(true)).isEqualTo("catching up");
   }
 
+  @Test
+  void replicaOfAShardThatTheMapLacksIsListed() {
+    ReplicaStatus replica =
+        ReplicaStatus.newBuilder()
+            .setGroup(SHARD_MAP.getGroupCount())
+            .setDetail("catching up")
+            .build();
+    List<NodeStatus> nodes =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(node ->
+                node == 0
+                    ? NodeStatus.newBuilder()
+                        .setState(NodeStatus.State.RECOVERING)
+                        .addReplicas(replica)
+                        .build()
+                    : ClusterStatuses.createDownStatus(node))
+            .toList();
+
+    assertThat(ClusterStatuses.assembleStatus(SHARD_MAP, nodes).getNodes(0).getReplicasList())
+        .containsExactly(replica);
+  }
+
   private static String getDetail(boolean hasLeader) {
     List<NodeStatus> nodes =
         IntStream.range(0, NODE_COUNT).mapToObj(node -> createStatus(node, hasLeader)).toList();
