@@ -41,6 +41,33 @@ class WriteHistoryTest {
     assertThat(table.getRows()).containsOnly("555 ElmStreet");
   }
 
+  @ParameterizedTest
+  @CsvSource({"ElmStreat", "N/A"})
+  void editThatIsRepeatedAfterItsReversalIsConfirmed(String street) {
+    VersionedTable table = createCustomer("");
+    table.writeCells(EDIT, 0, "street=" + street);
+    table.runPass();
+    assertThat(table.getRows()).containsOnly("555 ElmStreet");
+
+    table.writeCells(EDIT, 0, "street=" + street);
+    table.runPass();
+
+    assertThat(table.getRows()).containsOnly("555 " + street);
+  }
+
+  @Test
+  void repeatedEditDoesNotRenameTheCityOfAHundredEntities() {
+    var table =
+        new VersionedTable("phone zip city", "phone -> zip", "zip -> city")
+            .addRows(200, i -> i / 2 + " 02134 Boston");
+    for (int attempt = 0; attempt < 3; attempt++) {
+      table.writeCells(EDIT, 0, "city=Austin");
+      table.runPass();
+    }
+
+    assertThat(table.getRows()).allMatch(row -> row.endsWith("02134 Boston"));
+  }
+
   @Test
   void clearedIdentifierDoesNotSpread() {
     var table =

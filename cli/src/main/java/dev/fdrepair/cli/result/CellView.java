@@ -52,7 +52,7 @@ public record CellView(
   }
 
   public static String formatCells(List<CellView> cells) {
-    var table = new TextTable("COLUMN", "VALUE", "FROM", "AT");
+    var table = new TextTable("COLUMN", "FROM", "AT", "VALUE");
     for (CellView cell : cells) {
       addVersion(table, cell.column(), cell.current());
       cell.earlier().forEach(version -> addVersion(table, "  before", version));
@@ -63,8 +63,8 @@ public record CellView(
   private static void addVersion(TextTable table, String label, VersionView version) {
     table.addRow(
         label,
-        version.valueKnown() ? TerminalText.quoteCell(version.value()) : "not retained",
         version.describeOrigin(),
-        Strings.nullToEmpty(version.time()));
+        Strings.nullToEmpty(version.time()),
+        version.valueKnown() ? TerminalText.quoteCell(version.value()) : "not retained");
   }
 }

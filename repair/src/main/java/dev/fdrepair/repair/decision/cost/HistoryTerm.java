@@ -14,6 +14,12 @@ record HistoryTerm() implements CostTerm {
   /** The cost of claiming that a whole edit was meant for another row. */
   private static final double WRONG_ROW_EDIT_COST = 6;
 
+  /**
+   * The further cost if the client has repeated the edit after a pass had reverted it. It outweighs
+   * every suspicion of the value, but not a hundred entities.
+   */
+  private static final double CONFIRMED_EDIT_COST = 25;
+
   /** The cost of claiming that cells have not yet followed an edit. */
   static final double STALE_VALUE_COST = 0.5;
 
@@ -49,6 +55,7 @@ record HistoryTerm() implements CostTerm {
     int movedCount = 0;
     boolean hasRewrittenCell = false;
     boolean hasStaleInsert = false;
+    boolean hasConfirmedEdit = false;
     double cost = 0;
     for (CellRepair repair : hypothesis.repairs()) {
       hasStaleInsert |= repair.isStale() && isInsertedAfterEdit(repair);
@@ -58,12 +65,16 @@ record HistoryTerm() implements CostTerm {
           !repair.isStale() && !repair.overrulesEdit() && repair.support().isRewritten();
       if (repair.overrulesEdit()) {
         cost += MISTAKEN_EDIT_COST;
+        hasConfirmedEdit |=
+            hypothesis.isOwn()
+                && hypothesis.candidate().getRow().getTimeline().isConfirmedEdit(repair.column());
       }
     }
     boolean followsWrite =
         staleCount > movedCount || hypothesis.candidate().getRow().getTimeline().hasNewEdit();
     // An edit of the wrong row is one mistake, however many cells it has.
     return Math.min(cost, WRONG_ROW_EDIT_COST)
+        + (hasConfirmedEdit ? CONFIRMED_EDIT_COST : 0)
         + (staleCount > 0 ? STALE_VALUE_COST : 0)
         + (hasStaleInsert ? STALE_INSERT_COST : 0)
         + Math.max(0, movedCount - EXPECTED_STALE_CELL_COUNT)
