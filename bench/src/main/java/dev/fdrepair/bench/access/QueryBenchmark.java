@@ -1,0 +1,244 @@
+package dev.fdrepair.bench.access;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.rpc.ClusterDirectory;
+import java.util.concurrent.CompletableFuture;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.nio.file.Files;
+import java.util.function.Function;
+import java.util.HashSet;
+import dev.fdrepair.core.Hashes;
+import java.io.IOException;
+import com.google.common.collect.ImmutableMap;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import dev.fdrepair.testkit.history.JdbcConnections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import dev.fdrepair.rpc.Role;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.function.Supplier;
+import com.google.common.base.Verify;
+
+import java.sql.Statement;
+import org.postgresql.PGConnection;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs each query on fdrepair, PostgreSQL and DuckDB in turn, and compares their results. */
+@Command(
+    name = "query-benchmark",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Times aggregates and parallel reads of the table query_benchmark, which it creates if it is missing.")
+public final class QueryBenchmark implements Callable<Integer> {
+  private static final int FETCH_SIZE = 10_000;
+
+  /** Zips and names are skewed, and a policy has three rows on average. */
+  private static final String CREATE_ROWS =
+      """
+      CREATE TABLE query_benchmark AS SELECT
+        i::text AS id, 'POL-' || lpad(policy::text, 9, '0') AS policy_no,
+        (1000000000 + hash(policy) %% 9000000000)::text AS phone,
+        'Name' || hash(floor(200000 * pow(hash(i, 3) %% 1000000 / 1e6, 4))) %% 1000000 AS name,
+        lpad(zip::text, 5, '0') AS zip, 'City' || zip // 4 AS city, 'S' || zip %% 50 AS state,
+        ((10000 + hash(i, 4) %% 290000) / 100)::decimal(9, 2)::text AS premium,
+        (date '2018-01-01' + (hash(i, 5) %% 3000)::int)::text AS start_date
+      FROM (SELECT range AS i, hash(range, %2$d) %% (%1$d // 3 + 1) AS policy,
+        floor(30000 * pow(hash(range, %2$d + 1) %% 1000000 / 1e6, 3))::int AS zip FROM range(%1$d))""";
+
+  private static final ImmutableMap<String, String> QUERIES =
+      ImmutableMap.of(
+          "count by state", "SELECT state, count(*) FROM query_benchmark GROUP BY state",
+          "sum by state", "SELECT state, sum(premium::numeric(9, 2)) FROM query_benchmark GROUP BY state",
+          "count by city", "SELECT state, city, count(*), max(start_date) FROM query_benchmark GROUP BY state, city",
+          "sum by month", "SELECT extract(month FROM start_date::date)::int, sum(zip::int) FROM query_benchmark GROUP BY 1",
+          "LIKE", "SELECT count(*) FROM query_benchmark WHERE name LIKE '%77%'",
+          "top 10", "SELECT id, phone FROM query_benchmark ORDER BY phone DESC, id LIMIT 10");
+
+  private static final String READ_QUERY = "SELECT id, phone, name, city, premium FROM query_benchmark WHERE ";
+
+  @Option(names = "--cluster", required = true, description = "A running cluster's directory.")
+  private Path clusterPath;
+
+  @Option(names = "--postgresql", required = true, description = "The JDBC URL of a server with the locale C.")
+  private String postgresqlUrl;
+
+  @Option(names = "--rows")
+  private int rowCount = 10_000_000;
+
+  @Option(names = "--seed")
+  private int seed = 1;
+
+  @Option(names = "--rounds", description = "They follow one that warms up.")
+  private int roundCount = 3;
+
+  @Option(names = "--only", description = "A regular expression for the names of the measurements.")
+  private String namePattern = ".*";
+
+  private interface Connector {
+    Connection connect(int index) throws SQLException;
+  }
+
+  /** {@code splits} are the conditions of a parallel read. */
+  private record Target(String name, Connector connector, List<String> splits) {}
+
+  /** Returns a checksum of the rows that does not depend on their order. */
+  private interface Reader {
+    long readRows(Connection connection, String query) throws SQLException;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new QueryBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws SQLException, IOException {
+    var cluster = new ClusterDirectory(clusterPath);
+    int nodeCount = cluster.readConfig().getNodeCount();
+    Connector fdrepair =
+        index -> JdbcConnections.connect(cluster, JdbcConnections.getUrl(cluster, index % nodeCount) + "?sslmode=allow", Role.ADMIN);
+    Connector postgresql = _ -> DriverManager.getConnection(postgresqlUrl);
+    Connector duckdb = _ -> DriverManager.getConnection("jdbc:duckdb::memory:query_benchmark");
+    try (Connection source = duckdb.connect(0);
+        Connection splitter = fdrepair.connect(0);
+        Connection postgresConnection = postgresql.connect(0)) {
+      execute(source, "SET threads = " + Runtime.getRuntime().availableProcessors());
+      execute(source, CREATE_ROWS.formatted(rowCount, seed));
+      copyTable(source, splitter);
+      if (copyTable(source, postgresConnection)) {
+        execute(postgresConnection, "VACUUM (FREEZE, ANALYZE) query_benchmark");
+      }
+      splitter.setAutoCommit(false);
+      List<String> splits = selectColumn(splitter, "SELECT unnest(fdrepair.split_table('query_benchmark'))");
+      long pageCount = Long.parseLong(selectColumn(postgresConnection, "SELECT pg_relation_size('query_benchmark') / 8192").getFirst());
+      List<Target> targets =
+          List.of(
+              new Target("fdrepair", fdrepair, splits),
+              new Target("PostgreSQL", postgresql, splitRange("ctid >= '(%d,0)' AND ctid < '(%d,0)'", pageCount, splits.size())),
+              new Target("DuckDB", duckdb, splitRange("rowid >= %d AND rowid < %d", rowCount, splits.size())));
+      QUERIES.forEach((name, query) -> measure(name, targets, _ -> List.of(query), QueryBenchmark::selectRows));
+      Function<Target, List<String>> splitQueries = target -> Lists.transform(target.splits(), split -> READ_QUERY + split);
+      measure("parallel SELECT", targets, splitQueries, QueryBenchmark::selectRows);
+      measure("parallel COPY", targets.subList(0, 2), splitQueries, QueryBenchmark::copyRows);
+    }
+    return 0;
+  }
+
+  private void measure(String name, List<Target> targets, Function<Target, List<String>> queries, Reader reader) {
+    if (!name.matches(namePattern)) {
+      return;
+    }
+    Map<Target, StringBuilder> lines = new LinkedHashMap<>();
+    Set<Long> checksums = new HashSet<>();
+    for (int round = 0; round <= roundCount; round++) {
+      for (Target target : targets) {
+        long startNanos = System.nanoTime();
+        checksums.add(runQueries(target, queries.apply(target), reader));
+        lines
+            .computeIfAbsent(target, _ -> new StringBuilder("%-16s %-11s".formatted(name, target.name())))
+            .append((round == 0 ? " (%6.3f)" : " %6.3f").formatted((System.nanoTime() - startNanos) / 1e9));
+      }
+    }
+    lines.values().forEach(line -> System.out.println(line + " s"));
+    Verify.verify(checksums.size() == 1, "the results of \"%s\" differ", name);
+  }
+
+  /** Runs each query on a connection and a thread of its own. */
+  private static long runQueries(Target target, List<String> queries, Reader reader) {
+    List<CompletableFuture<Long>> checksums = new ArrayList<>();
+    for (String query : queries) {
+      int index = checksums.size();
+      Supplier<Long> task =
+          () -> {
+            try (Connection connection = target.connector().connect(index)) {
+              connection.setAutoCommit(queries.size() == 1);
+              return reader.readRows(connection, query);
+            } catch (SQLException failure) {
+              throw new IllegalStateException(target.name() + " failed: " + query, failure);
+            }
+          };
+      checksums.add(CompletableFuture.supplyAsync(task, Thread.ofPlatform()::start));
+    }
+    return checksums.stream().mapToLong(CompletableFuture::join).sum();
+  }
+
+  private static long selectRows(Connection connection, String query) throws SQLException {
+    long checksum = 0;
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(FETCH_SIZE);
+      try (ResultSet rows = statement.executeQuery(query)) {
+        int columnCount = rows.getMetaData().getColumnCount();
+        while (rows.next()) {
+          long hash = 0;
+          for (int column = 1; column <= columnCount; column++) {
+            hash = Hashes.combineHashes(hash, rows.getString(column).hashCode());
+          }
+          checksum += hash;
+        }
+      }
+    }
+    return checksum;
+  }
+
+  private static long copyRows(Connection connection, String query) throws SQLException {
+    var copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+    long checksum = 0;
+    for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
+      checksum += Hashes.hashStable(row, 0, row.length);
+    }
+    return checksum;
+  }
+
+  /** Returns false if {@code target} has the table already. */
+  @CanIgnoreReturnValue
+  private static boolean copyTable(Connection source, Connection target) throws SQLException, IOException {
+    if (!selectColumn(target, "SELECT table_name FROM information_schema.tables WHERE table_name = 'query_benchmark'").isEmpty()) {
+      return false;
+    }
+    List<String> columns = selectColumn(source, "DESCRIBE query_benchmark");
+    execute(target, "CREATE TABLE query_benchmark (%s text, PRIMARY KEY (id))".formatted(String.join(" text, ", columns)));
+    Path file = Files.createTempFile("query_benchmark", ".csv");
+    try {
+      execute(source, "COPY query_benchmark TO '%s' (HEADER false, USE_TMP_FILE false)".formatted(file.toString().replace("'", "''")));
+      try (InputStream input = Files.newInputStream(file)) {
+        target.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY query_benchmark FROM STDIN CSV", input);
+      }
+    } finally {
+      Files.delete(file);
+    }
+    return true;
+  }
+
+  private static List<String> splitRange(String template, long length, int splitCount) {
+    return IntStream.range(0, splitCount)
+        .mapToObj(split -> template.formatted(length * split / splitCount, length * (split + 1) / splitCount))
+        .toList();
+  }
+
+  private static List<String> selectColumn(Connection connection, String query) throws SQLException {
+    List<String> cells = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      while (rows.next()) {
+        cells.add(rows.getString(1));
+      }
+    }
+    return cells;
+  }
+
+  private static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+}
