@@ -59,7 +59,7 @@ public final class QueryBenchmark implements Callable<Integer> {
   private static final ImmutableMap<String, String> QUERIES =
       ImmutableMap.of(
           "count by state", "SELECT state, count(*) FROM query_benchmark GROUP BY state",
-          "sum by state", "SELECT state, sum(premium::numeric(9, 2)) FROM query_benchmark GROUP BY state",
+          "sum by state", "SELECT state, sum(premium::numeric)::numeric(18, 2) FROM query_benchmark GROUP BY state",
           "count by city", "SELECT state, city, count(*), max(start_date) FROM query_benchmark GROUP BY state, city",
           "sum by month", "SELECT extract(month FROM start_date::date)::int, sum(zip::int) FROM query_benchmark GROUP BY 1",
           "LIKE", "SELECT count(*) FROM query_benchmark WHERE name LIKE '%77%'",
@@ -142,8 +142,9 @@ public final class QueryBenchmark implements Callable<Integer> {
     Set<Long> checksums = new HashSet<>();
     for (int round = 0; round <= roundCount; round++) {
       for (Target target : targets) {
+        List<Connection> connections = connect(target, queries.apply(target).size());
         long startNanos = System.nanoTime();
-        checksums.add(runQueries(target, queries.apply(target), reader));
+        checksums.add(runQueries(connections, queries.apply(target), reader));
         lines
             .computeIfAbsent(target, _ -> new StringBuilder("%-16s %-11s".formatted(name, target.name())))
             .append((round == 0 ? " (%6.3f)" : " %6.3f").formatted((System.nanoTime() - startNanos) / 1e9));
@@ -153,18 +154,30 @@ public final class QueryBenchmark implements Callable<Integer> {
     Verify.verify(checksums.size() == 1, "the results of \"%s\" differ", name);
   }
 
-  /** Runs each query on a connection and a thread of its own. */
-  private static long runQueries(Target target, List<String> queries, Reader reader) {
+  private static List<Connection> connect(Target target, int connectionCount) {
+    List<Connection> connections = new ArrayList<>();
+    try {
+      for (int index = 0; index < connectionCount; index++) {
+        connections.add(target.connector().connect(index));
+        connections.getLast().setAutoCommit(connectionCount == 1);
+      }
+    } catch (SQLException failure) {
+      throw new IllegalStateException("cannot connect to " + target.name(), failure);
+    }
+    return connections;
+  }
+
+  /** Runs each query on a thread of its own, and closes its connection. */
+  private static long runQueries(List<Connection> connections, List<String> queries, Reader reader) {
     List<CompletableFuture<Long>> checksums = new ArrayList<>();
     for (String query : queries) {
-      int index = checksums.size();
+      Connection connection = connections.get(checksums.size());
       Supplier<Long> task =
           () -> {
-            try (Connection connection = target.connector().connect(index)) {
-              connection.setAutoCommit(queries.size() == 1);
+            try (connection) {
               return reader.readRows(connection, query);
             } catch (SQLException failure) {
-              throw new IllegalStateException(target.name() + " failed: " + query, failure);
+              throw new IllegalStateException("the query failed: " + query, failure);
             }
           };
       checksums.add(CompletableFuture.supplyAsync(task, Thread.ofPlatform()::start));

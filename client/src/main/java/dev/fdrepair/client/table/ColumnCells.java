@@ -1,5 +1,9 @@
 package dev.fdrepair.client.table;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.core.Value;
+
 import com.google.common.base.Utf8;
 import com.google.protobuf.CodedInputStream;
 import dev.fdrepair.client.table.proto.ColumnChunk;
@@ -14,19 +18,23 @@ import java.io.IOException;
 public final class ColumnCells {
   public static final int NULL_LENGTH = -1;
 
-  private final byte[] bytes;
+  /** {@link #getBytes} continues this far after each entry, so that a reader can load whole words. */
+public static final int PADDING_BYTES = 2 * Long.BYTES;
+
+private final byte[] bytes;
   private final int[] offsets;
   private final int[] lengths;
 
   /** Empty if each row has an entry of its own. */
   private final byte[] entryIndexes;
 
-  ColumnCells(ColumnChunk chunk) {
-    bytes = chunk.getCells().toByteArray();
+  public ColumnCells(ColumnChunk chunk) {
+bytes = new byte[chunk.getCells().size() + PADDING_BYTES];
+chunk.getCells().copyTo(bytes, 0);
     entryIndexes = chunk.getCellIndexes().toByteArray();
     offsets = new int[chunk.getCellCount()];
     lengths = new int[chunk.getCellCount()];
-    CodedInputStream input = CodedInputStream.newInstance(bytes);
+    CodedInputStream input = CodedInputStream.newInstance(bytes, 0, chunk.getCells().size());
     try {
       for (int entry = 0; entry < offsets.length; entry++) {
         lengths[entry] = input.readUInt32() - 1;
@@ -59,6 +67,10 @@ public final class ColumnCells {
   /** Returns {@link #NULL_LENGTH} for NULL. */
   public int getLength(int entry) {
     return lengths[entry];
+  }
+
+  public @Nullable Value copyValue(int entry) {
+    return lengths[entry] == NULL_LENGTH ? null : Value.wrap(Arrays.copyOfRange(bytes, offsets[entry], offsets[entry] + lengths[entry]));
   }
 
   /** Returns the total length of the rows' cells, or slightly more. */

@@ -41,11 +41,13 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private final Deque<ResumableScan> openScans = new ArrayDeque<>();
   private final Iterator<Row> rows = new RowIterator();
   private final List<Runnable> closeActions = new ArrayList<>();
-  private Iterator<Row> pageRows = Collections.emptyIterator();
-  private long remainingLimit;
+  private Iterator<Row> chunkRows = Collections.emptyIterator();
+  private Iterator<RowChunk> pageChunks = Collections.emptyIterator();
+private long remainingLimit;
   private long returnedRowCount;
   private boolean hasFinishedShard;
   private boolean closed;
+private boolean copiesCells = true;
 
   RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
     this.table = table;
@@ -58,13 +60,21 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   /** Returns a cursor over rows that have already been read. */
   static RowCursor ofRows(TableContext table, Projection projection, List<Row> rows) {
     var cursor = new RowCursor(table, projection, List.of(), rows.size());
-    cursor.pageRows = rows.iterator();
+    cursor.chunkRows = rows.iterator();
     return cursor;
   }
 
   @Override
   public Iterator<Row> iterator() {
     return rows;
+  }
+
+  /**
+   * Leaves the cells of later rows in their pages, as {@link EncodedRow}s. That is faster for a consumer
+   * that retains all rows or none.
+   */
+  public void shareCells() {
+    copiesCells = false;
   }
 
   /** Returns the remaining rows. Closing the stream closes the cursor. */
@@ -80,10 +90,10 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
     try (this) {
       checkState(!closed && returnedRowCount == 0, "the cursor has been read");
       Consumer<RowChunk> sink = chunk -> consumer.accept(new CellBatch(chunk, projection.names()));
-      if (pageRows.hasNext()) {
+      if (chunkRows.hasNext()) {
         sink.accept(
             ResumableScan.encodeRows(
-                Streams.stream(pageRows).map(Row::values).toList(), projection));
+                Streams.stream(chunkRows).map(Row::values).toList(), projection));
       }
       while (requests.hasNext()) {
         checkState(remainingLimit == Long.MAX_VALUE, "the scan has the limit %s", remainingLimit);
@@ -125,7 +135,12 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
 
   /** Advances to a page that has unread rows, and returns false if there is none. */
   private boolean advanceToRow() {
-    while (!pageRows.hasNext()) {
+    while (!chunkRows.hasNext()) {
+      if (pageChunks.hasNext()) {
+        RowChunk chunk = pageChunks.next();
+        chunkRows = (copiesCells ? projection.decodeChunk(chunk) : EncodedRow.listRows(chunk, projection)).iterator();
+        continue;
+      }
       boolean isLookup = hasFinishedShard && returnedRowCount <= MAX_LOOKUP_ROW_COUNT;
       int maxOpenCount = isLookup ? MAX_OPEN_LOOKUP_SHARDS : MAX_OPEN_SHARDS;
       while (openScans.size() < maxOpenCount && requests.hasNext()) {
@@ -139,13 +154,13 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
       if (openScans.isEmpty()) {
         return false;
       }
-      Iterable<Row> page = openScans.getFirst().readRows();
+      List<RowChunk> page = openScans.getFirst().readChunks();
       if (page == null) {
         openScans.removeFirst().close();
         hasFinishedShard = true;
       } else {
         openScans.addLast(openScans.removeFirst());
-        pageRows = page.iterator();
+        pageChunks = page.iterator();
       }
     }
     return true;
@@ -162,7 +177,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
 
       remainingLimit--;
       returnedRowCount++;
-      return pageRows.next();
+      return chunkRows.next();
     }
   }
 }

@@ -49,3 +49,7 @@ SELECT id FROM claims ORDER BY 2
 SELECT id FROM claims UNION SELECT 1
 SELECT absent FROM claims
 SELECT * FROM pg_catalog.absent
+SELECT x::numeric, x::numeric(12, 3) FROM unnest(ARRAY['999999999', '.00000001', '-1.0005', '1e-12', '2E3', ' 7 ', '123456.7890123', NULL]) x
+SELECT x::int FROM unnest(ARRAY['007', ' -3 ', '+4']) x
+SELECT x::int FROM unnest(ARRAY['1', '']) x
+SELECT x::numeric(3, 1) FROM unnest(ARRAY['1', '100']) x

@@ -1,5 +1,9 @@
 package dev.fdrepair.sql.copy;
 
+import dev.fdrepair.client.table.ColumnCells;
+import dev.fdrepair.client.table.EncodedRow;
+import dev.fdrepair.sql.type.PlainRowEncoder;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.core.Value;
@@ -10,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Formats rows for COPY TO. It works on the cells' bytes, without decoding them. Immutable. */
-public final class CopyEncoder {
+public final class CopyEncoder implements PlainRowEncoder {
   private static final byte[] END_MARKER = CopyFormat.END_MARKER.getBytes(UTF_8);
 
   private final CopyFormat format;
@@ -19,7 +23,10 @@ public final class CopyEncoder {
   /** Indexed by unsigned byte: whether it needs quotes in CSV, or else an escape. */
   private final boolean[] isSpecial = new boolean[1 << Byte.SIZE];
 
-  public CopyEncoder(CopyFormat format) {
+  /** Also has NUL, and the first byte of {@link #END_MARKER}. */
+private final boolean[] isNotPlain;
+
+public CopyEncoder(CopyFormat format) {
     this.format = format;
     this.nullBytes = format.nullText().getBytes(UTF_8);
     String specialCharacters =
@@ -27,6 +34,9 @@ public final class CopyEncoder {
     (specialCharacters + format.delimiter())
         .chars()
         .forEach(character -> isSpecial[character] = true);
+isNotPlain = isSpecial.clone();
+isNotPlain[0] = true;
+isNotPlain[END_MARKER[0]] = true;
   }
 
   public void encodeRow(List<@Nullable Value> row, ByteBuf output) {
@@ -43,6 +53,26 @@ public final class CopyEncoder {
       }
       output.writeByte(column == row.size() - 1 ? '\n' : format.delimiter());
     }
+  }
+
+  @Override
+  public int encodePlainRow(EncodedRow row, byte[] output, int offset) {
+    int end = offset;
+    for (int column = 0; column < row.size(); column++) {
+      int length = row.getLength(column);
+      if (length == ColumnCells.NULL_LENGTH && nullBytes.length < MAX_BYTES_PER_CELL) {
+        length = nullBytes.length;
+        System.arraycopy(nullBytes, 0, output, end, length);
+      } else if (length == ColumnCells.NULL_LENGTH
+          || (format.isCsv() && length == nullBytes.length)
+          || !row.copyPlainCell(column, output, end, isNotPlain)) {
+        return -1;
+      }
+      end += length;
+      output[end++] = (byte) format.delimiter();
+    }
+    output[end - 1] = '\n';
+    return end;
   }
 
   private boolean isVerbatim(byte[] cell) {

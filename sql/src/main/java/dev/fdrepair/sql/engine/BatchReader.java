@@ -1,5 +1,9 @@
 package dev.fdrepair.sql.engine;
 
+import dev.fdrepair.client.table.wire.CellWriter;
+import dev.fdrepair.client.table.ColumnCells;
+import dev.fdrepair.client.table.proto.ColumnChunk;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import dev.fdrepair.core.Value;
@@ -18,10 +22,9 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /**
-   * From 1 to {@link #MAX_BATCH_ROWS} rows, with an array of {@code rowCount} cells, or nulls, per
-   * column.
+   * From 1 to {@link #MAX_BATCH_ROWS} rows, with {@code rowCount} cells per column.
    */
-  public record Batch(int rowCount, List<byte[][]> columns) {}
+  public record Batch(int rowCount, List<ColumnCells> columns) {}
 
   /** Returns a reader of the cells with {@code indexes} in each of {@code rows}. */
   public static BatchReader ofRows(RowStream rows, List<Integer> indexes) {
@@ -52,25 +55,19 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
     closeAction.run();
   }
 
-  @SuppressWarnings("NullAway") // The driver takes null for a NULL cell.
+  
   private static Batch readBatch(Iterator<List<@Nullable Value>> input, List<Integer> indexes) {
-    List<List<@Nullable Value>> rows = new ArrayList<>();
-    for (long byteCount = 0;
-        byteCount < MAX_BATCH_BYTES && rows.size() < MAX_BATCH_ROWS && input.hasNext(); ) {
-      rows.add(input.next());
-      for (Value cell : rows.getLast()) {
+    List<CellWriter> columns = indexes.stream().map(_ -> new CellWriter()).toList();
+    int rowCount = 0;
+    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && rowCount < MAX_BATCH_ROWS && input.hasNext(); rowCount++) {
+      List<@Nullable Value> row = input.next();
+      for (int column = 0; column < columns.size(); column++) {
+        Value cell = row.get(indexes.get(column));
+        columns.get(column).writeCell(cell);
         byteCount += Long.BYTES + (cell == null ? 0 : cell.getLength());
       }
     }
-    List<byte[][]> columns = new ArrayList<>();
-    for (int index : indexes) {
-      byte[][] cells = new byte[rows.size()][];
-      for (int row = 0; row < cells.length; row++) {
-        Value cell = rows.get(row).get(index);
-        cells[row] = cell == null ? null : cell.getBytes();
-      }
-      columns.add(cells);
-    }
-    return new Batch(rows.size(), columns);
+    ColumnChunk.Builder chunk = ColumnChunk.newBuilder().setCellCount(rowCount);
+    return new Batch(rowCount, columns.stream().map(cells -> new ColumnCells(chunk.setCells(cells.finish()).build())).toList());
   }
 }

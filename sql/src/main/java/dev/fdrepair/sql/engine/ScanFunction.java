@@ -79,7 +79,7 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
     for (int index = 0; index < scan.columns().size(); index++) {
       int readIndex = Collections.binarySearch(scan.readColumns(), scan.columns().get(index));
       if (readIndex >= 0) {
-        output.vector(index).setStringUtf8Batch(0, batch.columns().get(readIndex));
+        TextVectors.writeCells(batch.columns().get(readIndex), batch.rowCount(), output.vector(index));
       }
     }
     return batch.rowCount();

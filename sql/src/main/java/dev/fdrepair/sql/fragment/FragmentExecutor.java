@@ -1,5 +1,7 @@
 package dev.fdrepair.sql.fragment;
 
+import dev.fdrepair.client.table.ColumnCells;
+
 import com.google.common.collect.Iterators;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.ChunkCursor;
@@ -64,8 +66,7 @@ public record FragmentExecutor(FdRepairClient client, Engine engine) {
 
   /** Only a chunk without columns, which is a count, can exceed a batch. */
   private static Iterator<BatchReader.Batch> decodeChunk(RowChunk chunk) {
-    List<byte[][]> columns =
-        chunk.getColumnsList().stream().map(FragmentExecutor::decodeColumn).toList();
+    List<ColumnCells> columns = chunk.getColumnsList().stream().map(ColumnCells::new).toList();
     return IntStream.iterate(
             chunk.getRowCount(),
             remaining -> remaining > 0,
@@ -75,22 +76,4 @@ public record FragmentExecutor(FdRepairClient client, Engine engine) {
         .iterator();
   }
 
-  @SuppressWarnings("NullAway") // A batch has null for a NULL cell.
-  private static byte[][] decodeColumn(ColumnChunk chunk) {
-    var reader = new CellReader(chunk.getCells());
-    byte[][] cells = new byte[chunk.getCellCount()][];
-    for (int index = 0; index < cells.length; index++) {
-      Value cell = reader.readCell();
-      cells[index] = cell == null ? null : cell.getBytes();
-    }
-    byte[] cellIndexes = chunk.getCellIndexes().toByteArray();
-    if (cellIndexes.length == 0) {
-      return cells;
-    }
-    byte[][] rows = new byte[cellIndexes.length][];
-    for (int row = 0; row < rows.length; row++) {
-      rows[row] = cells[Byte.toUnsignedInt(cellIndexes[row])];
-    }
-    return rows;
-  }
 }

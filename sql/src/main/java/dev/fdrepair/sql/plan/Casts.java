@@ -29,10 +29,17 @@ final class Casts {
   private static final Operator CHECK_INTEGER =
       Operator.of(
           """
-          CASE WHEN NOT regexp_full_match($0, '\\s*[-+]?\\d+\\s*') \
+          CASE WHEN $0 GLOB '*[!0-9]*' AND NOT regexp_full_match($0, '\\s*[-+]?\\d+\\s*') \
           THEN fdrepair_call('raise', 'INVALID_TEXT_REPRESENTATION', \
           'invalid input syntax for an integer: "' || $0 || '"') ELSE $0 END\
           """);
+
+  /** The engine parses a 64-bit decimal several times as fast, and nine characters always fit in one. */
+  private static final String PARSE_NUMERIC =
+      """
+      CASE WHEN strlen($0) <= 9 AND NOT $0 GLOB '*[eE]*' \
+      THEN CAST(CAST($0 AS DECIMAL(18, 9)) AS %1$s) ELSE CAST($0 AS %1$s) END\
+      """;
 
   private final PlanContext context;
   private final Map<Integer, SqlType> parameterTypes = new HashMap<>(0);
@@ -124,6 +131,11 @@ final class Casts {
     String decimal =
         "CAST($0 AS DECIMAL(%d, %d))"
             .formatted(Math.min(length, MAX_PRECISION), Math.min(scale, EngineSql.NUMERIC_SCALE));
+    if (term instanceof Term.Column && term.type().isString()) {
+      // That spares a division of 128 bits. The second operand only raises the error.
+      String direct = "coalesce(TRY_%s, %s)".formatted(decimal.replace("$0", "$1"), decimal);
+      return Operator.of(EngineSql.formatCast(direct, type)).apply(type, value, term).withScale(scale);
+    }
     return Operator.of(EngineSql.formatCast(decimal, type)).apply(type, value).withScale(scale);
   }
 
@@ -153,6 +165,9 @@ final class Casts {
           term,
           new Term.Constant(type.name(), SqlType.TEXT));
     }
+    if (from.isString() && type == SqlType.NUMERIC) {
+      return parseNumeric(term);
+    }
     Term operand = term;
     if (from.isString() && (type.isInteger() || type == SqlType.OID)) {
       operand = CHECK_INTEGER.apply(SqlType.TEXT, term);
@@ -163,6 +178,12 @@ final class Casts {
               .apply(SqlType.TEXT, term);
     }
     return Operator.of(EngineSql.formatCast("$0", type)).apply(type, operand);
+  }
+
+  /** Only a column is worth evaluating several times. */
+  private static Term parseNumeric(Term text) {
+    String template = text instanceof Term.Column ? PARSE_NUMERIC : "CAST($0 AS %s)";
+return Operator.of(template.formatted(EngineSql.formatType(SqlType.NUMERIC))).apply(SqlType.NUMERIC, text);
   }
 
   /** Returns the text that {@link PureFunctions#formatValue} turns into PostgreSQL's. */

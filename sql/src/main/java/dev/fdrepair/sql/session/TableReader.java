@@ -38,7 +38,8 @@ final class TableReader implements Relation {
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
   private final List<TableView> cuts = new ArrayList<>();
-  private boolean isRetained;
+  private @Nullable TableView wholeCut;
+private boolean isRetained;
   private boolean isSplit;
 
   /** {@code columnCheck} runs after each read that can reveal added columns. */
@@ -83,7 +84,7 @@ final class TableReader implements Relation {
       return tryIndexLookup(
               new Scan(getColumns().getSchema().getKeyNames(), filter, Long.MAX_VALUE))
           .map(rows -> (long) rows.size())
-          .orElseGet(() -> getView().count(filter));
+          .orElseGet(() -> openCut(filter).count(filter));
     }
     TableView cut = openCut(filter);
     try (RowStream rows = scanChangedShards(cut, filter, List.of())) {
@@ -145,9 +146,15 @@ final class TableReader implements Relation {
     return view;
   }
 
-  /** Returns a view for several reads that must agree on other sessions' transactions. */
+  /** Returns a view whose reads agree on other sessions' transactions, also with earlier reads of all shards. */
   private TableView openCut(Filter filter) {
+    if (wholeCut != null) {
+      return wholeCut;
+    }
     cuts.add(getView().openCut(filter));
+    if (getView().selectShards(filter).equals(getView().selectShards(Filter.ALL))) {
+      wholeCut = cuts.getLast();
+    }
     return cuts.getLast();
   }
 
@@ -184,7 +191,7 @@ final class TableReader implements Relation {
     columnCheck.run();
     return rows.isPresent()
         ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values))
-        : streamRows(getView().scan(scan));
+        : streamRows(openCut(filter).scan(scan));
   }
 
   /**
@@ -209,6 +216,7 @@ final class TableReader implements Relation {
   }
 
   private RowStream streamRows(RowCursor cursor) {
+cursor.shareCells();
     return new RowStream(
         new AbstractIterator<>() {
           @Override

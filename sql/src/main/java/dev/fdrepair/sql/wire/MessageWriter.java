@@ -1,5 +1,8 @@
 package dev.fdrepair.sql.wire;
 
+import dev.fdrepair.client.table.EncodedRow;
+import dev.fdrepair.sql.type.PlainRowEncoder;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.core.Abbreviations;
@@ -18,7 +21,8 @@ import java.util.function.Consumer;
  */
 final class MessageWriter implements AutoCloseable {
   private static final int FLUSH_BYTES = 64 << 10;
-  private static final int INITIAL_BYTES = 2 << 10;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+private static final int INITIAL_BYTES = 2 << 10;
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_ERROR_LENGTH = 2_000;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -57,6 +61,27 @@ final class MessageWriter implements AutoCloseable {
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a result row exceeds %d bytes", MAX_MESSAGE_BYTES);
     }
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
+  }
+
+  /** Writes a short row directly into the buffer's array. Returns false if {@code encoder} declines it. */
+  boolean tryWriteRow(Response response, EncodedRow row, PlainRowEncoder encoder) {
+    int maxLength = HEADER_BYTES + row.sumLengths() + PlainRowEncoder.MAX_BYTES_PER_CELL * (row.size() + 1);
+    if (maxLength > FLUSH_BYTES) {
+      return false;
+    }
+    if (buffer.writerIndex() >= FLUSH_BYTES) {
+      flush();
+    }
+    byte[] bytes = buffer.ensureWritable(maxLength).array();
+    int start = buffer.writerIndex();
+    int end = encoder.encodePlainRow(row, bytes, start + HEADER_BYTES);
+    if (end < 0) {
+      return false;
+    }
+    bytes[start] = (byte) response.getType();
+    RowEncoder.INT_VIEW.set(bytes, start + 1, end - start - 1);
+    buffer.writerIndex(end);
+    return true;
   }
 
   /** {@code severity} is ERROR, or FATAL if the connection then ends. */

@@ -1,5 +1,8 @@
 package dev.fdrepair.sql.wire;
 
+import dev.fdrepair.client.table.EncodedRow;
+import dev.fdrepair.sql.type.PlainRowEncoder;
+
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.RequestObserver;
@@ -102,12 +105,9 @@ record PortalRunner(
     switch (result) {
       case Result.Completion(String tag) -> sendCompletion(tag);
       case Result.Rows rows -> {
-        long rowCount =
-            sendRows(
-                rows.stream().limitRows(maxRowCount),
-                Response.DATA_ROW,
-                new RowEncoder(rows.fields(), formats)::encodeRow);
-        if (rowCount == maxRowCount) {
+        var encoder = new RowEncoder(rows.fields(), formats);
+long rowCount = sendRows(rows.stream(), maxRowCount, Response.DATA_ROW, encoder, encoder::encodeRow);
+if (rowCount == maxRowCount) {
           output.writeMessage(Response.PORTAL_SUSPENDED);
         } else {
           sendCompletion(rows.command() + " " + rowCount);
@@ -133,7 +133,7 @@ record PortalRunner(
               encoder.encodeRow(
                   SqlType.formatRow(fields.stream().map(Field::name).toArray()), body));
     }
-    long rowCount = sendRows(copy.rows().stream(), Response.COPY_DATA, encoder::encodeRow);
+    long rowCount = sendRows(copy.rows().stream(), Long.MAX_VALUE, Response.COPY_DATA, encoder, encoder::encodeRow);
     output.writeMessage(Response.COPY_DONE);
     sendCompletion("COPY " + rowCount);
   }
@@ -146,12 +146,14 @@ record PortalRunner(
   }
 
   private long sendRows(
-      RowStream rows, Response response, BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
+      RowStream rows, long maxRowCount, Response response, PlainRowEncoder plainEncoder, BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
     long rowCount = 0;
-    for (; rows.iterator().hasNext(); rowCount++) {
+    for (; rowCount < maxRowCount && rows.iterator().hasNext(); rowCount++) {
       List<@Nullable Value> row = rows.iterator().next();
-      row.forEach(PortalRunner::checkNoNul);
+      if (!(row instanceof EncodedRow encoded && output.tryWriteRow(response, encoded, plainEncoder))) {
+row.forEach(PortalRunner::checkNoNul);
       output.writeMessage(response, body -> encoder.accept(row, body));
+}
     }
     return rowCount;
   }

@@ -1,5 +1,12 @@
 package dev.fdrepair.sql.wire;
 
+import java.nio.ByteOrder;
+import dev.fdrepair.client.table.ColumnCells;
+import dev.fdrepair.client.table.EncodedRow;
+import java.lang.invoke.MethodHandles;
+import dev.fdrepair.sql.type.PlainRowEncoder;
+import java.lang.invoke.VarHandle;
+
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.type.BinaryFormat;
@@ -9,10 +16,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the bodies of RowDescription and DataRow. {@code isBinary} has one flag per field. */
-record RowEncoder(List<Field> fields, boolean[] isBinary) {
+record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEncoder {
+static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+private static final boolean[] IS_NUL = new boolean[1 << Byte.SIZE];
   private static final int NO_TYPE_MODIFIER = -1;
 
-  RowEncoder(List<Field> fields, FormatCodes formats) {
+  static {
+IS_NUL[0] = true;
+}
+
+RowEncoder(List<Field> fields, FormatCodes formats) {
     this(fields, formats.expandFlags(fields.size()));
   }
 
@@ -45,5 +58,23 @@ record RowEncoder(List<Field> fields, boolean[] isBinary) {
         body.writeInt(bytes.length).writeBytes(bytes);
       }
     }
+  }
+
+
+  /** A stored cell is text, whose binary format is the same. */
+  @Override
+  public int encodePlainRow(EncodedRow row, byte[] output, int offset) {
+    output[offset] = (byte) (isBinary.length >> Byte.SIZE);
+    output[offset + 1] = (byte) isBinary.length;
+    int end = offset + Short.BYTES;
+    for (int column = 0; column < isBinary.length; column++) {
+      int length = row.getLength(column);
+      INT_VIEW.set(output, end, length == ColumnCells.NULL_LENGTH ? Message.NULL_LENGTH : length);
+      if (!row.copyPlainCell(column, output, end + Integer.BYTES, IS_NUL)) {
+        return -1;
+      }
+      end += Integer.BYTES + Math.max(0, length);
+    }
+    return end;
   }
 }
