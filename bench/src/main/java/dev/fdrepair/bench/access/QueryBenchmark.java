@@ -1,34 +1,33 @@
 package dev.fdrepair.bench.access;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import com.google.common.base.Verify;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.rpc.ClusterDirectory;
-import java.util.concurrent.CompletableFuture;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.JdbcConnections;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.nio.file.Files;
-import java.util.function.Function;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashSet;
-import dev.fdrepair.core.Hashes;
-import java.io.IOException;
-import com.google.common.collect.ImmutableMap;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import dev.fdrepair.testkit.history.JdbcConnections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.google.common.collect.Lists;
 import java.util.Map;
-import java.nio.file.Path;
-import java.sql.ResultSet;
-import dev.fdrepair.rpc.Role;
-import java.sql.SQLException;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import com.google.common.base.Verify;
-
-import java.sql.Statement;
+import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,7 +38,8 @@ import picocli.CommandLine.Option;
     name = "query-benchmark",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    description = "Times aggregates and parallel reads of the table query_benchmark, which it creates if it is missing.")
+    description =
+        "Times aggregates and parallel reads of the table query_benchmark, which it creates if it is missing.")
 public final class QueryBenchmark implements Callable<Integer> {
   private static final int FETCH_SIZE = 10_000;
 
@@ -48,29 +48,37 @@ public final class QueryBenchmark implements Callable<Integer> {
       """
       CREATE TABLE query_benchmark AS SELECT
         i::text AS id, 'POL-' || lpad(policy::text, 9, '0') AS policy_no,
-        (1000000000 + hash(policy) %% 9000000000)::text AS phone,
-        'Name' || hash(floor(200000 * pow(hash(i, 3) %% 1000000 / 1e6, 4))) %% 1000000 AS name,
-        lpad(zip::text, 5, '0') AS zip, 'City' || zip // 4 AS city, 'S' || zip %% 50 AS state,
-        ((10000 + hash(i, 4) %% 290000) / 100)::decimal(9, 2)::text AS premium,
-        (date '2018-01-01' + (hash(i, 5) %% 3000)::int)::text AS start_date
-      FROM (SELECT range AS i, hash(range, %2$d) %% (%1$d // 3 + 1) AS policy,
-        floor(30000 * pow(hash(range, %2$d + 1) %% 1000000 / 1e6, 3))::int AS zip FROM range(%1$d))""";
+        (1000000000 + hash(policy) % 9000000000)::text AS phone,
+        'Name' || hash(floor(200000 * pow(hash(i, 3) % 1000000 / 1e6, 4))) % 1000000 AS name,
+        lpad(zip::text, 5, '0') AS zip, 'City' || zip // 4 AS city, 'S' || zip % 50 AS state,
+        ((10000 + hash(i, 4) % 290000) / 100)::decimal(9, 2)::text AS premium,
+        (date '2018-01-01' + (hash(i, 5) % 3000)::int)::text AS start_date
+      FROM (SELECT range AS i, hash(range, getvariable('seed')) % (getvariable('row_count') // 3 + 1) AS policy,
+        floor(30000 * pow(hash(range, getvariable('seed') + 1) % 1000000 / 1e6, 3))::int AS zip FROM range(getvariable('row_count')))\
+      """;
 
   private static final ImmutableMap<String, String> QUERIES =
       ImmutableMap.of(
           "count by state", "SELECT state, count(*) FROM query_benchmark GROUP BY state",
-          "sum by state", "SELECT state, sum(premium::numeric)::numeric(18, 2) FROM query_benchmark GROUP BY state",
-          "count by city", "SELECT state, city, count(*), max(start_date) FROM query_benchmark GROUP BY state, city",
-          "sum by month", "SELECT extract(month FROM start_date::date)::int, sum(zip::int) FROM query_benchmark GROUP BY 1",
+          "sum by state",
+              "SELECT state, sum(premium::numeric)::numeric(18, 2) FROM query_benchmark GROUP BY state",
+          "count by city",
+              "SELECT state, city, count(*), max(start_date) FROM query_benchmark GROUP BY state, city",
+          "sum by month",
+              "SELECT extract(month FROM start_date::date)::int, sum(zip::int) FROM query_benchmark GROUP BY 1",
           "LIKE", "SELECT count(*) FROM query_benchmark WHERE name LIKE '%77%'",
           "top 10", "SELECT id, phone FROM query_benchmark ORDER BY phone DESC, id LIMIT 10");
 
-  private static final String READ_QUERY = "SELECT id, phone, name, city, premium FROM query_benchmark WHERE ";
+  private static final String READ_QUERY =
+      "SELECT id, phone, name, city, premium FROM query_benchmark WHERE ";
 
   @Option(names = "--cluster", required = true, description = "A running cluster's directory.")
   private Path clusterPath;
 
-  @Option(names = "--postgresql", required = true, description = "The JDBC URL of a server with the locale C.")
+  @Option(
+      names = "--postgresql",
+      required = true,
+      description = "The JDBC URL of a server with the locale C.")
   private String postgresqlUrl;
 
   @Option(names = "--rows")
@@ -106,35 +114,54 @@ public final class QueryBenchmark implements Callable<Integer> {
     var cluster = new ClusterDirectory(clusterPath);
     int nodeCount = cluster.readConfig().getNodeCount();
     Connector fdrepair =
-        index -> JdbcConnections.connect(cluster, JdbcConnections.getUrl(cluster, index % nodeCount) + "?sslmode=allow", Role.ADMIN);
+        index ->
+            JdbcConnections.connect(
+                cluster,
+                JdbcConnections.getUrl(cluster, index % nodeCount) + "?sslmode=allow",
+                Role.ADMIN);
     Connector postgresql = _ -> DriverManager.getConnection(postgresqlUrl);
     Connector duckdb = _ -> DriverManager.getConnection("jdbc:duckdb::memory:query_benchmark");
     try (Connection source = duckdb.connect(0);
         Connection splitter = fdrepair.connect(0);
         Connection postgresConnection = postgresql.connect(0)) {
       execute(source, "SET threads = " + Runtime.getRuntime().availableProcessors());
-      execute(source, CREATE_ROWS.formatted(rowCount, seed));
+      execute(source, "SET VARIABLE row_count = " + rowCount);
+      execute(source, "SET VARIABLE seed = " + seed);
+      execute(source, CREATE_ROWS);
       copyTable(source, splitter);
       if (copyTable(source, postgresConnection)) {
         execute(postgresConnection, "VACUUM (FREEZE, ANALYZE) query_benchmark");
       }
       splitter.setAutoCommit(false);
-      List<String> splits = selectColumn(splitter, "SELECT unnest(fdrepair.split_table('query_benchmark'))");
-      long pageCount = Long.parseLong(selectColumn(postgresConnection, "SELECT pg_relation_size('query_benchmark') / 8192").getFirst());
+      List<String> splits =
+          selectColumn(splitter, "SELECT unnest(fdrepair.split_table('query_benchmark'))");
+      long pageCount =
+          Long.parseLong(
+              selectColumn(postgresConnection, "SELECT pg_relation_size('query_benchmark') / 8192")
+                  .getFirst());
       List<Target> targets =
           List.of(
               new Target("fdrepair", fdrepair, splits),
-              new Target("PostgreSQL", postgresql, splitRange("ctid >= '(%d,0)' AND ctid < '(%d,0)'", pageCount, splits.size())),
-              new Target("DuckDB", duckdb, splitRange("rowid >= %d AND rowid < %d", rowCount, splits.size())));
-      QUERIES.forEach((name, query) -> measure(name, targets, _ -> List.of(query), QueryBenchmark::selectRows));
-      Function<Target, List<String>> splitQueries = target -> Lists.transform(target.splits(), split -> READ_QUERY + split);
+              new Target(
+                  "PostgreSQL",
+                  postgresql,
+                  splitRange("ctid >= '(%d,0)' AND ctid < '(%d,0)'", pageCount, splits.size())),
+              new Target(
+                  "DuckDB",
+                  duckdb,
+                  splitRange("rowid >= %d AND rowid < %d", rowCount, splits.size())));
+      QUERIES.forEach(
+          (name, query) -> measure(name, targets, _ -> List.of(query), QueryBenchmark::selectRows));
+      Function<Target, List<String>> splitQueries =
+          target -> Lists.transform(target.splits(), split -> READ_QUERY + split);
       measure("parallel SELECT", targets, splitQueries, QueryBenchmark::selectRows);
       measure("parallel COPY", targets.subList(0, 2), splitQueries, QueryBenchmark::copyRows);
     }
     return 0;
   }
 
-  private void measure(String name, List<Target> targets, Function<Target, List<String>> queries, Reader reader) {
+  private void measure(
+      String name, List<Target> targets, Function<Target, List<String>> queries, Reader reader) {
     if (!name.matches(namePattern)) {
       return;
     }
@@ -146,8 +173,11 @@ public final class QueryBenchmark implements Callable<Integer> {
         long startNanos = System.nanoTime();
         checksums.add(runQueries(connections, queries.apply(target), reader));
         lines
-            .computeIfAbsent(target, _ -> new StringBuilder("%-16s %-11s".formatted(name, target.name())))
-            .append((round == 0 ? " (%6.3f)" : " %6.3f").formatted((System.nanoTime() - startNanos) / 1e9));
+            .computeIfAbsent(
+                target, _ -> new StringBuilder("%-16s %-11s".formatted(name, target.name())))
+            .append(
+                (round == 0 ? " (%6.3f)" : " %6.3f")
+                    .formatted((System.nanoTime() - startNanos) / 1e9));
       }
     }
     lines.values().forEach(line -> System.out.println(line + " s"));
@@ -168,7 +198,8 @@ public final class QueryBenchmark implements Callable<Integer> {
   }
 
   /** Runs each query on a thread of its own, and closes its connection. */
-  private static long runQueries(List<Connection> connections, List<String> queries, Reader reader) {
+  private static long runQueries(
+      List<Connection> connections, List<String> queries, Reader reader) {
     List<CompletableFuture<Long>> checksums = new ArrayList<>();
     for (String query : queries) {
       Connection connection = connections.get(checksums.size());
@@ -204,7 +235,11 @@ public final class QueryBenchmark implements Callable<Integer> {
   }
 
   private static long copyRows(Connection connection, String query) throws SQLException {
-    var copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+    var copy =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + query + ") TO STDOUT");
     long checksum = 0;
     for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
       checksum += Hashes.hashStable(row, 0, row.length);
@@ -214,17 +249,30 @@ public final class QueryBenchmark implements Callable<Integer> {
 
   /** Returns false if {@code target} has the table already. */
   @CanIgnoreReturnValue
-  private static boolean copyTable(Connection source, Connection target) throws SQLException, IOException {
-    if (!selectColumn(target, "SELECT table_name FROM information_schema.tables WHERE table_name = 'query_benchmark'").isEmpty()) {
+  private static boolean copyTable(Connection source, Connection target)
+      throws SQLException, IOException {
+    if (!selectColumn(
+            target,
+            "SELECT table_name FROM information_schema.tables WHERE table_name = 'query_benchmark'")
+        .isEmpty()) {
       return false;
     }
     List<String> columns = selectColumn(source, "DESCRIBE query_benchmark");
-    execute(target, "CREATE TABLE query_benchmark (%s text, PRIMARY KEY (id))".formatted(String.join(" text, ", columns)));
+    execute(
+        target,
+        "CREATE TABLE query_benchmark (%s text, PRIMARY KEY (id))"
+            .formatted(String.join(" text, ", columns)));
     Path file = Files.createTempFile("query_benchmark", ".csv");
     try {
-      execute(source, "COPY query_benchmark TO '%s' (HEADER false, USE_TMP_FILE false)".formatted(file.toString().replace("'", "''")));
+      execute(
+          source,
+          "COPY query_benchmark TO '%s' (HEADER false, USE_TMP_FILE false)"
+              .formatted(file.toString().replace("'", "''")));
       try (InputStream input = Files.newInputStream(file)) {
-        target.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY query_benchmark FROM STDIN CSV", input);
+        target
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY query_benchmark FROM STDIN CSV", input);
       }
     } finally {
       Files.delete(file);
@@ -234,11 +282,13 @@ public final class QueryBenchmark implements Callable<Integer> {
 
   private static List<String> splitRange(String template, long length, int splitCount) {
     return IntStream.range(0, splitCount)
-        .mapToObj(split -> template.formatted(length * split / splitCount, length * (split + 1) / splitCount))
+        .mapToObj(split ->
+            template.formatted(length * split / splitCount, length * (split + 1) / splitCount))
         .toList();
   }
 
-  private static List<String> selectColumn(Connection connection, String query) throws SQLException {
+  private static List<String> selectColumn(Connection connection, String query)
+      throws SQLException {
     List<String> cells = new ArrayList<>();
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(query)) {

@@ -1,15 +1,14 @@
 package dev.fdrepair.client.table;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.Value;
-
 import com.google.common.base.Utf8;
 import com.google.protobuf.CodedInputStream;
 import dev.fdrepair.client.table.proto.ColumnChunk;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
 import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One column of some rows, without an object per cell. Each row refers to an entry, which is a
@@ -18,10 +17,12 @@ import java.io.IOException;
 public final class ColumnCells {
   public static final int NULL_LENGTH = -1;
 
-  /** {@link #getBytes} continues this far after each entry, so that a reader can load whole words. */
-public static final int PADDING_BYTES = 2 * Long.BYTES;
+  /**
+   * {@link #getBytes} continues this far after each entry, so that a reader can load whole words.
+   */
+  public static final int PADDING_BYTES = 2 * Long.BYTES;
 
-private final byte[] bytes;
+  private final byte[] bytes;
   private final int[] offsets;
   private final int[] lengths;
 
@@ -29,8 +30,8 @@ private final byte[] bytes;
   private final byte[] entryIndexes;
 
   public ColumnCells(ColumnChunk chunk) {
-bytes = new byte[chunk.getCells().size() + PADDING_BYTES];
-chunk.getCells().copyTo(bytes, 0);
+    bytes = new byte[chunk.getCells().size() + PADDING_BYTES];
+    chunk.getCells().copyTo(bytes, 0);
     entryIndexes = chunk.getCellIndexes().toByteArray();
     offsets = new int[chunk.getCellCount()];
     lengths = new int[chunk.getCellCount()];
@@ -70,7 +71,9 @@ chunk.getCells().copyTo(bytes, 0);
   }
 
   public @Nullable Value copyValue(int entry) {
-    return lengths[entry] == NULL_LENGTH ? null : Value.wrap(Arrays.copyOfRange(bytes, offsets[entry], offsets[entry] + lengths[entry]));
+    return lengths[entry] == NULL_LENGTH
+        ? null
+        : Value.wrap(Arrays.copyOfRange(bytes, offsets[entry], offsets[entry] + lengths[entry]));
   }
 
   /** Returns the total length of the rows' cells, or slightly more. */

@@ -1,17 +1,17 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.client.table.proto.RowChunk;
+import dev.fdrepair.core.Value;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
-import dev.fdrepair.client.table.proto.RowChunk;
-
-import java.util.AbstractList;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.Value;
-
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
-/** A row whose cells are still in their page, which it keeps in memory. Each access copies a cell. */
+/**
+ * A row whose cells are still in their page, which it keeps in memory. Each access copies a cell.
+ */
 public final class EncodedRow extends AbstractList<@Nullable Value> implements RandomAccess {
   private final ColumnCells[] columns;
   private final int row;
@@ -21,7 +21,10 @@ public final class EncodedRow extends AbstractList<@Nullable Value> implements R
     this.row = row;
   }
 
-  /** Returns the rows of {@code chunk}, which can have further columns after those of {@code projection}. */
+  /**
+   * Returns the rows of {@code chunk}, which can have further columns after those of {@code
+   * projection}.
+   */
   static Iterable<Row> listRows(RowChunk chunk, Projection projection) {
     var columns = new ColumnCells[projection.columns().size()];
     Arrays.setAll(columns, column -> new ColumnCells(chunk.getColumns(column)));
@@ -36,7 +39,9 @@ public final class EncodedRow extends AbstractList<@Nullable Value> implements R
 
           @Override
           public Row next() {
-            return new Row(projection.names(), new EncodedRow(columns, Objects.checkIndex(row++, chunk.getRowCount())));
+            return new Row(
+                projection.names(),
+                new EncodedRow(columns, Objects.checkIndex(row++, chunk.getRowCount())));
           }
         };
   }
@@ -64,13 +69,15 @@ public final class EncodedRow extends AbstractList<@Nullable Value> implements R
     return sum;
   }
 
-  /** Copies a cell, and returns whether {@code isSpecial} is false for each of its unsigned bytes. */
+  /**
+   * Copies a cell, and returns whether {@code isSpecial} is false for each of its unsigned bytes.
+   */
   public boolean copyPlainCell(int column, byte[] target, int targetOffset, boolean[] isSpecial) {
     ColumnCells cells = columns[column];
     byte[] bytes = cells.getBytes();
     int entry = cells.getEntry(row);
-int offset = cells.getOffset(entry);
-int length = cells.getLength(entry);
+    int offset = cells.getOffset(entry);
+    int length = cells.getLength(entry);
     boolean hasSpecialByte = false;
     for (int index = 0; index < length; index++) {
       byte value = bytes[offset + index];

@@ -70,8 +70,11 @@ final class ResumableScan {
     scan = new ShardScan(table, request, this.memory);
   }
 
-  /** Blocks until the next page has arrived, and returns its new rows, or null at the end. A chunk can have further columns after the projection's. */
-@Nullable List<RowChunk> readChunks() {
+  /**
+   * Blocks until the next page has arrived, and returns its new rows, or null at the end. A chunk
+   * can have further columns after the projection's.
+   */
+  @Nullable List<RowChunk> readChunks() {
     ScanPage page = readPage();
     if (page == null) {
       return null;

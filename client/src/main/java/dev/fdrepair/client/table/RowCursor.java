@@ -43,11 +43,11 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private final List<Runnable> closeActions = new ArrayList<>();
   private Iterator<Row> chunkRows = Collections.emptyIterator();
   private Iterator<RowChunk> pageChunks = Collections.emptyIterator();
-private long remainingLimit;
+  private long remainingLimit;
   private long returnedRowCount;
   private boolean hasFinishedShard;
   private boolean closed;
-private boolean copiesCells = true;
+  private boolean copiesCells = true;
 
   RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
     this.table = table;
@@ -70,8 +70,8 @@ private boolean copiesCells = true;
   }
 
   /**
-   * Leaves the cells of later rows in their pages, as {@link EncodedRow}s. That is faster for a consumer
-   * that retains all rows or none.
+   * Leaves the cells of later rows in their pages, as {@link EncodedRow}s. That is faster for a
+   * consumer that retains all rows or none.
    */
   public void shareCells() {
     copiesCells = false;
@@ -138,7 +138,9 @@ private boolean copiesCells = true;
     while (!chunkRows.hasNext()) {
       if (pageChunks.hasNext()) {
         RowChunk chunk = pageChunks.next();
-        chunkRows = (copiesCells ? projection.decodeChunk(chunk) : EncodedRow.listRows(chunk, projection)).iterator();
+        chunkRows =
+            (copiesCells ? projection.decodeChunk(chunk) : EncodedRow.listRows(chunk, projection))
+                .iterator();
         continue;
       }
       boolean isLookup = hasFinishedShard && returnedRowCount <= MAX_LOOKUP_ROW_COUNT;

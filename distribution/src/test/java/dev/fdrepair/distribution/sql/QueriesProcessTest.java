@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What PostgresComparisonProcessTest cannot compare: splits, timeouts, metadata and writes. */
 @Timeout(120)
@@ -63,6 +65,38 @@ class QueriesProcessTest {
     sql.execute("ROLLBACK");
 
     assertThat(sql.selectRows("SHOW statement_timeout")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT max(total || n) FROM totals, generate_series(1, 4000) n WHERE owner = 'long'",
+        "SELECT max(upper(n || repeat('x', 19000))) FROM generate_series(1, 4000) n",
+        "SELECT max(concat(s, s, s, s)) FROM (SELECT lpad(n::text, 19000) s FROM generate_series(1, 4000) n) t"
+      })
+  void computedTextStaysWithinTheMemoryLimit(String query) throws SQLException {
+    sql.execute(
+        "INSERT INTO totals VALUES ('long', 1, ?) ON CONFLICT DO NOTHING", "x".repeat(200_000));
+
+    sql.assertFailure("53200", query);
+
+    assertThat(
+            sql.selectRows("SELECT length(upper(total || item)) FROM totals WHERE owner = 'long'"))
+        .containsExactly("200001");
+  }
+
+  @Test
+  void writeOfTheLargestSizeSpansAllShards() throws SQLException {
+    sql.execute("CREATE TABLE many (id text PRIMARY KEY, total text)");
+
+    assertThat(sql.execute("INSERT INTO many SELECT n, n FROM generate_series(1, 10000) n"))
+        .isEqualTo(10_000);
+    assertThat(sql.execute("UPDATE many SET total = total::int + 1")).isEqualTo(10_000);
+    sql.execute("INSERT INTO many VALUES (0, 1)");
+    sql.assertFailure("54000", "DELETE FROM many");
+
+    assertThat(other.selectRows("SELECT count(*), sum(total::int - id::int) FROM many"))
+        .containsExactly("10001,10001");
   }
 
   @Test

@@ -53,3 +53,4 @@ SELECT x::numeric, x::numeric(12, 3) FROM unnest(ARRAY['999999999', '.00000001',
 SELECT x::int FROM unnest(ARRAY['007', ' -3 ', '+4']) x
 SELECT x::int FROM unnest(ARRAY['1', '']) x
 SELECT x::numeric(3, 1) FROM unnest(ARRAY['1', '100']) x
+SELECT sum(DISTINCT 3), count(DISTINCT 'a'::text), count(*) FROM claims WHERE name LIKE 'absent%'

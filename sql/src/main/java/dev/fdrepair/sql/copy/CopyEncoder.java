@@ -1,12 +1,11 @@
 package dev.fdrepair.sql.copy;
 
-import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.client.table.EncodedRow;
-import dev.fdrepair.sql.type.PlainRowEncoder;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fdrepair.client.table.ColumnCells;
+import dev.fdrepair.client.table.EncodedRow;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.type.PlainRowEncoder;
 import dev.fdrepair.sql.type.TextDecoding;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -24,9 +23,9 @@ public final class CopyEncoder implements PlainRowEncoder {
   private final boolean[] isSpecial = new boolean[1 << Byte.SIZE];
 
   /** Also has NUL, and the first byte of {@link #END_MARKER}. */
-private final boolean[] isNotPlain;
+  private final boolean[] isNotPlain;
 
-public CopyEncoder(CopyFormat format) {
+  public CopyEncoder(CopyFormat format) {
     this.format = format;
     this.nullBytes = format.nullText().getBytes(UTF_8);
     String specialCharacters =
@@ -34,9 +33,9 @@ public CopyEncoder(CopyFormat format) {
     (specialCharacters + format.delimiter())
         .chars()
         .forEach(character -> isSpecial[character] = true);
-isNotPlain = isSpecial.clone();
-isNotPlain[0] = true;
-isNotPlain[END_MARKER[0]] = true;
+    isNotPlain = isSpecial.clone();
+    isNotPlain[0] = true;
+    isNotPlain[END_MARKER[0]] = true;
   }
 
   public void encodeRow(List<@Nullable Value> row, ByteBuf output) {

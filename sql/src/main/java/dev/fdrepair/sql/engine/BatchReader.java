@@ -1,14 +1,12 @@
 package dev.fdrepair.sql.engine;
 
-import dev.fdrepair.client.table.wire.CellWriter;
-import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.client.table.proto.ColumnChunk;
-
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import dev.fdrepair.client.table.ColumnCells;
+import dev.fdrepair.client.table.proto.ColumnChunk;
+import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.relation.RowStream;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,9 +19,7 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /**
-   * From 1 to {@link #MAX_BATCH_ROWS} rows, with {@code rowCount} cells per column.
-   */
+  /** From 1 to {@link #MAX_BATCH_ROWS} rows, with {@code rowCount} cells per column. */
   public record Batch(int rowCount, List<ColumnCells> columns) {}
 
   /** Returns a reader of the cells with {@code indexes} in each of {@code rows}. */
@@ -55,11 +51,12 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
     closeAction.run();
   }
 
-  
   private static Batch readBatch(Iterator<List<@Nullable Value>> input, List<Integer> indexes) {
     List<CellWriter> columns = indexes.stream().map(_ -> new CellWriter()).toList();
     int rowCount = 0;
-    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && rowCount < MAX_BATCH_ROWS && input.hasNext(); rowCount++) {
+    for (long byteCount = 0;
+        byteCount < MAX_BATCH_BYTES && rowCount < MAX_BATCH_ROWS && input.hasNext();
+        rowCount++) {
       List<@Nullable Value> row = input.next();
       for (int column = 0; column < columns.size(); column++) {
         Value cell = row.get(indexes.get(column));
@@ -68,6 +65,10 @@ public record BatchReader(Iterator<Batch> batches, Runnable closeAction) impleme
       }
     }
     ColumnChunk.Builder chunk = ColumnChunk.newBuilder().setCellCount(rowCount);
-    return new Batch(rowCount, columns.stream().map(cells -> new ColumnCells(chunk.setCells(cells.finish()).build())).toList());
+    return new Batch(
+        rowCount,
+        columns.stream()
+            .map(cells -> new ColumnCells(chunk.setCells(cells.finish()).build()))
+            .toList());
   }
 }

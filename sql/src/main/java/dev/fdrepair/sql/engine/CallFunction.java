@@ -1,5 +1,7 @@
 package dev.fdrepair.sql.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -20,6 +22,11 @@ import org.duckdb.DuckDBWritableVector;
 final class CallFunction implements DuckDBScalarFunction {
   static final String NAME = "fdrepair_call";
 
+  private static final int MAX_FREE_GROWTH = 64;
+
+  /** The result, and the values that are typically computed from it. */
+  private static final int COPIES_PER_RESULT = 2;
+
   static void register(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.scalarFunction();
         var text = DuckDBLogicalType.of(DuckDBColumnType.VARCHAR)) {
@@ -37,6 +44,7 @@ final class CallFunction implements DuckDBScalarFunction {
     Execution execution = Execution.CURRENT.get();
     List<DuckDBReadableVector> vectors =
         LongStream.range(0, input.columnCount()).mapToObj(input::vector).toList();
+    long grownLength = 0;
     for (long row = 0; row < input.rowCount(); row++) {
       List<String> cells = new ArrayList<>(vectors.size());
       for (DuckDBReadableVector vector : vectors) {
@@ -53,6 +61,11 @@ final class CallFunction implements DuckDBScalarFunction {
       if (result == null) {
         output.setNull(row);
       } else {
+        if (cells.size() > 1
+            && result.length() > MAX_FREE_GROWTH + requireNonNull(cells.get(1)).length()) {
+          grownLength += result.length();
+          execution.reserveValueBytes(grownLength * execution.getCallCount() * COPIES_PER_RESULT);
+        }
         output.setString(row, result);
       }
     }

@@ -3,6 +3,8 @@ package dev.fdrepair.sql.engine;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.fdrepair.sql.relation.RowStream;
+import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDriver;
@@ -29,6 +32,7 @@ public final class Engine {
 
   private final Path spillDirectory;
   private final long memoryBytes;
+  private final AtomicLong reservedValueBytes = new AtomicLong();
   private @Nullable DuckDBConnection database;
 
   /** The engine owns {@code spillDirectory}, and deletes what it finds there. */
@@ -51,6 +55,24 @@ public final class Engine {
 
   long getMemoryBytes() {
     return memoryBytes;
+  }
+
+  /**
+   * Reserves memory for the values of expressions, which DuckDB does not count, or throws 53200.
+   */
+  void reserveValueBytes(long byteCount) {
+    long limit = Math.max(MIN_MEMORY_BYTES, memoryBytes / 2);
+    if (reservedValueBytes.addAndGet(byteCount) > limit) {
+      releaseValueBytes(byteCount);
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "the text that the queries on a node compute for batches of up to 2,048 rows exceeds %d MiB; compute shorter or fewer values, or start the nodes with a larger --memory",
+          limit >> 20);
+    }
+  }
+
+  void releaseValueBytes(long byteCount) {
+    reservedValueBytes.addAndGet(-byteCount);
   }
 
   synchronized DuckDBConnection openConnection() throws SQLException {
@@ -89,6 +111,7 @@ public final class Engine {
     deleteExtractedLibrary();
     ScanFunction.register(connection);
     CallFunction.register(connection);
+    ReserveFunction.register(connection);
     try (var statement = connection.createStatement()) {
       statement.execute(
           """

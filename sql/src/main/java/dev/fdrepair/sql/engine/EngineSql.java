@@ -33,6 +33,14 @@ public final class EngineSql {
         .collect(Collectors.joining("", CallFunction.NAME + "(" + quoteText(name), ")"));
   }
 
+  /**
+   * Returns a condition that is true, or fails unless {@code byteCount} for each row fits in
+   * memory.
+   */
+  public static String formatReservation(String byteCount) {
+    return ReserveFunction.NAME + "(" + byteCount + ")";
+  }
+
   public static String formatCast(String operand, SqlType type) {
     return "CAST(" + operand + " AS " + formatType(type) + ")";
   }

@@ -2,7 +2,10 @@ package dev.fdrepair.sql.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.SqlException;
 import java.io.IOException;
@@ -33,12 +36,14 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
 
   private final Engine engine;
   private final EngineQuery query;
+  private final Supplier<Integer> callCount;
   private final List<BatchReader> openReaders = new ArrayList<>();
   private @Nullable DuckDBConnection connection;
   private @Nullable DuckDBPreparedStatement statement;
   private @Nullable DuckDBChunkedResult result;
   private @Nullable RuntimeException callbackFailure;
   private List<DuckDBReadableVector> vectors = List.of();
+  private long reservedValueBytes;
   private long chunkRowCount;
   private long nextRow;
 
@@ -49,10 +54,18 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
   Execution(Engine engine, EngineQuery query) {
     this.engine = engine;
     this.query = query;
+    this.callCount =
+        Suppliers.memoize(
+            () -> Iterables.size(Splitter.on(CallFunction.NAME).split(query.sql())) - 1);
   }
 
   EngineQuery getQuery() {
     return query;
+  }
+
+  /** Returns how many calls of Java functions the query has. Their results can exist at once. */
+  int getCallCount() {
+    return callCount.get();
   }
 
   void start() {
@@ -72,6 +85,17 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
   BatchReader openInput(int index, List<Integer> columns) {
     openReaders.add(requireNonNull(query.inputs().get(index)).opener().apply(columns));
     return openReaders.getLast();
+  }
+
+  /** The query keeps its largest reservation until it ends. */
+  void reserveValueBytes(long byteCount) {
+    if (byteCount > reservedValueBytes) {
+      reservedValueBytes =
+          runCallback(() -> {
+            engine.reserveValueBytes(byteCount - reservedValueBytes);
+            return byteCount;
+          });
+    }
   }
 
   /** Keeps the failure of {@code callback}, which the engine would reduce to its message. */
@@ -97,6 +121,8 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
     } finally {
       openReaders.forEach(BatchReader::close);
       openReaders.clear();
+      engine.releaseValueBytes(reservedValueBytes);
+      reservedValueBytes = 0;
     }
   }
 

@@ -79,7 +79,8 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
     for (int index = 0; index < scan.columns().size(); index++) {
       int readIndex = Collections.binarySearch(scan.readColumns(), scan.columns().get(index));
       if (readIndex >= 0) {
-        TextVectors.writeCells(batch.columns().get(readIndex), batch.rowCount(), output.vector(index));
+        TextVectors.writeCells(
+            batch.columns().get(readIndex), batch.rowCount(), output.vector(index));
       }
     }
     return batch.rowCount();

@@ -1,26 +1,29 @@
 package dev.fdrepair.sql.engine;
 
+import dev.fdrepair.client.table.ColumnCells;
+import dev.fdrepair.core.Value;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import dev.fdrepair.client.table.ColumnCells;
 import org.duckdb.DuckDBWritableVector;
-import java.lang.invoke.MethodHandles;
-import dev.fdrepair.core.Value;
-import java.lang.invoke.VarHandle;
 
 /** Fills the engine's vectors of text. */
 final class TextVectors {
-  /** The C API's duckdb_string_t has a 32-bit length, and then this many bytes, padded with zeros. */
+  /**
+   * The C API's duckdb_string_t has a 32-bit length, and then this many bytes, padded with zeros.
+   */
   private static final int MAX_INLINE_BYTES = 12;
 
   private static final int STRING_BYTES = Integer.BYTES + MAX_INLINE_BYTES;
   private static final long NON_ASCII_BITS = 0x8080808080808080L;
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The driver's setters copy each cell three times, and do not expose the vector's memory. */
   private static final VarHandle DATA = findField("data");
 
-private static final VarHandle VALIDITY = findField("validity");
+  private static final VarHandle VALIDITY = findField("validity");
 
   private TextVectors() {}
 
@@ -50,13 +53,20 @@ private static final VarHandle VALIDITY = findField("validity");
   /** Returns false unless the cell is NULL or short ASCII. */
   private static boolean tryWriteInline(ColumnCells cells, int row, ByteBuffer strings) {
     int entry = cells.getEntry(row);
-int length = Math.max(0, cells.getLength(entry));
-    long head = loadPrefix(cells.getBytes(), cells.getOffset(entry), Math.min(length, Integer.BYTES));
-    long tail = loadPrefix(cells.getBytes(), cells.getOffset(entry) + Integer.BYTES, Math.clamp(length - Integer.BYTES, 0, Long.BYTES));
+    int length = Math.max(0, cells.getLength(entry));
+    long head =
+        loadPrefix(cells.getBytes(), cells.getOffset(entry), Math.min(length, Integer.BYTES));
+    long tail =
+        loadPrefix(
+            cells.getBytes(),
+            cells.getOffset(entry) + Integer.BYTES,
+            Math.clamp(length - Integer.BYTES, 0, Long.BYTES));
     if (length > MAX_INLINE_BYTES || ((head | tail) & NON_ASCII_BITS) != 0) {
       return false;
     }
-    strings.putLong(row * STRING_BYTES, head << Integer.SIZE | length).putLong(row * STRING_BYTES + Long.BYTES, tail);
+    strings
+        .putLong(row * STRING_BYTES, head << Integer.SIZE | length)
+        .putLong(row * STRING_BYTES + Long.BYTES, tail);
     return true;
   }
 

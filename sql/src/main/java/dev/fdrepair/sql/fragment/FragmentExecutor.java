@@ -1,16 +1,12 @@
 package dev.fdrepair.sql.fragment;
 
-import dev.fdrepair.client.table.ColumnCells;
-
 import com.google.common.collect.Iterators;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.ChunkCursor;
+import dev.fdrepair.client.table.ColumnCells;
 import dev.fdrepair.client.table.Table;
-import dev.fdrepair.client.table.proto.ColumnChunk;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanRequest;
-import dev.fdrepair.client.table.wire.CellReader;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.sql.engine.BatchReader;
 import dev.fdrepair.sql.engine.Engine;
@@ -75,5 +71,4 @@ public record FragmentExecutor(FdRepairClient client, Engine engine) {
             new BatchReader.Batch(Math.min(remaining, BatchReader.MAX_BATCH_ROWS), columns))
         .iterator();
   }
-
 }

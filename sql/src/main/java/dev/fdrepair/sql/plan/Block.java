@@ -171,8 +171,16 @@ record Block(
     if (!from.sources().isEmpty()) {
       sql.append(" FROM ").append(from.sql().get());
     }
-    if (!conjuncts.isEmpty()) {
-      sql.append(" WHERE ").append(joinTerms(conjuncts, " AND "));
+    List<String> conditions =
+        TextVolume.guardConditions(
+            from.sources(),
+            conjuncts,
+            Stream.concat(
+                    streamResultTerms(),
+                    grouping == null ? Stream.empty() : grouping.keys().stream())
+                .distinct());
+    if (!conditions.isEmpty()) {
+      sql.append(" WHERE ").append(Operator.AND.formatCall(conditions));
     }
     if (grouping != null) {
       sql.append(" GROUP BY ")

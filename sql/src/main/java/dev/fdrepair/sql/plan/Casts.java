@@ -34,7 +34,10 @@ final class Casts {
           'invalid input syntax for an integer: "' || $0 || '"') ELSE $0 END\
           """);
 
-  /** The engine parses a 64-bit decimal several times as fast, and nine characters always fit in one. */
+  /**
+   * The engine parses a 64-bit decimal several times as fast, and nine characters always fit in
+   * one.
+   */
   private static final String PARSE_NUMERIC =
       """
       CASE WHEN strlen($0) <= 9 AND NOT $0 GLOB '*[eE]*' \
@@ -134,7 +137,9 @@ final class Casts {
     if (term instanceof Term.Column && term.type().isString()) {
       // That spares a division of 128 bits. The second operand only raises the error.
       String direct = "coalesce(TRY_%s, %s)".formatted(decimal.replace("$0", "$1"), decimal);
-      return Operator.of(EngineSql.formatCast(direct, type)).apply(type, value, term).withScale(scale);
+      return Operator.of(EngineSql.formatCast(direct, type))
+          .apply(type, value, term)
+          .withScale(scale);
     }
     return Operator.of(EngineSql.formatCast(decimal, type)).apply(type, value).withScale(scale);
   }
@@ -183,7 +188,8 @@ final class Casts {
   /** Only a column is worth evaluating several times. */
   private static Term parseNumeric(Term text) {
     String template = text instanceof Term.Column ? PARSE_NUMERIC : "CAST($0 AS %s)";
-return Operator.of(template.formatted(EngineSql.formatType(SqlType.NUMERIC))).apply(SqlType.NUMERIC, text);
+    return Operator.of(template.formatted(EngineSql.formatType(SqlType.NUMERIC)))
+        .apply(SqlType.NUMERIC, text);
   }
 
   /** Returns the text that {@link PureFunctions#formatValue} turns into PostgreSQL's. */

@@ -127,6 +127,8 @@ final class Pushdown {
       return mapOperands(term, this::splitAggregates);
     }
     if (call.hasKind(Operator.Kind.DISTINCT_AGGREGATE)) {
+      // Without a key, a shard would yield a row even if it has none.
+      addKey(call.operands().getFirst());
       return call.mapOperands(
           operand -> operand instanceof Term.Constant ? operand : addKey(operand));
     }

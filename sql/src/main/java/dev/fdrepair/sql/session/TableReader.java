@@ -39,7 +39,7 @@ final class TableReader implements Relation {
   private @Nullable TableView view;
   private final List<TableView> cuts = new ArrayList<>();
   private @Nullable TableView wholeCut;
-private boolean isRetained;
+  private boolean isRetained;
   private boolean isSplit;
 
   /** {@code columnCheck} runs after each read that can reveal added columns. */
@@ -146,7 +146,10 @@ private boolean isRetained;
     return view;
   }
 
-  /** Returns a view whose reads agree on other sessions' transactions, also with earlier reads of all shards. */
+  /**
+   * Returns a view whose reads agree on other sessions' transactions, also with earlier reads of
+   * all shards.
+   */
   private TableView openCut(Filter filter) {
     if (wholeCut != null) {
       return wholeCut;
@@ -216,7 +219,7 @@ private boolean isRetained;
   }
 
   private RowStream streamRows(RowCursor cursor) {
-cursor.shareCells();
+    cursor.shareCells();
     return new RowStream(
         new AbstractIterator<>() {
           @Override

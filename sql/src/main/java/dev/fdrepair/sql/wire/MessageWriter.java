@@ -1,11 +1,10 @@
 package dev.fdrepair.sql.wire;
 
-import dev.fdrepair.client.table.EncodedRow;
-import dev.fdrepair.sql.type.PlainRowEncoder;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fdrepair.client.table.EncodedRow;
 import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.sql.type.PlainRowEncoder;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -22,7 +21,7 @@ import java.util.function.Consumer;
 final class MessageWriter implements AutoCloseable {
   private static final int FLUSH_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
-private static final int INITIAL_BYTES = 2 << 10;
+  private static final int INITIAL_BYTES = 2 << 10;
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_ERROR_LENGTH = 2_000;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -63,9 +62,13 @@ private static final int INITIAL_BYTES = 2 << 10;
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
   }
 
-  /** Writes a short row directly into the buffer's array. Returns false if {@code encoder} declines it. */
+  /**
+   * Writes a short row directly into the buffer's array. Returns false if {@code encoder} declines
+   * it.
+   */
   boolean tryWriteRow(Response response, EncodedRow row, PlainRowEncoder encoder) {
-    int maxLength = HEADER_BYTES + row.sumLengths() + PlainRowEncoder.MAX_BYTES_PER_CELL * (row.size() + 1);
+    int maxLength =
+        HEADER_BYTES + row.sumLengths() + PlainRowEncoder.MAX_BYTES_PER_CELL * (row.size() + 1);
     if (maxLength > FLUSH_BYTES) {
       return false;
     }

@@ -1,9 +1,7 @@
 package dev.fdrepair.sql.wire;
 
-import dev.fdrepair.client.table.EncodedRow;
-import dev.fdrepair.sql.type.PlainRowEncoder;
-
 import com.google.common.primitives.Bytes;
+import dev.fdrepair.client.table.EncodedRow;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.RequestObserver;
 import dev.fdrepair.sql.copy.CopyEncoder;
@@ -14,6 +12,7 @@ import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.session.Setting;
 import dev.fdrepair.sql.type.Field;
+import dev.fdrepair.sql.type.PlainRowEncoder;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
@@ -106,8 +105,9 @@ record PortalRunner(
       case Result.Completion(String tag) -> sendCompletion(tag);
       case Result.Rows rows -> {
         var encoder = new RowEncoder(rows.fields(), formats);
-long rowCount = sendRows(rows.stream(), maxRowCount, Response.DATA_ROW, encoder, encoder::encodeRow);
-if (rowCount == maxRowCount) {
+        long rowCount =
+            sendRows(rows.stream(), maxRowCount, Response.DATA_ROW, encoder, encoder::encodeRow);
+        if (rowCount == maxRowCount) {
           output.writeMessage(Response.PORTAL_SUSPENDED);
         } else {
           sendCompletion(rows.command() + " " + rowCount);
@@ -133,7 +133,9 @@ if (rowCount == maxRowCount) {
               encoder.encodeRow(
                   SqlType.formatRow(fields.stream().map(Field::name).toArray()), body));
     }
-    long rowCount = sendRows(copy.rows().stream(), Long.MAX_VALUE, Response.COPY_DATA, encoder, encoder::encodeRow);
+    long rowCount =
+        sendRows(
+            copy.rows().stream(), Long.MAX_VALUE, Response.COPY_DATA, encoder, encoder::encodeRow);
     output.writeMessage(Response.COPY_DONE);
     sendCompletion("COPY " + rowCount);
   }
@@ -146,14 +148,19 @@ if (rowCount == maxRowCount) {
   }
 
   private long sendRows(
-      RowStream rows, long maxRowCount, Response response, PlainRowEncoder plainEncoder, BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
+      RowStream rows,
+      long maxRowCount,
+      Response response,
+      PlainRowEncoder plainEncoder,
+      BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
     long rowCount = 0;
     for (; rowCount < maxRowCount && rows.iterator().hasNext(); rowCount++) {
       List<@Nullable Value> row = rows.iterator().next();
-      if (!(row instanceof EncodedRow encoded && output.tryWriteRow(response, encoded, plainEncoder))) {
-row.forEach(PortalRunner::checkNoNul);
-      output.writeMessage(response, body -> encoder.accept(row, body));
-}
+      if (!(row instanceof EncodedRow encoded
+          && output.tryWriteRow(response, encoded, plainEncoder))) {
+        row.forEach(PortalRunner::checkNoNul);
+        output.writeMessage(response, body -> encoder.accept(row, body));
+      }
     }
     return rowCount;
   }

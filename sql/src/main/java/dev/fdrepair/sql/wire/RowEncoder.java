@@ -1,31 +1,31 @@
 package dev.fdrepair.sql.wire;
 
-import java.nio.ByteOrder;
 import dev.fdrepair.client.table.ColumnCells;
 import dev.fdrepair.client.table.EncodedRow;
-import java.lang.invoke.MethodHandles;
-import dev.fdrepair.sql.type.PlainRowEncoder;
-import java.lang.invoke.VarHandle;
-
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.type.BinaryFormat;
 import dev.fdrepair.sql.type.Field;
+import dev.fdrepair.sql.type.PlainRowEncoder;
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the bodies of RowDescription and DataRow. {@code isBinary} has one flag per field. */
 record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEncoder {
-static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-private static final boolean[] IS_NUL = new boolean[1 << Byte.SIZE];
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final boolean[] IS_NUL = new boolean[1 << Byte.SIZE];
   private static final int NO_TYPE_MODIFIER = -1;
 
   static {
-IS_NUL[0] = true;
-}
+    IS_NUL[0] = true;
+  }
 
-RowEncoder(List<Field> fields, FormatCodes formats) {
+  RowEncoder(List<Field> fields, FormatCodes formats) {
     this(fields, formats.expandFlags(fields.size()));
   }
 
@@ -59,7 +59,6 @@ RowEncoder(List<Field> fields, FormatCodes formats) {
       }
     }
   }
-
 
   /** A stored cell is text, whose binary format is the same. */
   @Override
