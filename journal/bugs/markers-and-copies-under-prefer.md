@@ -9,7 +9,7 @@ A tester's variants of [the bugs about a value's form](form-of-a-value.md).
 | Two `Z¸rich` replaced `Zürich` | Only UTF-8 was known as the true charset | A round trip through two legacy charsets. It holds in both directions, so the copy is the one with a misplaced character |
 | Five `PH` lost to one `140` | `Violation.isOutranked` took a short missing value for its own real rival, so it lost at any ratio | The rival is another value. A few capitals among short numbers are not malformed |
 
-`Err:502` and `Not Specified` only extend the lists.
+`Err:502` and `Not Specified` only extend the lists, as do `0` among phone numbers and the zero dates of spreadsheets and SQL Server.
 
 ## Options that were rejected without a run
 

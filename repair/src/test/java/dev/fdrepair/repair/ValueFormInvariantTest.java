@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.table.CellOrigin;
 import java.nio.charset.Charset;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -97,7 +98,7 @@ class ValueFormInvariantTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"city", "street", "zip", "phone"})
+  @ValueSource(strings = {"city", "street", "zip", "phone", "date"})
   void newestValueLosesIfItIsMissing(String column) {
     List<String> markers =
         new ArrayList<>(
@@ -128,7 +129,10 @@ class ValueFormInvariantTest {
                 "Err:502",
                 "Not Specified",
                 "Not Available"));
-    if (column.equals("city") || column.equals("street")) {
+    if (column.equals("date")) {
+      markers.addAll(List.of("1900-01-01", "0001-01-01T00:00:00Z", "1899-12-30"));
+    }
+    if (!column.equals("zip")) {
       markers.addAll(List.of("0", "-1"));
     }
     if (column.equals("street")) {
@@ -160,6 +164,8 @@ class ValueFormInvariantTest {
     "price, $$$$",
     "hashtag, #NYC",
     "model, 911",
+    "quantity, 0",
+    "date, 1970-01-01",
     "city, No Name",
     "city, Nat",
     "city, Winston-Salem",
@@ -386,6 +392,7 @@ class ValueFormInvariantTest {
       case "street" -> index -> (index + 1) + " " + createCity(index) + " St";
       case "zip" -> index -> "%05d".formatted(1000 + 487 * index);
       case "phone" -> index -> "617-555-%04d".formatted(index * 37);
+      case "date" -> index -> LocalDate.ofEpochDay(97L * index - 9000).toString();
       case "country" -> index -> "" + (char) ('A' + index % 13) + (char) ('B' + index % 7);
       case "plan" -> index -> List.of("None", "Basic", "Gold").get(index % 3);
       case "price" -> index -> index % 200 == 0 ? "$$$$" : "$".repeat(1 + index % 3);

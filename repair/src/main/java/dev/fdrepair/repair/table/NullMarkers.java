@@ -193,8 +193,7 @@ public final class NullMarkers {
     return value == null
         || isMissingValue(value)
         || domain.isMarker(value)
-        || domain.lacksNumber(value)
-        || domain.isNumberAmongWords(value);
+        || domain.excludesValue(value);
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

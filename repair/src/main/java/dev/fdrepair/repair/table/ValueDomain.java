@@ -33,6 +33,11 @@ public final class ValueDomain {
   /** Numbers of at most this length are often labels: floors, units, sizes. */
   private static final int MAX_LABEL_LENGTH = 4;
 
+  /** Amounts of this length seldom have one format. */
+  private static final int MIN_LONG_CODE_LENGTH = 8;
+
+  private static final int DATE_LENGTH = 10;
+
   private static final long NO_FORMAT = -1;
 
   private static final Pattern SYMBOLS = Pattern.compile("[^\\p{L}\\p{N}]++");
@@ -41,6 +46,12 @@ public final class ValueDomain {
   private static final Pattern ERROR_TAG = Pattern.compile("#\\p{Lu}[\\p{Lu}/.]++ *+");
 
   private static final Pattern NEGATION = Pattern.compile("(?i)(?:no|not|none) \\D++");
+  private static final Pattern ZERO = Pattern.compile("(?:0++|-1)(?:\\.0++)?");
+
+  /** The earliest or zero date of .NET, SQL Server and spreadsheets. */
+  private static final Pattern ZERO_DATE =
+      Pattern.compile("(?:0001-01-01|1753-01-01|1899-12-3[01]|1900-01-0[01])(?:[ T]00:00.*)?");
+
   private static final Pattern LABEL = Pattern.compile("[A-Z]{1," + MAX_LABEL_LENGTH + "}");
 
   private enum Type {
@@ -135,9 +146,28 @@ public final class ValueDomain {
         && hashFormat(value) != codeFormat;
   }
 
-  /** Whether {@code value} has no letter in a column of text that uses no numbers as names. */
-  boolean isNumberAmongWords(Value value) {
-    return hasWords && lacksText(value) && !categories.contains(value);
+  /**
+   * Whether {@code value} cannot be data here: a word among numbers, a number among words, zero
+   * among long codes, or the date that a program writes for zero.
+   */
+  boolean excludesValue(Value value) {
+    if (type != Type.NUMERIC) {
+      return hasWords && lacksText(value) && !categories.contains(value);
+    }
+    byte first = value.getLength() == 0 ? 0 : value.getBytes()[0];
+    return lacksNumber(value)
+        || (first <= '1'
+            && (value.getLength() < MIN_LONG_CODE_LENGTH
+                ? getCodeLength() >= MIN_LONG_CODE_LENGTH && matches(ZERO, value)
+                : value.getLength() >= DATE_LENGTH
+                    && value.getBytes()[4] == '-'
+                    && matches(ZERO_DATE, value))
+            && !categories.contains(value));
+  }
+
+  /** Returns a negative number if the values have no common format. */
+  private int getCodeLength() {
+    return (int) (codeFormat >> Integer.SIZE);
   }
 
   /** Whether {@code value} has a few capitals among short numbers, like the unit PH or size XL. */
