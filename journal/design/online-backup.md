@@ -41,8 +41,7 @@ Histories hold log positions, operation ids and logical times, which later ones 
 shard and the catalog add an offset to their Raft positions. The row hash seed includes a secret of the cluster; the restore chooses the public part so that the stored
 hashes stay usable.
 
-The shards cannot be divided differently, because positions of different shards are not comparable. So the cluster must have the backup's shard
-count, which today is set in `cluster.properties` before its first start. That way a backup of 3 nodes was restored on 9, and one of 9 on 3; undo, a pass and a load followed on both.
+Shards cannot be merged, because positions of different shards are not comparable. So a table keeps the shard count of its backup; see [below](#a-running-cluster-takes-the-shard-count).
 
 **Mistake.** The restored table first got a new creation position. The controller takes archived passes before that position for those of a dropped table, so
 `reject` of an old pass failed. A test that compares five operations on the original and on the copy found it.
