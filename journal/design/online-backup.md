@@ -41,7 +41,7 @@ Histories hold log positions, operation ids and logical times, which later ones 
 shard and the catalog add an offset to their Raft positions. The row hash seed includes a secret of the cluster; the restore chooses the public part so that the stored
 hashes stay usable.
 
-Shards cannot be merged, because positions of different shards are not comparable. So a table keeps the shard count of its backup; see [below](#a-running-cluster-takes-the-shard-count).
+Shards cannot be merged, because positions of different shards are not comparable. So a table keeps the shard count of its backup; see [below](#a-restored-table-keeps-its-shard-count).
 
 **Mistake.** The restored table first got a new creation position. The controller takes archived passes before that position for those of a dropped table, so
 `reject` of an old pass failed. A test that compares five operations on the original and on the copy found it.
@@ -78,14 +78,38 @@ to a directory ran 57 to 66% of the time, and were deleted in between.
 | 2 | 18.7 | 42.8 | 2.3 | 271 |
 | 3 | 37.0 | 41.8 | 1.1 | 152 |
 
+### A later measurement showed that the latency goal was missed
+
+Those idle values were dominated by the machine's load. With `bench backup --rate 500`, on four cores of its own, the p99 rose tenfold. Three nodes held 1.5 million rows (seed 48213) after five nights, and
+wrote 370 MB to a directory on their own disk. The variants alternated; each cell has the three runs' p99 in ms, idle and then during the backup.
+
+| Variant | MB/s per node | Reads | Writes |
+|---|--:|---|---|
+| Unlimited, with an fsync per 16 MiB | 242 to 263 | 4.3, 4.9, 3.3; 40, 68, 52 | 9.2, 189, 8.5; 87, 81, 90 |
+| 128 MB/s per node | 113 to 119 | 3.6, 1.2, 1.2; 12, 6.5, 7.1 | 19, 12, 6.5; 103, 58, 69 |
+| **And an fsync per MiB** | 123 to 124 | 1.4, 1.3, 3.3; 9.4, 5.2, 7.4 | 9.0, 3.8, 5.7; 13, 9.2, 12 |
+
+The limit helps the reads, and the small fsyncs help the writes, whose own fsync queues behind the backup's. One or two files at a time in place of eight made no difference above the noise. The backup takes 1.4 CPU-seconds
+of the 12 that the cores have meanwhile, so the rest is probably the shared disk. The goal of a doubled p99 is still missed: the factors are 2.2 to 6.7 for reads, and 1.5 to 2.4 for writes.
+
+With SeaweedFS on the same cores, three nodes reached only 34 to 43 MB/s each, because the server took 4.9 CPU-seconds per backup, and the nodes 3.5. One node reached 105 to 110 MB/s, with a read p99 of 9 to 16 ms against 0.8.
+**Wrong guess:** the server takes the requests' cores. At idle priority it left 8 to 12 ms. The upload allocates about three times its bytes, most of them in `readNBytes` and the SDK's chunked encoding, and caused 13 collections of 2 to 7 ms in 3 s.
+
+The increments after five nights were 4, 6, 6, 8 and 7%. On 400,000 rows they stayed between 4 and 12% for 15 nights. How many segments those nights rewrote was not counted.
+
+Five processes took four backups under four SQL writers and a pass every second, and one node was killed during each command, three times the controller's leader. Each backup was restored on 3 and on 9 nodes. Every writer's
+rows were a prefix without gaps that included all writes acknowledged before the command, and a pass then left no violation.
+
 ## A restored table keeps its shard count
 
-At first an empty cluster took the backup's count, up or down, and a cluster with tables refused another count. Since each table has
-[its own count](splitting.md), a restore only adds groups if the cluster has too few, and the usual split then brings the table up to the cluster's count.
+At first the count had to be set in `cluster.properties`. The next version (`76e6801b`) changed the count of a cluster without tables in both directions, and changed it back after a failure. Splits then gave each table [a count of its own](splitting.md), so a
+restore now only adds shards, also beside other tables. That cannot be undone, so the nodes first verify the backup in parallel. It reads the backup twice, but only in this case.
 
 ## Open
 
-- Measure on separate, idle machines, with files larger than the memory. An upload reads cold files through the page cache, and is not throttled.
+- Measure on separate, idle machines, with a remote store and files larger than the memory. An upload reads cold files through the page cache.
+- Reuse the buffers of S3 parts, and turn off the chunked encoding.
+- The limit of 128 MB/s is the same for every node size.
 - Only the leader downloads, and its followers copy from it. Each replica could read the store itself.
 - The retained index is in no checkpoint, so a restored table must build it again.
 - A directory keeps the hidden temporary file of a killed upload.

@@ -55,7 +55,8 @@ applied, and fails as `UNAVAILABLE`. Two of 40 seeds never recovered. The read i
 ## Tests
 
 `PermanentLossTest` interrupts writes, loads and passes on 3, 5 or 7 nodes, loses two or three nodes, in half of the runs with a survivor that was down for up to 4 s, and lets
-the lost nodes return. Only shards that the plan called at risk may lack an acknowledged write. `-Dfdrepair.recoverySeeds` sets the number of seeds.
+the lost nodes return. Only shards that the plan called at risk may lack an acknowledged write. `-Dfdrepair.recoverySeeds` sets the number of seeds; 60 passed,
+and 50 of the test that interrupts a split.
 
 ## Open
 
