@@ -88,8 +88,8 @@ final class ChangeCodec {
   }
 
   private boolean isRoundFull() {
-    return channel.getChannel().getQueuedBytes() / DEFERRAL_ROUND_FACTOR
-        >= channel.getMaxRoundBytes();
+    int factor = channel.getContext().isTableLarge() ? 1 : DEFERRAL_ROUND_FACTOR;
+    return channel.getChannel().getQueuedBytes() / factor >= channel.getMaxRoundBytes();
   }
 
   private void writeFields(ByteSlice key, MessageWriter writer) {

@@ -20,6 +20,9 @@ final class GroupingChannel {
   /** The bulk messages of one grouping and round take one part in this many of the budget. */
   private static final int ROUNDS_PER_BUDGET = 128;
 
+  /** Here dozens of groupings fill their rounds at the same time. */
+  private static final int LARGE_TABLE_ROUNDS_PER_BUDGET = 512;
+
   private static final int MIN_ROUND_BYTES = 1 << 10;
 
   private final CountContext context;
@@ -82,7 +85,8 @@ final class GroupingChannel {
   }
 
   static long getMaxRoundBytes(CountContext context) {
-    return Math.max(MIN_ROUND_BYTES, context.options().memoryBudgetBytes() / ROUNDS_PER_BUDGET);
+    int divisor = context.isTableLarge() ? LARGE_TABLE_ROUNDS_PER_BUDGET : ROUNDS_PER_BUDGET;
+    return Math.max(MIN_ROUND_BYTES, context.options().memoryBudgetBytes() / divisor);
   }
 
   boolean isFull() {

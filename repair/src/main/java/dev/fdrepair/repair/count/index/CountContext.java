@@ -30,6 +30,14 @@ public record CountContext(
     long tableRowCount,
     long maxWorkerRowCount) {
 
+  /** With less budget, the decisions on 1% dirty rows need the heap that the index would take. */
+  private static final int MIN_BUDGET_BYTES_PER_ROW = 80;
+
+  /** Whether the budget is small in relation to the rows. It is equal on all workers. */
+  public boolean isTableLarge() {
+    return maxWorkerRowCount > options.memoryBudgetBytes() / MIN_BUDGET_BYTES_PER_ROW;
+  }
+
   public CountContext withSlabs(SlabPool otherSlabs) {
     return new CountContext(
         table,

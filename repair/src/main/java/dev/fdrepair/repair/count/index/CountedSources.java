@@ -60,13 +60,20 @@ final class CountedSources {
 
   /** Returns the array for the lists, or null if it is not worth its memory. */
   static int @Nullable [] allocateLinks(CountContext context, IndexSpec spec, int threadCount) {
+    long byteCount = countLinkBytes(spec, threadCount);
+    return byteCount > 0 && context.slabs().tryReserveBytes(byteCount)
+        ? new int[spec.sources().getCount()]
+        : null;
+  }
+
+  /** Returns the size of the result of {@link #allocateLinks} if there is memory for it. */
+  static long countLinkBytes(IndexSpec spec, int threadCount) {
     int count = spec.sources().getCount();
     return count < PartialAggregator.NO_SOURCE
             && PartialAggregator.mayCountWrongTuples(
                 spec.statistics().keyCount(), count / threadCount)
-            && context.slabs().tryReserveBytes((long) Integer.BYTES * count)
-        ? new int[count]
-        : null;
+        ? (long) Integer.BYTES * count
+        : 0;
   }
 
   /** Returns the real sources of an entry whose real and counted ones are {@code sources}. */

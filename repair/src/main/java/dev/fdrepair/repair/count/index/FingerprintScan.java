@@ -18,6 +18,12 @@ final class FingerprintScan {
   /** A thread's hashed dictionaries, code buffers and partial aggregation tables. */
   private static final long BYTES_PER_THREAD = 32L << 20;
 
+  /**
+   * The links and partial aggregation tables of one scan, which cannot spill, take one part in so
+   * many of the budget.
+   */
+  private static final int TABLE_BUDGET_DIVISOR = 3;
+
   private static final int MIN_SOURCES_PER_THREAD = 1 << 13;
   private static final int MIN_RANGES_PER_THREAD = 2;
 
@@ -54,11 +60,17 @@ final class FingerprintScan {
     records = new RecordBuffer(thread, hasher.getBlock().getCapacity());
   }
 
-  /** Returns the records of {@code specs}, which all have the same sources, in {@code store}. */
+  /**
+   * Returns the records of {@code specs}, which all have the same sources, in {@code store}. It
+   * scans several times if their tables do not fit the budget together.
+   *
+   * @param indexStore receives the links of the {@link CountedSources}
+   */
   static List<ScanOutput> scanSources(
-      CountContext context, List<IndexSpec> specs, SpillableStore store) {
-    int partitionBits = IndexLayout.countPartitionBits(context.maxWorkerRowCount());
-
+      CountContext context,
+      List<IndexSpec> specs,
+      SpillableStore store,
+      SpillableStore indexStore) {
     Sources sources = specs.getFirst().sources();
     int threadCount =
         Math.clamp(
@@ -67,6 +79,31 @@ final class FingerprintScan {
                 context.options().memoryBudgetBytes() / BYTES_PER_THREAD),
             1,
             context.scheduler().getParallelism());
+    List<ScanOutput> outputs = new ArrayList<>();
+    while (outputs.size() < specs.size()) {
+      int end = outputs.size();
+      long freeBytes = context.options().memoryBudgetBytes() / TABLE_BUDGET_DIVISOR;
+      do {
+        freeBytes -= estimateTableBytes(specs.get(end++), threadCount);
+      } while (end < specs.size() && estimateTableBytes(specs.get(end), threadCount) <= freeBytes);
+      for (ScanOutput output :
+          scanOnce(context, specs.subList(outputs.size(), end), store, threadCount)) {
+        output.storeLinks(context, indexStore);
+        outputs.add(output);
+      }
+    }
+    return outputs;
+  }
+
+  private static long estimateTableBytes(IndexSpec spec, int threadCount) {
+    return CountedSources.countLinkBytes(spec, threadCount)
+        + threadCount * PartialAggregator.countBytes(spec, spec.sources().getCount() / threadCount);
+  }
+
+  private static List<ScanOutput> scanOnce(
+      CountContext context, List<IndexSpec> specs, SpillableStore store, int threadCount) {
+    int partitionBits = IndexLayout.countPartitionBits(context.maxWorkerRowCount());
+    Sources sources = specs.getFirst().sources();
     List<ScanOutput> outputs =
         specs.stream()
             .map(spec ->

@@ -17,12 +17,10 @@ import java.util.stream.IntStream;
 public final class IndexBuilder {
   private static final int ROWS_PER_MEASURE_TASK = 1 << 16;
 
-  /** With less budget, the decisions on 1% dirty rows need the heap that the index would take. */
-  private static final int MIN_BUDGET_BYTES_PER_ROW = 80;
-
   private final CountContext context;
   private final Sources allRows;
   private final SpillableStore recordStore;
+  private final SpillableStore indexStore;
   private final StepTimer timer;
   private final IndexRounds rounds;
 
@@ -34,7 +32,8 @@ public final class IndexBuilder {
     allRows = new Sources(context.getSnapshot(), null);
     recordStore = new SpillableStore(context.slabs());
     timer = new StepTimer(context);
-    rounds = new IndexRounds(context, recordStore, timer, maxHeapBytes);
+    indexStore = new SpillableStore(context.slabs(), maxHeapBytes);
+    rounds = new IndexRounds(context, recordStore, indexStore, timer);
   }
 
   /** Returns the index of each of {@code groupings}, which have the same trusts. Collective. */
@@ -42,12 +41,7 @@ public final class IndexBuilder {
       CountContext context, List<Grouping> groupings) {
     // The indexes stay for the whole pass, so they must leave heap for the later phases.
     return buildIndexes(
-        context, groupings, isTableLarge(context) ? 0 : context.options().memoryBudgetBytes() / 2);
-  }
-
-  private static boolean isTableLarge(CountContext context) {
-    return context.maxWorkerRowCount()
-        > context.options().memoryBudgetBytes() / MIN_BUDGET_BYTES_PER_ROW;
+        context, groupings, context.isTableLarge() ? 0 : context.options().memoryBudgetBytes() / 2);
   }
 
   /** Spills all but {@code maxHeapBytes} of the indexes. */
@@ -58,7 +52,7 @@ public final class IndexBuilder {
     }
     Map<Grouping, KeyIndex> indexes = new HashMap<>();
     // A large table spills in any case, and its arrays that cannot spill need the heap.
-    context.slabs().setOverdraft(!isTableLarge(context));
+    context.slabs().setOverdraft(!context.isTableLarge());
     for (KeyIndex index :
         new IndexBuilder(context, maxHeapBytes)
             .buildIndexes(new KeySample(context).estimateStatistics(groupings))) {
@@ -85,13 +79,13 @@ public final class IndexBuilder {
     }
     others.forEach((grouping, keys) -> specs.add(createSpec(grouping, keys, false)));
     List<KeyIndex> firstIndexes =
-        rounds.buildIndexes(FingerprintScan.scanSources(context, specs, recordStore));
+        rounds.buildIndexes(FingerprintScan.scanSources(context, specs, recordStore, indexStore));
     List<Representatives> representatives =
         rounds.drainRepresentatives(firstIndexes.subList(0, closures.size()));
 
     timer.finishStep("representatives");
     timer.logSteps("all rows");
-    if (isTableLarge(context)) {
+    if (context.isTableLarge()) {
       context.slabs().discardFreeSlabs();
     }
 
@@ -104,7 +98,8 @@ public final class IndexBuilder {
                   rows.createSpec(
                       member, createFormat(member), Objects.requireNonNull(statistics.get(member))))
               .toList();
-      memberOutputs.addAll(FingerprintScan.scanSources(context, memberSpecs, recordStore));
+      memberOutputs.addAll(
+          FingerprintScan.scanSources(context, memberSpecs, recordStore, indexStore));
     }
     List<KeyIndex> indexes = new ArrayList<>(firstIndexes.subList(closures.size(), specs.size()));
     if (!closures.isEmpty()) {

@@ -66,11 +66,14 @@ final class IndexRounds {
   }
 
   IndexRounds(
-      CountContext context, SpillableStore recordStore, StepTimer timer, long maxIndexHeapBytes) {
+      CountContext context,
+      SpillableStore recordStore,
+      SpillableStore indexStore,
+      StepTimer timer) {
     this.timer = timer;
     this.context = context;
     this.recordStore = recordStore;
-    indexStore = new SpillableStore(context.slabs(), maxIndexHeapBytes);
+    this.indexStore = indexStore;
     representativeStore = new SpillableStore(context.slabs());
   }
 
@@ -90,8 +93,7 @@ final class IndexRounds {
           new KeyIndex(
               context,
               output,
-              IndexLayout.chooseLayout(output, recordCounts[i], context.getWorkerCount()),
-              indexStore));
+              IndexLayout.chooseLayout(output, recordCounts[i], context.getWorkerCount())));
     }
     context
         .scheduler()

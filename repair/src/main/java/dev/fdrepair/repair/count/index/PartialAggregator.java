@@ -70,14 +70,7 @@ final class PartialAggregator {
     previousSources = output.getPreviousSources();
     long keyCount = spec.statistics().keyCount();
     boolean hasFewKeys = hasFewKeys(keyCount, threadSourceCount);
-    int slotCount =
-        hasFewKeys
-            ? IntMath.ceilingPowerOfTwo(
-                Math.clamp(
-                    SLOTS_PER_KEY * keyCount,
-                    Math.clamp(threadSourceCount, 2, MIN_FEW_KEYS_SLOT_COUNT),
-                    MAX_SLOT_COUNT))
-            : MIN_SLOT_COUNT;
+    int slotCount = countSlots(spec, threadSourceCount);
     slotMask = slotCount - 1;
     missStride = hasFewKeys ? 1 : MANY_KEYS_MISS_STRIDE;
     runLength =
@@ -87,8 +80,7 @@ final class PartialAggregator {
                 MIN_RUN_LENGTH,
                 MAX_RUN_LENGTH)
             : MAX_RUN_LENGTH;
-    memory.reserveBytes(
-        (long) Long.BYTES * slotCount * (SLOT_LENGTH + spec.aggregateFormat().getWidth()));
+    memory.reserveBytes(countBytes(spec, threadSourceCount));
     slots = new long[slotCount * SLOT_LENGTH];
     otherMeasures = new long[slotCount * (spec.aggregateFormat().getWidth() - 1)];
     for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {
@@ -98,6 +90,24 @@ final class PartialAggregator {
     needsSources = previousSources != null || otherMeasures.length > 0;
     keyHashesBySlot = new long[slotCount];
     Arrays.fill(rowCounts, 1);
+  }
+
+  /** Returns the heap of an instance. */
+  static long countBytes(IndexSpec spec, int threadSourceCount) {
+    return (long) Long.BYTES
+        * countSlots(spec, threadSourceCount)
+        * (SLOT_LENGTH + spec.aggregateFormat().getWidth());
+  }
+
+  private static int countSlots(IndexSpec spec, int threadSourceCount) {
+    long keyCount = spec.statistics().keyCount();
+    return hasFewKeys(keyCount, threadSourceCount)
+        ? IntMath.ceilingPowerOfTwo(
+            Math.clamp(
+                SLOTS_PER_KEY * keyCount,
+                Math.clamp(threadSourceCount, 2, MIN_FEW_KEYS_SLOT_COUNT),
+                MAX_SLOT_COUNT))
+        : MIN_SLOT_COUNT;
   }
 
   /** Whether the table counts most of {@code sourceCount} sources that have so many keys. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +30,12 @@ final class ScanOutput {
   private final LongArrayList countedAggregates = new LongArrayList();
   private final IntArrayList lastCountedSources = new IntArrayList();
   private int @Nullable [] previousSources;
+  private @Nullable StoredArray links;
   private long recordCount;
   private long checksum;
 
-  private record Run(int thread, StoredArray records, int[] partitionStarts) {}
+  /** The starts can spill too, because their total size grows with the square of the rows. */
+  private record Run(int thread, StoredArray records, StoredArray partitionStarts) {}
 
   ScanOutput(
       IndexSpec spec, SpillableStore store, int partitionBits, int @Nullable [] previousSources) {
@@ -65,15 +68,18 @@ final class ScanOutput {
   }
 
   /** Moves the links between the counted sources to {@code indexStore}. */
-  CountedSources drainCountedSources(CountContext context, SpillableStore indexStore) {
-    StoredArray links = null;
+  void storeLinks(CountContext context, SpillableStore indexStore) {
     if (previousSources != null) {
       links = indexStore.storeInts(previousSources, previousSources.length);
       context.slabs().releaseBytes((long) Integer.BYTES * previousSources.length);
       previousSources = null;
     }
+  }
+
+  /** Follows {@link #finishScan} and {@link #storeLinks}. */
+  CountedSources createCountedSources(CountContext context) {
     return new CountedSources(
-        context, spec, countedFingerprints.toLongArray(), lastCountedSources.toIntArray(), links);
+        context, spec, countedFingerprints.elements(), lastCountedSources.elements(), links);
   }
 
   /** Sets each of {@code values} to the measure of the real or counted source at the same index. */
@@ -113,7 +119,11 @@ final class ScanOutput {
       buffer[index] = (keyHashes[i] & RecordSorter.KEY_MASK) | sources[i];
       buffer[index + 1] = fingerprints[i];
     }
-    var run = new Run(thread, store.storeLongs(buffer, RecordSorter.RECORD_LENGTH * count), starts);
+    var run =
+        new Run(
+            thread,
+            store.storeLongs(buffer, RecordSorter.RECORD_LENGTH * count),
+            store.storeInts(starts, starts.length));
     synchronized (this) {
       runs.add(run);
       recordCount += count;
@@ -144,6 +154,10 @@ final class ScanOutput {
         IntStream.range(firstSource, Math.addExact(firstSource, count)).toArray(),
         count,
         new long[RecordSorter.RECORD_LENGTH * count]);
+    countedKeyHashes.clear();
+    Stream.of(countedKeyHashes, countedFingerprints, countedAggregates)
+        .forEach(LongArrayList::trim);
+    lastCountedSources.trim();
   }
 
   /**
@@ -155,13 +169,13 @@ final class ScanOutput {
     int end = Math.min((partition + 1) << shift, (1 << partitionBits) + 1);
     int count = 0;
     for (Run run : runs) {
-      count += run.partitionStarts[end] - run.partitionStarts[first];
+      count += run.partitionStarts.getInt(end) - run.partitionStarts.getInt(first);
     }
     long[] records = sorter.resetRecords(count);
     int length = 0;
     for (Run run : runs) {
-      int start = RecordSorter.RECORD_LENGTH * run.partitionStarts[first];
-      int runLength = RecordSorter.RECORD_LENGTH * run.partitionStarts[end] - start;
+      int start = RecordSorter.RECORD_LENGTH * run.partitionStarts.getInt(first);
+      int runLength = RecordSorter.RECORD_LENGTH * run.partitionStarts.getInt(end) - start;
       run.records.copyLongs(start, runLength, records, length);
       length += runLength;
     }
