@@ -23,12 +23,14 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RewriteReason;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +118,22 @@ public final class Provenance {
       cells.add(new Cell(table.getSchema().getColumnName(column), versions));
     }
     return cells;
+  }
+
+  /**
+   * Returns the latest version of one cell that has {@code value}, if the history retains one. It
+   * takes one request, and so finds neither a pass nor one of a load's several files.
+   */
+  public Optional<Version> findVersion(Key key, int column, @Nullable Value value) {
+    RowHistoryResponse row = table.getReviewReader().readRowHistory(key, List.of());
+    String text = value == null ? null : ReviewMessages.truncateValue(value);
+    return row.getCellsList().stream()
+        .skip(column)
+        .limit(1)
+        .flatMap(cell -> cell.getVersionsList().stream())
+        .map(version -> describeVersion(row, version, Collections.emptyIterator()))
+        .filter(version -> version.isValueKnown() && Objects.equals(version.value(), text))
+        .findFirst();
   }
 
   /**

@@ -27,6 +27,7 @@ import dev.fdrepair.server.membership.InitialPlacementFile;
 import dev.fdrepair.server.metrics.DataFileSizes;
 import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
+import dev.fdrepair.server.metrics.WebPage;
 import dev.fdrepair.server.raft.RaftOptions;
 import dev.fdrepair.server.raft.log.OnlyReplicas;
 import dev.fdrepair.server.warmup.WarmUp;
@@ -37,7 +38,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +57,7 @@ public final class NodeProcess implements AutoCloseable {
   private final Closer resources = Closer.create();
 
   private final Dispatcher dispatcher = new Dispatcher();
+  private final Map<String, WebPage> pagesByPath = new ConcurrentHashMap<>();
   private @Nullable FdRepairClient client;
   private @Nullable CompletableFuture<FdRepairException> replacementError;
 
@@ -93,6 +97,11 @@ public final class NodeProcess implements AutoCloseable {
   /** Returns a client that shares the node's connections and its role. */
   public FdRepairClient getClient() {
     return requireNonNull(client);
+  }
+
+  /** Serves {@code page} on the node's HTTP port. */
+  public void registerPage(String path, WebPage page) {
+    pagesByPath.put(path, page);
   }
 
   /**
@@ -181,7 +190,7 @@ public final class NodeProcess implements AutoCloseable {
                 .scheduler()
                 .startTask(
                     "disk-usage", () -> DataFileSizes.measureDirectory(options.dataDirectory())));
-    HttpEndpoint.start(listeners, metrics);
+    HttpEndpoint.start(listeners, metrics, pagesByPath);
     SqlServer.start(
         new SqlServer.Context(listeners, client, options.dataDirectory(), metrics), dispatcher);
     // Runs first, while the node still serves its clients.

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import dev.fdrepair.cli.result.ReviewText;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.DecisionLine;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.GroupFilter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Row;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,24 +59,46 @@ record DecisionCard(
   /** A cell with its new value, if the pass rewrote it. */
   record CellView(ReportCell before, @Nullable ReportCell after) {}
 
-  record RowView(List<CellView> cells) {}
+  /**
+   * {@code dependent} is the cell of the rule's dependent before the pass, which came from {@code
+   * origin}.
+   */
+  record RowView(Key key, @Nullable Value dependent, List<CellView> cells, String origin) {}
+
+  DecisionCard withOrigins(Function<RowView, String> originFinder) {
+    return new DecisionCard(
+        id,
+        confidence,
+        severity,
+        rule,
+        key,
+        chosen,
+        secondBest,
+        notes,
+        isRejectable,
+        headings,
+        rows.stream()
+            .map(row ->
+                new RowView(row.key(), row.dependent(), row.cells(), originFinder.apply(row)))
+            .toList());
+  }
 
   /**
-   * Reads the rows of {@code decision} from the views {@code before} and {@code after} its pass.
+   * Reads the rows of {@code decision} from the {@code views} of its pass.
    *
    * @param rewritesByKey the log entries of the rewritten rows to show
    */
   static DecisionCard createCard(
       PassLog log,
-      TableView before,
-      TableView after,
+      PassViews views,
       DecisionRecord decision,
       Map<Key, List<RewriteEntry>> rewritesByKey) {
     Schema schema = log.table().getSchema();
-    Map<Key, Row> rows = new LinkedHashMap<>(before.getAll(List.copyOf(rewritesByKey.keySet())));
-    findOtherRows(log, before, decision, rewritesByKey.keySet())
+    Map<Key, Row> rows =
+        new LinkedHashMap<>(views.before().getAll(List.copyOf(rewritesByKey.keySet())));
+    findOtherRows(log, views.before(), decision, rewritesByKey.keySet())
         .forEach(row -> rows.put(getKey(schema, row), row));
-    Map<Key, Row> repairedRows = after.getAll(List.copyOf(rows.keySet()));
+    Map<Key, Row> repairedRows = views.after().getAll(List.copyOf(rows.keySet()));
     List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
     DecisionLine line = DecisionLine.of(log, decision);
     List<String> notes = new ArrayList<>(ReviewText.listNotes(line));
@@ -96,6 +119,8 @@ record DecisionCard(
         rows.entrySet().stream()
             .map(row ->
                 createRow(
+                    row.getKey(),
+                    log.rules().get(decision.getRuleIndex()).dependent(),
                     row.getValue(),
                     repairedRows.getOrDefault(row.getKey(), row.getValue()),
                     columns,
@@ -112,19 +137,10 @@ record DecisionCard(
       return List.of();
     }
     Filter filter =
-        Filter.allOf(
-            Streams.zip(
-                    rule.determinant().stream().map(schema::getColumnName),
-                    decision.getKeyList().stream(),
-                    Filter::equalTo)
-                .toList());
+        GroupFilter.createFilter(schema, rule, Lists.transform(decision.getKeyList(), Value::of));
     List<Row> rows =
         view.scan(Scan.ALL.withFilter(filter).withLimit(MAX_SCANNED_ROWS)).toList().stream()
             .filter(row -> !shownKeys.contains(getKey(schema, row)))
-            .filter(row ->
-                rule.conditions().stream()
-                    .allMatch(
-                        condition -> condition.matchesCell(row.values().get(condition.column()))))
             .sorted(Comparator.comparing(row -> getKey(schema, row), PassLog.KEY_ORDER))
             .toList();
     Map<@Nullable Value, Row> firstRowsByValue = new LinkedHashMap<>();
@@ -163,7 +179,12 @@ record DecisionCard(
   }
 
   private static RowView createRow(
-      Row row, Row repairedRow, List<Integer> columns, List<RewriteEntry> rewrites) {
+      Key key,
+      int dependent,
+      Row row,
+      Row repairedRow,
+      List<Integer> columns,
+      List<RewriteEntry> rewrites) {
     Map<Integer, RewriteEntry> rewritesByColumn = Maps.uniqueIndex(rewrites, RewriteEntry::column);
     List<CellView> cells = new ArrayList<>();
     for (int column : columns) {
@@ -175,7 +196,9 @@ record DecisionCard(
               ReportCell.ofValue(oldValue),
               Objects.equals(oldValue, newValue) ? null : ReportCell.ofValue(newValue)));
     }
-    return new RowView(cells);
+    RewriteEntry rewrite = rewritesByColumn.get(dependent);
+    return new RowView(
+        key, rewrite == null ? row.values().get(dependent) : rewrite.oldValue(), cells, "");
   }
 
   private static Key getKey(Schema schema, Row row) {

@@ -5,21 +5,18 @@ import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
 import com.github.mustachejava.DefaultMustacheFactory;
 import com.google.common.collect.ListMultimap;
+import dev.fdrepair.cli.report.Chart.Bar;
 import dev.fdrepair.cli.report.ReviewSelection.Topic;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.CommitCounts;
-import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
 import dev.fdrepair.client.table.RewriteEntry;
-import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.formats.io.StagedOutput;
 import java.io.IOException;
@@ -33,13 +30,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the template {@code report.mustache} from a pass's statistics and rewrite log. */
 public final class HtmlReport {
   private static final String TEMPLATE = "dev/fdrepair/cli/report/report.mustache";
-  private static final int VISIBLE_BAR_COUNT = 8;
   private static final int VISIBLE_RISKIEST_COUNT = 3;
 
   private final PassLog log;
@@ -86,19 +81,8 @@ public final class HtmlReport {
     model.put("limitViolations", List.copyOf(statistics.getLimitViolationsList()));
     model.put("suspectedFalseRules", List.copyOf(statistics.getSuspectedFalseRulesList()));
     model.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
-    model.put("totals", createTotals());
-    if (statistics.getRewritesBySourceCount() > 0) {
-      String column = statistics.getSourceColumn();
-      model.put(
-          "sourceCharts",
-          List.of(
-              Chart.of(
-                  "Overwritten cells by " + column,
-                  createBars(statistics.getRewritesBySourceList())),
-              Chart.of(
-                  "Values that one " + column + " alone spread to other rows",
-                  createBars(statistics.getRewritesByOriginList()))));
-    }
+    model.put("totals", createTotals(pass));
+    model.put("sourceCharts", Chart.listSourceCharts(statistics));
     model.put("charts", createCharts());
     model.put("hasRewrites", statistics.getRewrites() > 0);
     model.put("samples", summary.getSamples().stream().map(entry -> createRow(entry, 1)).toList());
@@ -110,68 +94,44 @@ public final class HtmlReport {
     return model;
   }
 
-  /** The shards may have released a committed pass's snapshot that the catalog still lists. */
   private Map<String, Object> createTopicModel(
       Scheduler scheduler, ListMultimap<Topic, DecisionRecord> decisions, LogSummary summary) {
-    if (pass.getSnapshotRetained()) {
-      try {
-        return Map.of(
-            "hasSnapshot",
-            true,
-            "topics",
-            createTopics(scheduler, decisions, summary, /* hasSnapshot= */ true));
-      } catch (FdRepairException failure) {
-        if (failure.getCode() != ErrorCode.VERSION_EXPIRED
-            || pass.getState() != Pass.State.COMMITTED) {
-          throw failure;
-        }
-      }
-    }
-    return Map.of(
-        "hasSnapshot",
-        false,
-        "topics",
-        createTopics(scheduler, decisions, summary, /* hasSnapshot= */ false));
+    return PassViews.readViews(
+        log,
+        views ->
+            Map.of(
+                "hasSnapshot",
+                views.hasSnapshot(),
+                "topics",
+                createTopics(scheduler, decisions, summary, views)));
   }
 
   private List<TopicSection> createTopics(
       Scheduler scheduler,
       ListMultimap<Topic, DecisionRecord> decisions,
       LogSummary summary,
-      boolean hasSnapshot) {
+      PassViews views) {
     List<TopicSection> sections = new ArrayList<>();
-    try (TableView before = openView(log.table()::openBeforePass, hasSnapshot);
-        TableView after = openView(log.table()::openAfterPass, hasSnapshot)) {
-      for (Topic topic : new TreeSet<>(decisions.keySet())) {
-        List<DecisionCard> cards =
-            scheduler.mapInParallel(
-                decisions.get(topic),
-                decision ->
-                    DecisionCard.createCard(
-                        log, before, after, decision, summary.getRows(decision)));
-        int visibleCount =
-            Math.min(cards.size(), topic == Topic.RISKIEST ? VISIBLE_RISKIEST_COUNT : 1);
-        sections.add(
-            new TopicSection(
-                topic.title,
-                formatCount(topic.total.applyAsLong(statistics)),
-                cards.subList(0, visibleCount),
-                cards.subList(visibleCount, cards.size()),
-                visibleCount < cards.size()));
-      }
+    for (Topic topic : new TreeSet<>(decisions.keySet())) {
+      List<DecisionCard> cards =
+          scheduler.mapInParallel(
+              decisions.get(topic),
+              decision -> DecisionCard.createCard(log, views, decision, summary.getRows(decision)));
+      int visibleCount =
+          Math.min(cards.size(), topic == Topic.RISKIEST ? VISIBLE_RISKIEST_COUNT : 1);
+      sections.add(
+          new TopicSection(
+              topic.title,
+              formatCount(topic.total.applyAsLong(statistics)),
+              cards.subList(0, visibleCount),
+              cards.subList(visibleCount, cards.size()),
+              visibleCount < cards.size()));
     }
     return sections;
   }
 
-  /**
-   * Without the pass's snapshot, the cells that a decision did not rewrite come from the live
-   * table.
-   */
-  private TableView openView(IntFunction<TableView> snapshotOpener, boolean hasSnapshot) {
-    return hasSnapshot ? snapshotOpener.apply(pass.getNumber()) : log.table().pinVersion();
-  }
-
-  private List<Total> createTotals() {
+  static List<Total> createTotals(Pass pass) {
+    PassStatistics statistics = pass.getStatistics();
     CommitCounts counts = CommitCounts.of(pass);
     return List.of(
         Total.of("rows", statistics.getRows()),
@@ -198,20 +158,10 @@ public final class HtmlReport {
                     phase.getSeconds() / phases.getFirst().getSeconds()))
             .toList();
     return List.of(
-        Chart.of("Rewrites by rule", createBars(statistics.getRewritesByRuleList())),
-        Chart.of("Rewrites by column", createBars(statistics.getRewritesByColumnList())),
-        Chart.of("Rewrites by reason", createBars(statistics.getRewritesByReasonList())),
+        Chart.ofCounts("Rewrites by rule", statistics.getRewritesByRuleList()),
+        Chart.ofCounts("Rewrites by column", statistics.getRewritesByColumnList()),
+        Chart.ofCounts("Rewrites by reason", statistics.getRewritesByReasonList()),
         Chart.of("Time per phase", phaseBars));
-  }
-
-  private static List<Bar> createBars(List<NamedCount> descendingCounts) {
-    return descendingCounts.stream()
-        .map(count ->
-            Bar.of(
-                count.getName(),
-                formatCount(count.getCount()),
-                (double) count.getCount() / descendingCounts.getFirst().getCount()))
-        .toList();
   }
 
   private RewriteRow createRow(RewriteEntry entry, long rewriteCount) {
@@ -240,23 +190,6 @@ public final class HtmlReport {
   record Total(String label, String amount) {
     static Total of(String label, @Nullable Long count) {
       return new Total(label, count == null ? PassText.UNKNOWN_COUNT : formatCount(count));
-    }
-  }
-
-  record Chart(String title, List<Bar> bars, List<Bar> collapsedBars, boolean hasCollapsedBars) {
-    static Chart of(String title, List<Bar> bars) {
-      int visibleCount = Math.min(VISIBLE_BAR_COUNT, bars.size());
-      return new Chart(
-          title,
-          bars.subList(0, visibleCount),
-          bars.subList(visibleCount, bars.size()),
-          visibleCount < bars.size());
-    }
-  }
-
-  record Bar(String label, String amount, long widthPercent) {
-    static Bar of(String label, String amount, double shareOfLargest) {
-      return new Bar(label, amount, Math.round(100 * shareOfLargest));
     }
   }
 

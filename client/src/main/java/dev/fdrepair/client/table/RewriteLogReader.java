@@ -66,6 +66,11 @@ public final class RewriteLogReader {
     return readShard(pass, shard, createRequest(pass, List.of()));
   }
 
+  /** Like {@link #readRewrites}, for one shard. */
+  public Iterable<RewriteEntry> readShard(Pass pass, int shard, Collection<Long> decisionIds) {
+    return readShard(pass, shard, createRequest(pass, decisionIds));
+  }
+
   private Iterable<RewriteEntry> readShard(Pass pass, int shard, RewriteLogRequest request) {
     return () ->
         table.readFollowingSplits(current -> {

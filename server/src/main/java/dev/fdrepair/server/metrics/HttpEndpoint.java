@@ -4,17 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.Listeners;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
@@ -22,6 +24,9 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -31,24 +36,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers one authenticated HTTP request and closes the connection. Runs on the Netty thread. */
-public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest> {
+public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final int MAX_CONNECTIONS = 64;
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(20);
+
+  /** A form may wait a minute for a table's lock. */
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final int MAX_BODY_BYTES = 64 << 10;
   private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final Listeners listeners;
   private final Metrics metrics;
+  private final Map<String, WebPage> pagesByPath;
+  private volatile boolean isServingPage;
   private CompletableFuture<?> response = CompletableFuture.completedFuture(null);
   private boolean hasRequest;
 
-  private HttpEndpoint(Listeners listeners, Metrics metrics) {
+  private HttpEndpoint(Listeners listeners, Metrics metrics, Map<String, WebPage> pagesByPath) {
+    this.pagesByPath = pagesByPath;
     this.listeners = listeners;
     this.metrics = metrics;
   }
 
-  /** Listens on the node's HTTP port, with TLS unless its address is a loopback address. */
-  public static void start(Listeners listeners, Metrics metrics) {
+  /**
+   * Listens on the node's HTTP port, with TLS unless its address is a loopback address. {@code
+   * pagesByPath} is thread-safe, and may grow later.
+   */
+  public static void start(Listeners listeners, Metrics metrics, Map<String, WebPage> pagesByPath) {
     var permits = new Semaphore(MAX_CONNECTIONS);
     listeners.bindPort(
         listeners.getAddress().getHttpPort(),
@@ -57,7 +73,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
             var _ = channel.close();
             return;
           }
-          new HttpEndpoint(listeners, metrics).serveChannel(channel, permits::release);
+          new HttpEndpoint(listeners, metrics, pagesByPath).serveChannel(channel, permits::release);
           if (listeners.getAddress().requiresTls()) {
             listeners.startTls(channel);
           }
@@ -65,9 +81,13 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest received) {
     if (!hasRequest) {
       hasRequest = true;
+      // Netty releases the received buffer when this method returns.
+      FullHttpRequest request =
+          received.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(received.content())));
+      request.setDecoderResult(received.decoderResult());
       response =
           CompletableFuture.supplyAsync(
                   () -> handleRequest(request), task -> Listeners.startThread("http-request", task))
@@ -88,27 +108,37 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
 
   /** {@code endAction} runs once the connection is closed and its request is no longer running. */
   private void serveChannel(Channel channel, Runnable endAction) {
-    Future<?> timeout =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> channel.close().isDone(),
-                CONNECTION_TIMEOUT.toMillis(),
-                TimeUnit.MILLISECONDS);
+    List<Future<?>> timeouts =
+        List.of(
+            channel
+                .eventLoop()
+                .schedule(
+                    () -> isServingPage || channel.close().isDone(),
+                    CONNECTION_TIMEOUT.toMillis(),
+                    TimeUnit.MILLISECONDS),
+            channel
+                .eventLoop()
+                .schedule(
+                    () -> channel.close().isDone(),
+                    PAGE_TIMEOUT.toMillis(),
+                    TimeUnit.MILLISECONDS));
     channel
         .closeFuture()
         .addListener(_ -> {
-          timeout.cancel(false);
+          timeouts.forEach(timeout -> timeout.cancel(false));
           var _ = response.whenComplete((_, _) -> endAction.run());
         });
-    channel.pipeline().addLast(new HttpServerCodec(), this);
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), this);
   }
 
-  private FullHttpResponse handleRequest(HttpRequest request) {
+  private FullHttpResponse handleRequest(FullHttpRequest request) {
     if (request.decoderResult().isFailure()) {
       return createResponse(HttpResponseStatus.BAD_REQUEST, "malformed request\n");
     }
-    if (!isAuthenticated(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {
+    Optional<Login> login = findLogin(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
+    if (login.isEmpty()) {
       FullHttpResponse challenge =
           createResponse(
               HttpResponseStatus.UNAUTHORIZED,
@@ -116,10 +146,19 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
       challenge.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"fdrepair\"");
       return challenge;
     }
-    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    WebPage page = pagesByPath.get(path);
+    boolean isRead =
+        request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+    if (!isRead && (page == null || !request.method().equals(HttpMethod.POST))) {
       return createResponse(HttpResponseStatus.METHOD_NOT_ALLOWED, "expected GET\n");
     }
-    return switch (new QueryStringDecoder(request.uri()).rawPath()) {
+    if (page != null) {
+      isServingPage = true;
+      return new PageHandler(page, login.get().role(), login.get().password())
+          .handleRequest(request);
+    }
+    return switch (path) {
       case "/metrics" -> createResponse(HttpResponseStatus.OK, metrics.formatMetrics());
       case "/health" -> {
         Metrics.Health health = metrics.checkHealth();
@@ -127,22 +166,30 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest>
             health.isHealthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
             health.summary() + "\n");
       }
-      default -> createResponse(HttpResponseStatus.NOT_FOUND, "expected /metrics or /health\n");
+      default ->
+          createResponse(HttpResponseStatus.NOT_FOUND, "expected /metrics, /health or /review\n");
     };
   }
 
-  private boolean isAuthenticated(String authorization) {
+  private Optional<Login> findLogin(String authorization) {
     return Stream.of(Role.values())
         .flatMap(role ->
-            listeners.listClientPasswords(role).stream()
-                .map(password -> role.getUserName() + ":" + password))
-        .map(credentials ->
-            "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
-        .anyMatch(expected ->
-            MessageDigest.isEqual(expected.getBytes(UTF_8), authorization.getBytes(UTF_8)));
+            listeners.listClientPasswords(role).stream().map(password -> new Login(role, password)))
+        .filter(login ->
+            MessageDigest.isEqual(
+                login.formatHeader().getBytes(UTF_8), authorization.getBytes(UTF_8)))
+        .findFirst();
   }
 
-  private static FullHttpResponse createResponse(HttpResponseStatus status, String text) {
+  private record Login(Role role, String password) {
+    String formatHeader() {
+      return "Basic "
+          + Base64.getEncoder()
+              .encodeToString((role.getUserName() + ":" + password).getBytes(UTF_8));
+    }
+  }
+
+  static FullHttpResponse createResponse(HttpResponseStatus status, String text) {
     var message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(text, UTF_8));
