@@ -158,8 +158,7 @@ public final class LoadService {
   private boolean hasMemoryForUpload() {
     MemoryBudget memory = context.memory();
     return memory.getAvailableBytes(MemoryPool.LOADS)
-        >= Math.max(
-            ShardRowSink.MIN_RESERVATION_BYTES, memory.getReservedBytes(MemoryPool.LOADS) / 2);
+        >= Math.max(ShardRowSink.MIN_RESERVATION_BYTES, memory.getReservedBytes(MemoryPool.LOADS));
   }
 
   private CompletableFuture<FinishShardResponse> finishShard(FinishShardRequest request) {

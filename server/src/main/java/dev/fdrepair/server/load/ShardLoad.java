@@ -95,7 +95,10 @@ final class ShardLoad {
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
     this.writer = firstWriter;
     MemoryAccount memory = context.memory().openAccount(MemoryPool.LOADS);
-    memory.reserveBytes(ShardRowSink.MIN_RESERVATION_BYTES);
+    memory.reserveBytes(
+        plan.getId().getOperationId() == 0
+            ? ShardRowSink.IDLE_RESERVATION_BYTES
+            : ShardRowSink.MIN_RESERVATION_BYTES);
     workers =
         new LoadWorkers(
             context,

@@ -27,6 +27,9 @@ import java.util.function.Supplier;
 final class ShardRowSink implements RowSink {
   static final int MIN_RESERVATION_BYTES = 4 << 20;
 
+  /** What an upload without the lock holds while it waits for its turn to be read. */
+  static final int IDLE_RESERVATION_BYTES = 1 << 20;
+
   private static final int ROW_OVERHEAD_BYTES = 32;
   private static final int CELL_OVERHEAD_BYTES = 8;
 

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SourceQueue {
   /** A task that is large or blocked delays the next one by no more than this. */
-  private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(1);
+  private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
   private final Queue<CompletableFuture<Boolean>> waitingTasks = new ArrayDeque<>();

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * thread, and is worth keeping for one loop. Immutable.
  */
 public final class SectionSlice {
+  /** The unit in which reads are recorded. */
+  public static final int BLOCK_BYTES = Section.BLOCK_BYTES;
+
   private final @Nullable Section section;
   private final long sectionOffset;
   private final MemorySegment bytes;

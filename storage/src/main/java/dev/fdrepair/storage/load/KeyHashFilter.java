@@ -1,13 +1,11 @@
 package dev.fdrepair.storage.load;
 
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.storage.segment.KeyFilter;
 import java.util.BitSet;
 
 /** A Bloom filter of key hashes, with all bits of a key in one word. Confined to one thread. */
 final class KeyHashFilter {
-  private static final int BITS_PER_KEY = 4;
-  private static final int BIT_INDEX_WIDTH = 6;
-
   private final long[] words;
 
   KeyHashFilter(int wordCount) {
@@ -18,10 +16,7 @@ final class KeyHashFilter {
   BitSet addHashes(long[] keyHashes) {
     var candidates = new BitSet();
     for (int i = 0; i < keyHashes.length; i++) {
-      long mask = 0;
-      for (int bit = 0; bit < BITS_PER_KEY; bit++) {
-        mask |= 1L << (keyHashes[i] >>> (bit * BIT_INDEX_WIDTH));
-      }
+      long mask = KeyFilter.computeMask(keyHashes[i]);
       int wordIndex = Hashes.getBucket(keyHashes[i], words.length);
       if ((words[wordIndex] & mask) == mask) {
         candidates.set(i);

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.merge;
 
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.base.RowPairs;
@@ -116,7 +117,8 @@ final class CellDifferences {
   private void compareColumn(
       ColumnComparer comparer, int column, TableSegment segment, List<Pairs> pairsByPart) {
     ColumnVector stored = segment.getColumn(column);
-    boolean isDecoded = comparer.tryDecodeColumn(stored);
+    // At the end of the sweep, the verification would read a large table from the disk again.
+    boolean isDecoded = ReadScope.readVerified(() -> comparer.tryDecodeColumn(stored));
     for (Pairs pairs : pairsByPart) {
       if (!pairs.part().load().columns().get(column)) {
         continue;

@@ -11,10 +11,11 @@ import dev.fdrepair.storage.file.SectionSlice;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A segment's hash table from key hashes to candidate rows. Immutable. */
 final class KeyIndex {
-  private static final int PROBE_BATCH_SIZE = 64;
+  private static final int PROBE_BATCH_SIZE = 512;
   private static final int ROW_BITS = 20;
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
   static final int MAX_ROW_COUNT = ROW_MASK;
@@ -22,9 +23,13 @@ final class KeyIndex {
   private final int slotCount;
   private final SectionSlice slots;
 
+  /** Null in a file before version 8. */
+  private final @Nullable KeyFilter filter;
+
   KeyIndex(SectionReader input) {
     slotCount = input.readCount(getSlotCount(MAX_ROW_COUNT));
     slots = input.readSlice((long) slotCount * Integer.BYTES);
+    filter = input.getRemainingBytes() > 0 ? new KeyFilter(input) : null;
   }
 
   static void writeIndex(long[] keyHashes, BitSet excludedRows, SectionBuffer output) {
@@ -43,11 +48,15 @@ final class KeyIndex {
     for (int slot : slots) {
       output.appendInt(slot);
     }
+    KeyFilter.writeFilter(keyHashes, excludedRows, output);
   }
 
   /** Returns the lowest candidate row that {@code isMatch} accepts, or {@link Segment#NO_ROW}. */
   int findRow(long keyHash, IntPredicate isMatch) {
     ReadBlocks reads = slots.getReads();
+    if (filter != null && !filter.mayContain(keyHash, reads)) {
+      return Segment.NO_ROW;
+    }
     int tagBits = getTagBits(keyHash);
     int index = Hashes.getBucket(keyHash, slotCount);
     for (int probeCount = 0; probeCount < slotCount; probeCount++) {
@@ -67,25 +76,46 @@ final class KeyIndex {
   /** Visits every row that may have one of the first {@code count} hashes. */
   void visitCandidateRows(long[] keyHashes, int count, ColumnIndex.CandidateVisitor visitor) {
     ReadBlocks reads = slots.getReads();
-    int[] firstSlots = new int[PROBE_BATCH_SIZE];
+    reads.expectAccesses(count);
+    int[] indexes = new int[Math.min(count, PROBE_BATCH_SIZE)];
+    int[] firstSlots = new int[indexes.length];
     for (int start = 0; start < count; start += PROBE_BATCH_SIZE) {
-      int end = Math.min(count, start + PROBE_BATCH_SIZE);
-      // A loop without branches lets the cache misses overlap.
-      for (int i = start; i < end; i++) {
-        firstSlots[i - start] = readSlot(Hashes.getBucket(keyHashes[i], slotCount), reads);
-      }
-      for (int i = start; i < end; i++) {
-        int tagBits = getTagBits(keyHashes[i]);
-        int index = Hashes.getBucket(keyHashes[i], slotCount);
-        int slot = firstSlots[i - start];
-        for (int probeCount = 0; slot != 0 && probeCount < slotCount; probeCount++) {
-          if ((slot & ~ROW_MASK) == tagBits) {
-            visitor.visitRow(i, (slot & ROW_MASK) - 1);
-          }
-          index = index + 1 == slotCount ? 0 : index + 1;
-          slot = readSlot(index, reads);
+      int probeCount = Math.min(count - start, PROBE_BATCH_SIZE);
+      if (filter == null) {
+        for (int i = 0; i < probeCount; i++) {
+          indexes[i] = start + i;
         }
+      } else {
+        probeCount = filter.selectHashes(keyHashes, start, start + probeCount, indexes);
       }
+      // A loop without branches lets the cache misses overlap.
+      for (int i = 0; i < probeCount; i++) {
+        firstSlots[i] = readSlot(Hashes.getBucket(keyHashes[indexes[i]], slotCount), reads);
+      }
+      for (int i = 0; i < probeCount; i++) {
+        visitSlots(indexes[i], keyHashes[indexes[i]], firstSlots[i], reads, visitor);
+      }
+    }
+    if (filter != null) {
+      filter.recordReads(keyHashes, count, reads);
+    }
+  }
+
+  private void visitSlots(
+      int hashIndex,
+      long keyHash,
+      int firstSlot,
+      ReadBlocks reads,
+      ColumnIndex.CandidateVisitor visitor) {
+    int tagBits = getTagBits(keyHash);
+    int index = Hashes.getBucket(keyHash, slotCount);
+    int slot = firstSlot;
+    for (int probeCount = 0; slot != 0 && probeCount < slotCount; probeCount++) {
+      if ((slot & ~ROW_MASK) == tagBits) {
+        visitor.visitRow(hashIndex, (slot & ROW_MASK) - 1);
+      }
+      index = index + 1 == slotCount ? 0 : index + 1;
+      slot = readSlot(index, reads);
     }
   }
 

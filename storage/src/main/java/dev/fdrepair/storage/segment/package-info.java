@@ -5,7 +5,8 @@
  * <pre>
  * file     = segment* SegmentFileMetadata        as sections of a framed file
  * segment  = column* keyIndex rowHashes?          one section each
- * keyIndex = slotCount:u32 slot:u32*
+ * keyIndex = slotCount:u32 slot:u32* filter?      the filter from version 8 on
+ * filter   = wordCount:u32 word:u64*             see KeyFilter
  * slot     = tag:12 bits, above (row + 1):20 bits; 0 if empty
  * rowHashes = seed:u64 sum:u64*                  only for table rows
  * </pre>
