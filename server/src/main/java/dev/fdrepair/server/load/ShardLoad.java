@@ -17,6 +17,7 @@ import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.server.shard.LocalShard;
@@ -362,23 +363,25 @@ final class ShardLoad {
   private void replicateFile(String fileName) {
     unstagedFiles.add(fileName);
     if (!hasSegment.getAndSet(true)) {
-      scheduleLeaseExtension();
+      scheduleLeaseExtension(context.getScheduler(), shard, unstagedFiles);
     }
     Futures.logFailure("Replicating a loaded file", shard.getFiles().replicate(List.of(fileName)));
   }
 
-  /** Keeps the unstaged segments from the garbage collector, however long the load takes. */
-  private void scheduleLeaseExtension() {
-    context
-        .getScheduler()
-        .schedule(
-            LEASE_EXTENSION_INTERVAL,
-            () -> {
-              if (!unstagedFiles.isEmpty()) {
-                shard.getFiles().extendLeases(List.copyOf(unstagedFiles));
-                scheduleLeaseExtension();
-              }
-            });
+  /**
+   * Keeps the unstaged segments from the garbage collector, however long the load takes. It is
+   * static, because the last timer outlives the load, and must not retain its buffers.
+   */
+  private static void scheduleLeaseExtension(
+      Scheduler scheduler, LocalShard shard, List<String> unstagedFiles) {
+    scheduler.schedule(
+        LEASE_EXTENSION_INTERVAL,
+        () -> {
+          if (!unstagedFiles.isEmpty()) {
+            shard.getFiles().extendLeases(List.copyOf(unstagedFiles));
+            scheduleLeaseExtension(scheduler, shard, unstagedFiles);
+          }
+        });
   }
 
   private void discardWriter() {

@@ -1,10 +1,10 @@
 package dev.fdrepair.storage.merge;
 
-import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.base.RowPairs;
 import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.file.ReadScope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
