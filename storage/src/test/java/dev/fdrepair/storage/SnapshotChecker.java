@@ -25,6 +25,10 @@ record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRand
   void checkSnapshot(TableSnapshot snapshot) {
     checkUnmergedLookups(snapshot);
     assertThat(checkRows(snapshot)).hasSize(expected.rows.size());
+    assertThat(
+            new SnapshotChecker(fixture, expected, new SplittableRandom(fixture.position))
+                .checkRows(snapshot.withCommonOrder()))
+        .hasSize(expected.rows.size());
   }
 
   private void checkUnmergedLookups(TableSnapshot snapshot) {

@@ -85,7 +85,7 @@ public final class PartPlacement {
         slowdownTest);
   }
 
-  PartSurvey getSurvey() {
+  public PartSurvey getSurvey() {
     return survey;
   }
 

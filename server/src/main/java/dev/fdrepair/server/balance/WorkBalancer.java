@@ -73,14 +73,14 @@ public final class WorkBalancer {
 
   /** Returns the plan of this node's logical workers. */
   public WorkerPlan planWorkers(
-      JobContext job, PartPlacement placement, WorkerPlan.LogLimits logLimits) {
+      JobContext job, PartPlacement placement, WorkerPlan.LogLimits logLimits, boolean mayLeave) {
     PartSurvey survey = placement.getSurvey();
-    hasRunLargePass |= survey.hasProbes() && !logLimits.equals(WorkerPlan.LogLimits.NONE);
+    hasRunLargePass |= !logLimits.equals(WorkerPlan.LogLimits.NONE);
     return placement.createPlan(
         job.exchange(),
         logLimits,
         () ->
-            survey.hasProbes()
+            mayLeave
                 && survey.isSlow(scheduler.measureSpeed(SHORT_PROBE_DURATION))
                 && survey.isSlow(confirmSlowProbe(survey)));
   }

@@ -42,9 +42,14 @@ final class BaselineChanges {
             .toList();
     // A nightly pass would otherwise read every history, only to find that it has too many.
     if (hasIndex && !parameters.getIsScheduled()) {
-      long estimate =
-          estimateChangedRowCount(
-              parameters, input.parts(), input.cancellation(), MAX_ROW_COUNT_BESIDE_INDEX);
+      long estimate = 0;
+      for (Baseline baseline : baselines) {
+        estimate +=
+            baseline
+                .snapshot()
+                .countRowsChangedAfter(
+                    baseline.markerPosition(), MAX_ROW_COUNT_BESIDE_INDEX - estimate);
+      }
       if (input.context().exchange().sumLongs(estimate)[0] > MAX_ROW_COUNT_BESIDE_INDEX) {
         return Optional.empty();
       }

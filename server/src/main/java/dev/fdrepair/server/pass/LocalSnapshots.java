@@ -88,11 +88,12 @@ public final class LocalSnapshots {
    *
    * @param combiner associative
    * @param isReplayable whether the job is worth the logs from which a lost node is replayed
+   * @param mayLeave whether a node that becomes slow has itself replayed
    */
   record PartJob<R extends MessageLite>(
-      Parser<R> parser, BinaryOperator<R> combiner, boolean isReplayable) {
+      Parser<R> parser, BinaryOperator<R> combiner, boolean isReplayable, boolean mayLeave) {
     static <R extends MessageLite> PartJob<R> ofEqualResults(Parser<R> parser) {
-      return new PartJob<>(parser, (first, _) -> first, false);
+      return new PartJob<>(parser, (first, _) -> first, false, false);
     }
 
     R parseResult(byte[] bytes) {
@@ -188,10 +189,15 @@ public final class LocalSnapshots {
     if (localParts.isEmpty()) {
       return Optional.empty();
     }
+    // Another attempt of a small job costs less than its logs.
+    boolean isReplayable = partJob.isReplayable && placement.getSurvey().hasProbes();
     Function<Exchange, R> worker =
         exchange -> {
           PartDescriptor part = placement.getPart(exchange.getWorkerIndex());
-          List<Part> shards = openShards(job, part.getShardsList(), input.getView());
+          List<Part> shards =
+              openShards(job, part.getShardsList(), input.getView()).stream()
+                  .map(shard -> isReplayable ? shard.withCommonOrder() : shard)
+                  .toList();
           return readShare(
               part.equals(localParts.getFirst()) ? job : job.withoutPhaseListener(),
               input,
@@ -203,13 +209,11 @@ public final class LocalSnapshots {
     long logBytes = client.getEnvironment().memory().getHeapBytes() / LOG_HEAP_DIVISOR;
     ScratchDirectory.Space logSpace = scratchDirectory.openOptionalSpace();
     LogLimits logLimits =
-        partJob.isReplayable
-            ? new LogLimits(logBytes / localParts.size(), logSpace)
-            : LogLimits.NONE;
+        isReplayable ? new LogLimits(logBytes / localParts.size(), logSpace) : LogLimits.NONE;
     try {
       byte[] result =
           hosts.runLogicalWorkers(
-              balancer.planWorkers(job, placement, logLimits),
+              balancer.planWorkers(job, placement, logLimits, partJob.mayLeave),
               exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
               partJob::combineResults);
       return Optional.of(partJob.parseResult(result));

@@ -120,7 +120,9 @@ public final class RepairWorker {
           new LocalSnapshots.PartJob<>(
               PassStatistics.parser(),
               (left, right) -> RewriteStatistics.addCounts(List.of(left, right)).build(),
-              /* isReplayable= */ !parameters.getOptions().getRequireAllNodes()),
+              /* isReplayable= */ !parameters.getOptions().getRequireAllNodes(),
+              // A replay can fail, and would then end one attempt after another.
+              /* mayLeave= */ parameters.getOperation().getAttempt() == 1),
           (part, local) -> repairShare(parameters, local, indexFinder.apply(part)));
     } catch (FdRepairException failure) {
       throw MemoryBudget.isJobFailure(failure)

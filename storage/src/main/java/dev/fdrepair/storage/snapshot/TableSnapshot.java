@@ -23,6 +23,7 @@ import dev.fdrepair.storage.merge.LayerSweep;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.Memtable;
 import dev.fdrepair.storage.merge.Overlay;
+import dev.fdrepair.storage.merge.TransientRowOrder;
 import dev.fdrepair.storage.merge.UnmergedLookup;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.patch.PatchWriter;
@@ -206,6 +207,16 @@ public final class TableSnapshot {
     return segments;
   }
 
+  /** Returns the same rows in an order that, with few exceptions, is equal on all replicas. */
+  public TableSnapshot withCommonOrder() {
+    return new TableSnapshot(
+        files,
+        layers,
+        mergeOnFirstUse(
+            layers,
+            () -> rows.get().withSegments(TransientRowOrder.sortRows(files, getSegments()))));
+  }
+
   public List<TableSegment> getSegments() {
     return rows.get().segments();
   }
@@ -227,6 +238,20 @@ public final class TableSnapshot {
   public long estimateRowsChangedAfter(long position, long maxCount) {
     return ReadScope.readVerified(
         () -> estimateRows(maxCount, segment -> segment.estimateRowsChangedAfter(position)));
+  }
+
+  /** Like {@link #estimateRowsChangedAfter}, but merges, and is equal on all replicas. */
+  public long countRowsChangedAfter(long position, long maxCount) {
+    List<TableSegment> segments = getSegments();
+    long rowCount = 0;
+    for (int index = 0; index < segments.size() && rowCount <= maxCount; index++) {
+      rowCount +=
+          segments
+              .get(index)
+              .findRowsAfter(HistoryColumn.Summary::changePosition, position)
+              .cardinality();
+    }
+    return rowCount;
   }
 
   private long estimateRows(long maxCount, ToLongFunction<TableSegment> rowCounter) {

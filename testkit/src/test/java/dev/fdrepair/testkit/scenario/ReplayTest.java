@@ -188,7 +188,7 @@ class ReplayTest {
 
   /**
    * The index has the clean rows. A load then adds errors and rows, and so do writes, between which
-   * the leaders merge their memtables for a scan.
+   * only the leaders merge some overlays for a scan.
    */
   private void loadWorkload(String name, int rowCount) {
     Workload workload = Workloads.createWorkload(name, rowCount, 38, Map.of("error-rate", "0.1"));
@@ -215,6 +215,7 @@ class ReplayTest {
       table.put(Key.of(row.getFirst()), cells);
       if (id % 25 == 0) {
         var _ = table.scan(Scan.ALL).toList();
+        fixture.loadRows(columns, List.of(format(workload.getDirtyRow(id - 200))));
       }
     }
     runReferencePasses();
