@@ -14,6 +14,8 @@ import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.file.SectionSlice;
+import dev.fdrepair.storage.history.HistoryWriter;
+import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -93,7 +95,11 @@ class WideTableHeapTest {
 
     private static List<SegmentDelta> createDeltas() {
       var builder = new DeltaBuilder();
-      for (int column = SegmentDelta.HISTORY_COLUMN; column < COLUMN_COUNT; column++) {
+      builder.addCell(
+          SegmentDelta.HISTORY_COLUMN,
+          0,
+          HistoryWriter.packHistory(StoredRowHistory.getDefaultInstance()));
+      for (int column = 0; column < COLUMN_COUNT; column++) {
         builder.addCell(column, 0, Value.of("x"));
       }
       DeltaBuilder.EncodedDelta delta = builder.encodeDelta();

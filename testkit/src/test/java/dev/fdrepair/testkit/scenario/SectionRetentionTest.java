@@ -13,6 +13,8 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
+import dev.fdrepair.storage.history.HistoryWriter;
+import dev.fdrepair.storage.proto.StoredRowHistory;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
@@ -122,7 +124,11 @@ class SectionRetentionTest {
 
     private static void readDeltas() {
       var builder = new DeltaBuilder();
-      for (int column = SegmentDelta.HISTORY_COLUMN; column < DELTA_COLUMN_COUNT; column++) {
+      builder.addCell(
+          SegmentDelta.HISTORY_COLUMN,
+          0,
+          HistoryWriter.packHistory(StoredRowHistory.getDefaultInstance()));
+      for (int column = 0; column < DELTA_COLUMN_COUNT; column++) {
         builder.addCell(column, 0, createCell(column));
       }
       DeltaBuilder.EncodedDelta encoded = builder.encodeDelta();
