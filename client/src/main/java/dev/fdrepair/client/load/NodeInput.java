@@ -58,7 +58,11 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
                   .setSource(createPart(shard).toBuilder().setPartCount(plan.getShardCount())),
           List.of());
     }
-    var request = SendPartRequest.newBuilder().setPlan(plan).putAllNodeByShard(nodeByShard);
+    var request =
+        SendPartRequest.newBuilder()
+            .setPlan(plan)
+            .putAllNodeByShard(nodeByShard)
+            .setStartTimeMillis(calls.scheduler().getCurrentTimeMillis());
     List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();
     for (int nodeId : shardMap.listNodes()) {
       parts.add(

@@ -133,7 +133,9 @@ final class LoadAttempt {
         sender,
         holdsLock
             ? context.getScheduler().startBackgroundTask("load-source", task)
-            : context.sourceQueue().submitTask(task));
+            : context
+                .sourceQueue()
+                .submitTask(request.getStartTimeMillis(), id.getUploadId(), task));
   }
 
   private SendPartResponse.Builder createProgress() {

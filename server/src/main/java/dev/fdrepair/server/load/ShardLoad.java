@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
 import dev.fdrepair.client.load.RowSink;
@@ -51,6 +52,9 @@ final class ShardLoad {
   /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
   private static final int QUEUE_POOL_DIVISOR = 16;
 
+  /** Counting this many rows takes about 50 ms. */
+  private static final int MAX_FOREGROUND_ROW_COUNT = 1 << 15;
+
   private static final Duration LEASE_EXTENSION_INTERVAL = Duration.ofMinutes(1);
 
   private final LoadContext context;
@@ -91,7 +95,7 @@ final class ShardLoad {
     this.shard = shard;
     this.store = store;
     this.openedVersion = store.getVersion();
-    this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
+    this.executor = createExecutor(context.getScheduler(), "load-shard-" + shardNumber);
     var firstWriter =
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
     this.writer = firstWriter;
@@ -108,6 +112,15 @@ final class ShardLoad {
             () -> tryCreateSink(request, firstWriter),
             this::recordFailure);
     endDeferral = store.expectLoad();
+  }
+
+  /** Other loads wait while this one is counted, so a small one must not yield to their uploads. */
+  private Executor createExecutor(Scheduler scheduler, String name) {
+    Executor foreground = scheduler.createSerialExecutor(name);
+    Executor background = scheduler.createBackgroundExecutor(name);
+    return MoreExecutors.newSequentialExecutor(action ->
+        (workers.getRowCount() <= MAX_FOREGROUND_ROW_COUNT ? foreground : background)
+            .execute(action));
   }
 
   /** A further worker needs the heap of a whole segment, so that segments do not get smaller. */

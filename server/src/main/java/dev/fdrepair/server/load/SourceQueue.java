@@ -3,15 +3,16 @@ package dev.fdrepair.server.load;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Starts the tasks that read a node's sources in order of arrival, one per core. Concurrent loads
- * then reach their commit one after another, while the later ones use the cores. If all shared the
- * cores, they would queue for the table's lock together, and starve the clients' requests before.
+ * Starts the tasks that read a node's sources, one per core, and in the same order on all nodes.
+ * Concurrent loads then reach their commit one after another, while the later ones use the cores.
+ * Otherwise each would be the last on some node, and all would queue for the table's lock together.
  * Thread-safe.
  */
 final class SourceQueue {
@@ -19,15 +20,19 @@ final class SourceQueue {
   private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
-  private final Queue<CompletableFuture<Boolean>> waitingTasks = new ArrayDeque<>();
+  private final Queue<Waiter> waiters =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiter::startTimeMillis).thenComparingLong(Waiter::uploadId));
   private int usedSlotCount;
+
+  private record Waiter(long startTimeMillis, long uploadId, CompletableFuture<Boolean> slot) {}
 
   SourceQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  <T> CompletableFuture<T> submitTask(Callable<T> task) {
-    return acquireSlot()
+  <T> CompletableFuture<T> submitTask(long startTimeMillis, long uploadId, Callable<T> task) {
+    return acquireSlot(startTimeMillis, uploadId)
         .thenCompose(_ -> {
           var slotEnd = new CompletableFuture<Boolean>();
           Futures.onCompletion(slotEnd, (_, _) -> releaseSlot());
@@ -42,26 +47,26 @@ final class SourceQueue {
         });
   }
 
-  private synchronized CompletableFuture<Boolean> acquireSlot() {
+  private synchronized CompletableFuture<Boolean> acquireSlot(long startTimeMillis, long uploadId) {
     var slot = new CompletableFuture<Boolean>();
     if (usedSlotCount < scheduler.getParallelism()) {
       usedSlotCount++;
       slot.complete(true);
     } else {
-      waitingTasks.add(slot);
+      waiters.add(new Waiter(startTimeMillis, uploadId, slot));
     }
     return slot;
   }
 
   private void releaseSlot() {
-    CompletableFuture<Boolean> next;
+    Waiter next;
     synchronized (this) {
-      next = waitingTasks.poll();
+      next = waiters.poll();
       if (next == null) {
         usedSlotCount--;
         return;
       }
     }
-    next.complete(true);
+    next.slot().complete(true);
   }
 }

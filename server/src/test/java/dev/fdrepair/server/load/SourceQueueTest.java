@@ -1,0 +1,39 @@
+package dev.fdrepair.server.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SourceQueueTest {
+  @Test
+  void startsWaitingTasksByTheirStartTimeAfterAFailure() {
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      var queue = new SourceQueue(scheduler);
+      List<CompletableFuture<Boolean>> releases =
+          Stream.generate(CompletableFuture<Boolean>::new)
+              .limit(scheduler.getParallelism())
+              .toList();
+      for (CompletableFuture<Boolean> release : releases) {
+        var _ = queue.submitTask(0, 0, () -> scheduler.await(release));
+      }
+      List<Integer> order = new CopyOnWriteArrayList<>();
+      List<CompletableFuture<Boolean>> results = new ArrayList<>();
+      for (int startTimeMillis : List.of(3, 1, 2)) {
+        results.add(queue.submitTask(startTimeMillis, 0, () -> order.add(startTimeMillis)));
+      }
+
+      releases.getFirst().completeExceptionally(new IllegalStateException());
+      scheduler.await(Futures.collectResults(results));
+
+      assertThat(order).containsExactly(1, 2, 3);
+    }
+  }
+}
