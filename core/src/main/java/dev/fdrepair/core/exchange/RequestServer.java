@@ -70,8 +70,10 @@ public final class RequestServer {
   }
 
   public synchronized void setHandler(Service service, UnaryOperator<byte[]> handler) {
-    checkState(handlers.put(service, handler) == null, "%s already has a handler", service);
-    startTask(service);
+    if (!isClosed) {
+      checkState(handlers.put(service, handler) == null, "%s already has a handler", service);
+      startTask(service);
+    }
   }
 
   /** Follows each round, after which only repeated requests of its interval can be left. */
@@ -95,10 +97,11 @@ public final class RequestServer {
     }
   }
 
-  /** Refuses all queued and later requests. */
+  /** Refuses all queued and later requests, and releases the handlers with their state. */
   public void close() {
     synchronized (this) {
       isClosed = true;
+      handlers.clear();
     }
     failRequests(_ -> true);
   }

@@ -5,8 +5,8 @@ import java.time.Duration;
 
 /** Compares one host's busy time with the mean of the other hosts. The host's task owns it. */
 final class HostPace {
-  /** A neighbor that takes over a part has 1.5 times the work, so less than this is no delay. */
-  private static final int MAX_TIME_RATIO = 2;
+  /** A neighbor that takes over a part takes 2 to 2.6 times as long, so less is no delay. */
+  private static final int MAX_TIME_RATIO = 3;
 
   /** About the fixed cost of a replay. */
   private static final Duration MIN_DELAY = Duration.ofMillis(200);

@@ -48,7 +48,7 @@ final class LogicalExchange implements Exchange {
     this.sharedObjects = sharedObjects;
     this.host = host;
     this.workerIndex = workerIndex;
-    log = new WorkerLog(workerIndex, host.plan().logLimits(), getMemory());
+    log = new WorkerLog(workerIndex, host.plan().logLimits());
     requests = new LogicalRequests(host, workerIndex, log);
     roundEndNanos = host.scheduler().getNanoTime();
   }

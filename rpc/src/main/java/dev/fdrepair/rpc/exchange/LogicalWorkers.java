@@ -88,6 +88,9 @@ final class LogicalWorkers {
         }
       }
       throw failure;
+    } finally {
+      // Timers keep the exchange reachable, and no account covers the logs.
+      workers.clear();
     }
   }
 

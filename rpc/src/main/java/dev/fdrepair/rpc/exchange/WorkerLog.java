@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.ScratchBuffer;
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.WorkerCall;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -22,9 +21,9 @@ import org.slf4j.LoggerFactory;
  * What one logical worker has sent in its rounds, and its calls to and from other nodes. The logs
  * of the surviving workers are the whole input of a lost one.
  *
- * <p>A log must never make a job fail. So it reserves no memory, spills its rounds when the job's
- * pool fills up, and is dropped if that is impossible. The host's task owns the rounds, and any
- * thread may use the other methods.
+ * <p>A log must never make a job fail. So it reserves no memory, spills the rounds that exceed its
+ * limit, and is dropped if that is impossible. The host's task owns the rounds, and any thread may
+ * use the other methods.
  */
 final class WorkerLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerLog.class);
@@ -34,7 +33,6 @@ final class WorkerLog {
 
   private final int worker;
   private final WorkerPlan.LogLimits limits;
-  private final MemoryAccount memory;
   private final List<Supplier<Round>> rounds = new ArrayList<>();
   private final Queue<Integer> spillableRounds = new ArrayDeque<>();
   private long spillableBytes;
@@ -66,10 +64,9 @@ final class WorkerLog {
 
   private record CallKey(int interval, int peer) {}
 
-  WorkerLog(int worker, WorkerPlan.LogLimits limits, MemoryAccount memory) {
+  WorkerLog(int worker, WorkerPlan.LogLimits limits) {
     this.worker = worker;
     this.limits = limits;
-    this.memory = memory;
     isDropped = limits.maxHeapBytes() == 0;
   }
 
@@ -94,7 +91,7 @@ final class WorkerLog {
     }
     rounds.add(() -> round);
     try {
-      while (spillableBytes > (memory.isPoolNearlyFull() ? 0 : limits.maxHeapBytes())) {
+      while (spillableBytes > limits.maxHeapBytes()) {
         spillRound(spillableRounds.remove());
       }
     } catch (FdRepairException | UncheckedIOException | ArithmeticException failure) {

@@ -30,8 +30,11 @@ public final class PartSurvey {
   /** One copy serves the pass, and one survives a loss. */
   private static final int COPY_COUNT = 2;
 
-  /** Above this share of the median speed, no move of whole parts makes a job faster. */
-  private static final double MAX_SLOW_SPEED = 0.55;
+  /**
+   * A move pays only below this share of the median speed. A part takes about twice as long on a
+   * host that has not cached it, and that host has 1.5 times the work.
+   */
+  private static final double MAX_SLOW_SPEED = 0.35;
 
   /** The speed of a restarted process that must still compile a pass's code. */
   private static final double COLD_SPEED = 0.25;

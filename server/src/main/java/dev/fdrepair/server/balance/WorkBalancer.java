@@ -24,6 +24,11 @@ public final class WorkBalancer {
   /** Longer than the period in which Linux enforces a CPU quota. */
   private static final Duration PROBE_DURATION = Duration.ofMillis(120);
 
+  private static final int START_PROBE_COUNT = 2;
+
+  /** A node cannot return to the attempt, so a burst of another process must not make it leave. */
+  private static final int LEAVE_PROBE_COUNT = 4;
+
   private final Scheduler scheduler;
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
@@ -66,7 +71,7 @@ public final class WorkBalancer {
     }
     // In a large cluster, some node always stalls during a short probe.
     if (survey.isSlow(report.getProbeSpeed())) {
-      report.setProbeSpeed((float) confirmSlowProbe(survey));
+      report.setProbeSpeed((float) confirmSlowProbe(survey, START_PROBE_COUNT));
     }
     return gatherReports(exchange, report);
   }
@@ -82,13 +87,15 @@ public final class WorkBalancer {
         () ->
             mayLeave
                 && survey.isSlow(scheduler.measureSpeed(SHORT_PROBE_DURATION))
-                && survey.isSlow(confirmSlowProbe(survey)));
+                && survey.isSlow(confirmSlowProbe(survey, LEAVE_PROBE_COUNT)));
   }
 
-  /** Returns a speed that is low only if two long probes in a row are. */
-  private double confirmSlowProbe(PartSurvey survey) {
+  /** Returns a speed that is low only if {@code probeCount} long probes in a row are. */
+  private double confirmSlowProbe(PartSurvey survey, int probeCount) {
     double speed = scheduler.measureSpeed(PROBE_DURATION);
-    return survey.isSlow(speed) ? Math.max(speed, scheduler.measureSpeed(PROBE_DURATION)) : speed;
+    return probeCount > 1 && survey.isSlow(speed)
+        ? Math.max(speed, confirmSlowProbe(survey, probeCount - 1))
+        : speed;
   }
 
   private static PartSurvey gatherReports(
