@@ -54,3 +54,4 @@ SELECT x::int FROM unnest(ARRAY['007', ' -3 ', '+4']) x
 SELECT x::int FROM unnest(ARRAY['1', '']) x
 SELECT x::numeric(3, 1) FROM unnest(ARRAY['1', '100']) x
 SELECT sum(DISTINCT 3), count(DISTINCT 'a'::text), count(*) FROM claims WHERE name LIKE 'absent%'
+SELECT extract(YEAR FROM day::date)::int, extract(dow FROM day::date) / 2, extract(week FROM day::date)::text, extract(minute FROM interval '90 minutes') FROM claims

@@ -40,9 +40,12 @@ final class Casts {
    */
   private static final String PARSE_NUMERIC =
       """
-      CASE WHEN strlen($0) <= 9 AND NOT $0 GLOB '*[eE]*' \
+      CASE WHEN strlen($0) <= 9 AND NOT contains($0, 'e') AND NOT contains($0, 'E') \
       THEN CAST(CAST($0 AS DECIMAL(18, 9)) AS %1$s) ELSE CAST($0 AS %1$s) END\
       """;
+
+  private static final Operator TO_NUMERIC =
+      Operator.of(EngineSql.formatCast("$0", SqlType.NUMERIC));
 
   private final PlanContext context;
   private final Map<Integer, SqlType> parameterTypes = new HashMap<>(0);
@@ -162,6 +165,12 @@ final class Casts {
       return formatAsText(term, type);
     }
     checkConvertible(from, type);
+    if (type.isInteger()
+        && term instanceof Term.Call call
+        && call.operator().equals(TO_NUMERIC)
+        && call.operands().getFirst().type().isInteger()) {
+      return cast(call.operands().getFirst(), type);
+    }
     if (from.isString() && type.isNamedObjectId()) {
       return callJava(
           "parse_object",

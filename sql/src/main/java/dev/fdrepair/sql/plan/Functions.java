@@ -2,6 +2,7 @@ package dev.fdrepair.sql.plan;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableListMultimap;
@@ -40,6 +41,9 @@ final class Functions {
       String result,
       String body) {}
 
+  private static final Set<String> INTEGRAL_FIELDS =
+      Set.of("year", "quarter", "month", "week", "day", "dow", "isodow", "doy", "hour", "minute");
+
   private Functions() {}
 
   /**
@@ -66,6 +70,14 @@ final class Functions {
           case ANY_ARRAY -> operands.getFirst().type();
           default -> SqlType.findByName(overload.result()).orElseThrow();
         };
+    if (name.equals("extract")
+        && operands.getFirst() instanceof Term.Constant field
+        && INTEGRAL_FIELDS.contains(Ascii.toLowerCase(String.valueOf(field.text())))) {
+      // The general form converts a double to a decimal of 128 bits, which is slow.
+      return planner
+          .getCasts()
+          .cast(applyBody(name, "date_part($0, $1)", SqlType.BIGINT, operands, planner), type);
+    }
     Term call = applyBody(name, overload.body(), type, operands, planner);
     boolean roundsToDigits =
         (name.equals("round") || name.equals("trunc")) && type == SqlType.NUMERIC;

@@ -24,6 +24,7 @@ import dev.fdrepair.client.backup.proto.RestoreOptions;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -34,6 +35,7 @@ import dev.fdrepair.server.backup.BackupRepository;
 import dev.fdrepair.server.backup.proto.BackupManifest;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
+import dev.fdrepair.testkit.transaction.TransactionWorkload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,6 +168,39 @@ class OnlineBackupTest {
         assertThat(keys.stream().filter(key -> key.startsWith("twin-" + prefix)))
             .hasSize(client == 0 ? rowCount : 0);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void backupHasAllOrNothingOfEachTransaction(int seed) {
+    try (var original = new ClusterFixture(seed, 3)) {
+      var _ = TransactionWorkload.start(original.client, "accounts", seed, null);
+      // Transactions stay prepared for long, and the shards take each step at different times.
+      var random = new Random(seed);
+      original
+          .simulation
+          .getNetwork()
+          .setRequestDelays(method ->
+              Duration.ofMillis(method.startsWith("shard.append") ? random.nextInt(200) : 0));
+      original.simulation.runFor(Duration.ofSeconds(2));
+      createBackup(original);
+    }
+
+    try (var copy = new ClusterFixture(-seed, 3)) {
+      restoreBackup(copy, LATEST);
+
+      Map<String, List<String>> keysByToken = new TreeMap<>();
+      for (Row row : copy.client.openTable("accounts").scan(Scan.ALL).toList()) {
+        keysByToken
+            .computeIfAbsent(row.getText("token"), _ -> new ArrayList<>())
+            .add(row.getText("id"));
+      }
+      keysByToken.remove("initial");
+      assertThat(keysByToken)
+          .isNotEmpty()
+          .allSatisfy((token, keys) ->
+              assertThat(keys).contains("receipt-0-" + token, "receipt-1-" + token));
     }
   }
 
