@@ -31,3 +31,21 @@ steps for all columns at once. Both happen only for 10 s after a major fault of 
 Counts restart twice per second, because a pass comes back to a section after it has been evicted.
 
 With this the same run read 94 MB/s, but still lost its leaders: [point-reads.md](point-reads.md).
+
+## One fault slowed a whole pass
+
+On 64 machines, whose files nearly fit their page cache, about half of the nodes spent a core in the kernel for 3 to 6 s of the unambiguous repairs, and 2 s of the stage.
+They were many of each round's slowest, although their other phases had the median speed. No kernel profile exists from there. But those are the phases that read
+single cells, and any major fault made every such read cost four calls of `madvise` for the next 10 s, even if all its pages were cached.
+
+A reader outside a request now has 50 calls for each page that the process has read from the disk in the previous 100 ms, which is about where a call pays.
+The count includes prefetched pages, because a prefetch that works prevents the faults that would justify it. Requests always prefetch.
+
+One node with two workers, 4 million cached rows, and the fault epoch forced on. Both builds ran at the same time, once:
+
+| Four dry runs of a night | CPU, s | Elapsed, s | In `madvise` in the last, s |
+|---|---|---|--:|
+| Before | 7.6, 7.4, 7.0, 6.8 | 4.3, 3.8, 3.8, 4.0 | 2.27 |
+| After | 5.2, 4.3, 4.0, 4.3 | 3.4, 2.5, 2.2, 2.7 | 0.04 |
+
+A pass on files that exceed the memory was not measured with this budget.

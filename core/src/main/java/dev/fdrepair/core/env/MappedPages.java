@@ -23,6 +23,8 @@ public final class MappedPages {
   private static final int RUSAGE_SELF = 0;
   private static final int RUSAGE_FIELD_COUNT = 18;
   private static final int MAJOR_FAULTS_FIELD = 9;
+  private static final int READ_SECTORS_FIELD = 11;
+  private static final int SECTOR_BYTES = 512;
 
   /** Linux truncates a request to the read-ahead window, which by default has this size. */
   private static final long MAX_REQUEST_BYTES = 128 << 10;
@@ -30,6 +32,8 @@ public final class MappedPages {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_EPOCH = 5;
   private static final int POLLS_AFTER_LAST_FAULT = 100;
+
+  private static final PrefetchBudget BUDGET = new PrefetchBudget();
 
   private static volatile int faultEpoch = NO_FAULTS;
 
@@ -62,6 +66,14 @@ public final class MappedPages {
     return faultEpoch;
   }
 
+  /**
+   * Returns whether a bulk reader should make {@code callCount} calls that each prefetch a page. It
+   * should only while the disk is being read in proportion to such calls.
+   */
+  public static boolean tryAcquirePrefetchCalls(long callCount) {
+    return BUDGET.tryAcquireCalls(callCount);
+  }
+
   private static void monitorFaults() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment usage = arena.allocate(ValueLayout.JAVA_LONG, RUSAGE_FIELD_COUNT);
@@ -70,7 +82,15 @@ public final class MappedPages {
       for (long poll = 0; ; poll++) {
         Thread.sleep(POLL_INTERVAL);
         long previousCount = faultCount;
+        long previousSectorCount = usage.getAtIndex(ValueLayout.JAVA_LONG, READ_SECTORS_FIELD);
         faultCount = Functions.countMajorFaults(usage);
+        // A page that was prefetched in time causes no major fault.
+        long readBytes =
+            SECTOR_BYTES
+                * (usage.getAtIndex(ValueLayout.JAVA_LONG, READ_SECTORS_FIELD)
+                    - previousSectorCount);
+        BUDGET.startInterval(
+            Math.max(faultCount - previousCount, readBytes / Functions.PAGE_BYTES));
         lastFaultPoll = faultCount == previousCount ? lastFaultPoll : poll;
         faultEpoch =
             poll - lastFaultPoll < POLLS_AFTER_LAST_FAULT

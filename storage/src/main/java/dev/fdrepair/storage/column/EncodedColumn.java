@@ -5,6 +5,7 @@ import dev.fdrepair.core.env.MappedPages;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.ReadBlocks;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.file.SectionReader;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -17,6 +18,8 @@ public final class EncodedColumn implements ColumnVector {
 
   /** The objects of a column that has no symbols. */
   private static final int FIXED_HEAP_BYTES = 560;
+
+  private static final int PREFETCH_CALLS_PER_CELL = 4;
 
   private final ValueDictionary dictionary;
   private final RowCodes rowCodes;
@@ -45,7 +48,7 @@ public final class EncodedColumn implements ColumnVector {
     var reads = new ReadBlocks[columns.length];
     Arrays.setAll(
         reads, i -> isRecorded.test(i) ? columns[i].dictionary.getReads() : ReadBlocks.UNTRACKED);
-    int prefetchCount = MappedPages.getFaultEpoch() == MappedPages.NO_FAULTS ? 0 : columns.length;
+    int prefetchCount = isPrefetchUseful(columns.length) ? columns.length : 0;
     for (int i = 0; i < prefetchCount; i++) {
       columns[i].rowCodes.prefetch(rows[i]);
     }
@@ -75,6 +78,13 @@ public final class EncodedColumn implements ColumnVector {
       }
     }
     return values;
+  }
+
+  /** A request must not wait for one page after another, but a pass reads millions of cells. */
+  private static boolean isPrefetchUseful(int cellCount) {
+    return MappedPages.getFaultEpoch() != MappedPages.NO_FAULTS
+        && (ReadScope.isActive()
+            || MappedPages.tryAcquirePrefetchCalls((long) PREFETCH_CALLS_PER_CELL * cellCount));
   }
 
   public int estimateHeapBytes() {

@@ -56,6 +56,11 @@ public final class ReadScope {
     var _ = readVerified(Executors.callable(reader));
   }
 
+  /** Whether the calling thread is in a scope, as a request is and a pass is not. */
+  public static boolean isActive() {
+    return findCurrent() != null;
+  }
+
   static @Nullable ReadScope findCurrent() {
     return CURRENT.get();
   }
