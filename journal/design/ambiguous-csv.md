@@ -41,6 +41,9 @@ So is the [numbered list](../bugs/tsv-list-cell-refused.md) of nine lines `1.<TA
 accepted. Ten of its eleven lines are rows. Only the look of the keys tells it from literal quotes around one malformed line, and that guess is what lost
 rows. Its test now expects the refusal, and a complete load with `--quote`.
 
+A tester found indented JSON refused in files of two columns, because each of its lines ends with a comma. A line whose first field has a pair of escaped quotes
+is therefore no row: a writer that escapes quotes leaves no literal ones. Verse whose lines end with commas, and log lines with `,123` for milliseconds, stay refused in two columns.
+
 **Limit.** All files that still lose rows have two or three rows, so that one or two records are the whole sample. `A,"Deluxe⏎B, Monitor 27"` has the form of
 `Al,"12 Main St⏎Springfield, IL"`, and no rule separates them. Two adjacent rows also merge if one is malformed.
 

@@ -263,6 +263,14 @@ class InputFilesTest {
   }
 
   @Test
+  void readsIndentedJsonInAFileOfTwoColumns() throws IOException {
+    String json = "{\n" + "  \"key\": 1,\n".repeat(20) + "  \"last\": 2\n}";
+    Path file = writeFile("items.csv", "id,json\n1,\"" + json.replace("\"", "\"\"") + "\"\n");
+
+    assertThat(readRows(file)).containsExactly(createRow("id", "json"), createRow("1", json));
+  }
+
+  @Test
   void readsACellWithRowsIfTheHeaderHasTheQuotingMark() throws IOException {
     Path file = writeFile("items.tsv", "\"id\"\tt\n1\t\"a\n2\tb\"\n");
 

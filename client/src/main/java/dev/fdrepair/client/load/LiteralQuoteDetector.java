@@ -70,6 +70,13 @@ public final class LiteralQuoteDetector {
   private int lineDelimiterStyles;
   private boolean isLineBlank;
 
+  /**
+   * The runs of quotes in the line's first field. A run is the same before and after unescaping.
+   */
+  private int lineQuoteRunCount;
+
+  private boolean followsQuote;
+
   /** A record that starts on or before {@code lastHeaderLine} is checked, but is no row. */
   public LiteralQuoteDetector(
       char delimiter, Range<Integer> validFieldCounts, long lastHeaderLine) {
@@ -101,14 +108,14 @@ public final class LiteralQuoteDetector {
   public void addField(char[] buffer, int offset, int length, boolean isQuoted) {
     startField();
     if (isQuoted) {
-      addLiteral();
+      addQuote();
     }
     int relevantLength = isQuoted || lineFieldCount == 1 ? length : Math.min(length, 1);
     for (int index = offset; index < offset + relevantLength; index++) {
       addCharacter(buffer[index]);
     }
     if (isQuoted) {
-      addLiteral();
+      addQuote();
     }
   }
 
@@ -135,13 +142,15 @@ public final class LiteralQuoteDetector {
     }
     isLineBlank = isLineBlank && CharMatcher.whitespace().matches(character);
     if (lineFieldCount == 1) {
+      lineQuoteRunCount += character == '"' && !followsQuote ? 1 : 0;
+      followsQuote = character == '"';
       lineFirstFieldType |=
           Character.isDigit(character) ? HAS_DIGIT : Character.isLetter(character) ? HAS_LETTER : 0;
     }
   }
 
-  /** Adds a quote or an escaped character. */
-  public void addLiteral() {
+  /** Adds a quote, whether or not it is escaped. */
+  public void addQuote() {
     addCharacter('"');
   }
 
@@ -213,7 +222,11 @@ public final class LiteralQuoteDetector {
 
   private void endLine() {
     addDelimiterStyle(BEFORE_LINE_END);
-    boolean isRow = !isLineBlank && validFieldCounts.contains(lineFieldCount);
+    // Between two quotes, the others are escaped, as in JSON. A writer of literal quotes does not
+    // do that.
+    boolean startsWithQuotedText = lineCount > 0 && lineQuoteRunCount >= 2;
+    boolean isRow =
+        !isLineBlank && !startsWithQuotedText && validFieldCounts.contains(lineFieldCount);
     if (lineCount == 0) {
       recordFirstFieldType = lineFirstFieldType;
       isFirstFieldMultiline = unquotedDelimiterStyles == 0;
@@ -227,6 +240,8 @@ public final class LiteralQuoteDetector {
     }
     lineFieldCount = 1;
     lineFirstFieldType = 0;
+    lineQuoteRunCount = 0;
+    followsQuote = false;
     lineDelimiterStyles = 0;
     isLineBlank = true;
   }

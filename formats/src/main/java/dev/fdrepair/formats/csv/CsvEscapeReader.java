@@ -160,7 +160,7 @@ final class CsvEscapeReader extends Reader {
     }
     LiteralQuoteDetector detector = findings.getDetector();
     if (followsEscape && dialect.isSpecial(character)) {
-      detector.addLiteral();
+      detector.addCharacter(character == dialect.quote() ? '"' : '\\');
     } else if (state == State.QUOTED || !(isLineBreak || character == dialect.delimiter())) {
       detector.addCharacter(character);
     } else if (isLineBreak) {

@@ -74,7 +74,7 @@ final class CsvRecords extends CopyRecords {
         detector.addCharacter(line.charAt(index));
         field.append(line.charAt(index));
       } else {
-        detector.addLiteral();
+        detector.addQuote();
         if (!isInQuotes && hasQuotes && line.charAt(index - 1) == quote) {
           field.append(quote);
         }
