@@ -63,7 +63,7 @@ record SearchRunner(EngineContext context) {
   }
 
   /** Returns the requested groups that are still unknown. */
-  static List<Group> listRequests(List<RowEvaluation> evaluations) {
+  private static List<Group> listRequests(List<RowEvaluation> evaluations) {
     List<Group> groups = new ArrayList<>();
     evaluations.forEach(evaluation -> groups.addAll(evaluation.getRequests()));
     groups.removeIf(Group::isKnown);
@@ -71,14 +71,17 @@ record SearchRunner(EngineContext context) {
   }
 
   /**
-   * Sets the summary of each group. It may enter rounds, which the other workers join from this
-   * method or from {@link #completeSearches}. All workers must call that one next.
+   * Sets the summary of each group, and of the requests of {@code waiting} as far as that takes no
+   * further round. The other workers join its rounds from this method or from {@link
+   * #completeSearches}. All workers must call that one next.
    */
-  void lookUpGroups(List<Group> groups) {
+  void lookUpGroups(List<Group> groups, List<RowEvaluation> waiting) {
     serveLookups();
-    lookUpDirectly(groups);
-    List<Group> unknownGroups = groups.stream().filter(group -> !group.isKnown()).toList();
-    if (!unknownGroups.isEmpty()) {
+    List<Group> unknownGroups = listRequests(waiting);
+    unknownGroups.addAll(groups);
+    lookUpDirectly(unknownGroups);
+    if (!Iterables.all(groups, Group::isKnown)) {
+      unknownGroups.removeIf(Group::isKnown);
       var _ = lookUpInRounds(unknownGroups);
       serveLookups();
     }

@@ -1,13 +1,17 @@
 package dev.fdrepair.repair.decision;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +28,10 @@ final class SharingCosts {
   private final RuleIndex rules;
   private final TableSample sample;
 
-  /** By rule index, the keys of the rows that have each sampled value. */
-  private final Map<Integer, List<Group>> pendingProbes = new HashMap<>();
+  /** The rows with a sampled row's value and with its key. Their counts need no reverse lookup. */
+  private record Probe(Group rowsWithValue, Group rowsWithKey) {}
+
+  private final Map<Integer, List<Probe>> pendingProbes = new HashMap<>();
 
   private final Map<Integer, Double> costsByRule = new HashMap<>();
 
@@ -43,16 +49,16 @@ final class SharingCosts {
     List<Group> lookups = new ArrayList<>();
     for (Rule rule : rules.getTable().getRuleSet().rules()) {
       if (ruleIndexes.get(rule.index()) && !isProbed(rule) && mayBeExclusive(rule)) {
-        List<Group> probes = createProbes(rule);
+        List<Probe> probes = createProbes(rule);
         pendingProbes.put(rule.index(), probes);
-        lookups.addAll(probes);
+        probes.forEach(probe -> Collections.addAll(lookups, probe.rowsWithValue, probe.rowsWithKey));
       }
     }
     return lookups;
   }
 
   void finishProbes() {
-    pendingProbes.forEach((rule, probes) -> costsByRule.put(rule, computeCost(probes)));
+    pendingProbes.forEach((rule, probes) -> costsByRule.put(rule, computeCost(rules.getTable().getRuleSet().rules().get(rule).dependent(), probes)));
     pendingProbes.clear();
   }
 
@@ -72,20 +78,34 @@ final class SharingCosts {
             sample.getModel(rule.dependent()), sample.getModel(rule.determinant().getFirst()));
   }
 
-  private List<Group> createProbes(Rule rule) {
-    Grouping keysByValue =
-        Grouping.createReverse(List.of(rule.dependent()), List.of(), rule.determinant().getFirst());
-    return sample.getModel(rule.dependent()).listDistinctValues().stream()
-        .limit(PROBE_COUNT)
-        .map(value -> new Group(RuleIndex.NONE, new GroupKey(keysByValue, List.of(value)), null))
+  private List<Probe> createProbes(Rule rule) {
+    Grouping valueGrouping =
+        Grouping.createSizeOnly(rule.dependent(), rules.getTable().getRuleSet());
+    Determinant determinant =
+        rules.getDeterminant(
+            Arrays.stream(rules.getDeterminantsOf(rule.dependent()))
+                .filter(index -> rules.getDeterminant(index).rules().contains(rule))
+                .findFirst()
+                .orElseThrow());
+    return sample.selectKeysByValue(rule.determinant().getFirst(), rule.dependent(), PROBE_COUNT).entrySet().stream()
+        .map(pair -> new Probe(createGroup(valueGrouping, pair.getKey()), createGroup(determinant.grouping(), pair.getValue())))
         .toList();
   }
 
-  private static double computeCost(List<Group> probes) {
-    long sharedCount =
-        probes.stream()
-            .filter(probe -> probe.getSummary().columns().getFirst().distinctCount() > 1)
-            .count();
-    return StrictMath.log((probes.size() + 0.5) / (sharedCount + 0.5));
+  private static Group createGroup(Grouping grouping, Value key) {
+    return new Group(RuleIndex.NONE, new GroupKey(grouping, List.of(key)), null);
+  }
+
+  private static double computeCost(int column, List<Probe> probes) {
+    long probeCount = 0;
+    long sharedCount = 0;
+    for (Probe probe : probes) {
+      Value value = probe.rowsWithValue.getKey().values().getFirst();
+      // The sampled row may fail the rule's condition, or have been rewritten.
+      long ownRowCount = probe.rowsWithKey.countRows(column, value);
+      probeCount += ownRowCount > 0 ? 1 : 0;
+      sharedCount += ownRowCount > 0 && probe.rowsWithValue.getRowCount() > ownRowCount ? 1 : 0;
+    }
+    return StrictMath.log((probeCount + 0.5) / (sharedCount + 0.5));
   }
 }

@@ -303,15 +303,12 @@ final class VotingIteration implements AutoCloseable {
     searches.advanceSearches(waiting, _ -> {});
     if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
-      List<Group> groups = SearchRunner.listRequests(waiting);
-      groups.addAll(sharedValues.listLookups(violationList, status.rulesWithNewValues));
-      searches.lookUpGroups(groups);
+      searches.lookUpGroups(sharedValues.listLookups(violationList, status.rulesWithNewValues), waiting);
       sharedValues.markNewValues();
       context.runInParallel(
           violationList.size(),
           index -> loadedChanges.markMajorityChange(violationList.get(index)));
       context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
-      searches.advanceSearches(waiting, _ -> {});
     }
     searches.completeSearches(waiting, _ -> {});
     return new EvaluatedBatch(violations, evaluations);
