@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Schedules one batch of the {@link UnambiguousRepairPhase} on one worker: its own tasks, their
- * lookups, and then the tasks that it can steal. The pass task owns an instance.
+ * Schedules one batch of the {@link UnambiguousRepairPhase} on one worker: its own tasks, those that
+ * it can steal, and then the lookups of both. The pass task owns an instance.
  */
 final class MinorityRowTasks implements TaskQueue.Tasks {
   private static final int ROWS_PER_TASK = 256;
@@ -78,7 +78,7 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
     context.timer().endPhase("tasks");
     List<RowEvaluation> waiting = Lists.newArrayList(Iterables.concat(waitingByTask));
     waitingByTask.clear();
-    searches.advanceWithoutRounds(waiting, ownBatch::finishSearch);
+    // Stealing precedes the lookups, because those wait for the slow workers too.
     while (stealTasks(queue, waiting)) {
       returnResults(queue, stolenOutcomes);
     }

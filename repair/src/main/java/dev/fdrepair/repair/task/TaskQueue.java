@@ -95,7 +95,7 @@ public final class TaskQueue {
   /**
    * Every worker creates its queue in the same interval, and offers its tasks from then on.
    *
-   * @param maxVictimCount the successors on other nodes that each worker asks; equal on all workers
+   * @param maxVictimCount the workers on other nodes that each worker asks; equal on all workers
    */
   public TaskQueue(
       Exchange exchange, Scheduler scheduler, int taskCount, int maxVictimCount, Tasks tasks) {
@@ -107,11 +107,17 @@ public final class TaskQueue {
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
     victimCount = Math.min(maxVictimCount, workerCount - 1);
-    IntStream.range(1, workerCount)
-        .map(distance -> (exchange.getWorkerIndex() + distance) % workerCount)
-        .filter(worker -> !exchange.sharesNodeWith(worker))
-        .limit(victimCount)
-        .forEach(victims::add);
+    // Nodes with adjacent indexes often share a host, and so are slow together.
+    List<Integer> others =
+        IntStream.range(1, workerCount)
+            .map(distance -> (exchange.getWorkerIndex() + distance) % workerCount)
+            .filter(worker -> !exchange.sharesNodeWith(worker))
+            .boxed()
+            .toList();
+    int count = Math.min(victimCount, others.size());
+    for (int index = 0; index < count; index++) {
+      victims.add(others.get(index * others.size() / count));
+    }
     serveRequests();
   }
 
