@@ -6,6 +6,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.RandomCatalog.LabelKind;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.table.PatchRewrites;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ class RetractionInvariantTest {
   @ParameterizedTest
   @MethodSource("dev.fdrepair.repair.RandomCatalog#listCases")
   void feedThatResendsItsCorrectValuesKeepsThem(long seed, LabelKind kind) {
-    var catalog = new RandomCatalog(seed, kind);
+    RandomCatalog catalog = createCatalog(seed, kind);
     catalog.addBackground(seed % 2 == 0);
     Map<Integer, String> wrongLabels = new HashMap<>();
     Map<Integer, String> correctLabels = new HashMap<>();
@@ -57,7 +59,7 @@ class RetractionInvariantTest {
   @ParameterizedTest
   @MethodSource("dev.fdrepair.repair.RandomCatalog#listCases")
   void changeOfAValueThatFilledGapsReplacesItsCopies(long seed, LabelKind kind) {
-    var catalog = new RandomCatalog(seed, kind);
+    RandomCatalog catalog = createCatalog(seed, kind);
     catalog.addBackground(seed % 2 == 0);
     Map<Integer, String> newLabels = new HashMap<>();
     Map<List<Integer>, String> expectedLabels = new HashMap<>();
@@ -191,5 +193,15 @@ class RetractionInvariantTest {
 
   private static List<Integer> listRows(int firstRow, int rowCount) {
     return IntStream.range(firstRow, firstRow + rowCount).boxed().toList();
+  }
+
+  /** Half of the cases read witnesses first, as a pass over a large table does. */
+  private static RandomCatalog createCatalog(long seed, LabelKind kind) {
+    var catalog = new RandomCatalog(seed, kind);
+    if ((seed + kind.name().length()) % 2 == 0) {
+      catalog.table.setParameters(
+          InferenceParameters.DEFAULT.withValue(Parameter.MIN_WITNESS_CELL_COUNT, 0));
+    }
+    return catalog;
   }
 }

@@ -54,6 +54,7 @@ public final class VersionedTable {
   private final List<RowHistory> histories = new ArrayList<>();
   private RuleSet rules;
   private long time;
+  private InferenceParameters parameters = InferenceParameters.DEFAULT;
 
   public VersionedTable(String header, String... ruleLines) {
     schema = Schema.of(Splitter.on(' ').splitToList("id " + header), List.of("id"), List.of());
@@ -177,7 +178,12 @@ public final class VersionedTable {
   /** Runs and commits a pass. Returns the decision of each rewrite, and those that it withheld. */
   @CanIgnoreReturnValue
   public List<Decision> runPass() {
-    return runPass(new RepairOptions(RepairPolicy.GUARDED, 1, 1));
+    return runPass(new RepairOptions(RepairPolicy.GUARDED, 1, 1).withParameters(parameters));
+  }
+
+  /** Sets the parameters of {@link #runPass()}. */
+  void setParameters(InferenceParameters parameters) {
+    this.parameters = parameters;
   }
 
   @CanIgnoreReturnValue

@@ -13,7 +13,12 @@ public enum RowSelection {
   /** Every row of the group. */
   ALL,
   /** Only the rows of the complete groups, without their summaries. The result counts no group. */
-  NAMED_GROUPS;
+  NAMED_GROUPS,
+  /**
+   * Like {@link #NAMED_GROUPS}, but only a few rows of each group, or none. They have the majority
+   * value in every requested column. Which ones they are depends on the placement.
+   */
+  WITNESSES;
 
   /** Whether the rows that do not dissent are selected too in the group with this summary. */
   public boolean selectsAllRows(GroupSummary summary) {

@@ -1,9 +1,12 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -59,6 +62,12 @@ record EngineContext(
         slabs,
         memoryBudgetBytes,
         timer);
+  }
+
+  /** Returns the determinant of a group of the rules. */
+  Determinant findDeterminant(GroupKey key) {
+    return Iterables.find(
+        counter.getDeterminants(), determinant -> determinant.grouping().equals(key.grouping()));
   }
 
   WorkingTable getTable() {

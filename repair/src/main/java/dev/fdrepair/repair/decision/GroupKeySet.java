@@ -59,12 +59,12 @@ final class GroupKeySet implements AutoCloseable {
 
   /** Returns a list that decodes a key on each read. */
   List<GroupKey> getKeys() {
-    return Lists.transform(
-        ContiguousSet.closedOpen(0, keys.getSize()).asList(),
-        index -> {
-          MessageReader reader = keys.getString(index).openReader();
-          return GroupKey.readFrom(reader, groupings.get(reader.readInt()));
-        });
+    return Lists.transform(ContiguousSet.closedOpen(0, keys.getSize()).asList(), this::getKey);
+  }
+
+  GroupKey getKey(int index) {
+    MessageReader reader = keys.getString(index).openReader();
+    return GroupKey.readFrom(reader, groupings.get(reader.readInt()));
   }
 
   @Override

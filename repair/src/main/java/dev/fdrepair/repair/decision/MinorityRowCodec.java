@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.count.Determinant;
@@ -118,7 +117,7 @@ final class MinorityRowCodec {
         writer.writeList(
             outcome.uncheckedMajorities(),
             majority -> {
-              writeKey(findDeterminant(majority.group()), majority.group(), writer);
+              writeKey(context.findDeterminant(majority.group()), majority.group(), writer);
               writer.writeFixedLong(majority.id());
               writer.writeVarint(majority.rowCount());
             });
@@ -144,12 +143,6 @@ final class MinorityRowCodec {
           position,
           new MinorityRowBatch.Outcome(rewrites, LongArrays.EMPTY_ARRAY, List.of(), majorities));
     }
-  }
-
-  private Determinant findDeterminant(GroupKey key) {
-    return Iterables.find(
-        context.counter().getDeterminants(),
-        determinant -> determinant.grouping().equals(key.grouping()));
   }
 
   private static void writeKey(Determinant determinant, GroupKey key, MessageWriter writer) {

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Schedules one batch of the {@link UnambiguousRepairPhase} on one worker: its own tasks, those that
- * it can steal, and then the lookups of both. The pass task owns an instance.
+ * Schedules one batch of the {@link UnambiguousRepairPhase} on one worker: its own tasks, those
+ * that it can steal, and then the lookups of both. The pass task owns an instance.
  */
 final class MinorityRowTasks implements TaskQueue.Tasks {
   private static final int ROWS_PER_TASK = 256;

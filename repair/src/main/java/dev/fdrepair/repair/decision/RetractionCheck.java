@@ -1,18 +1,21 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
@@ -44,8 +47,11 @@ final class RetractionCheck implements AutoCloseable {
   private static final int GROUPS_PER_TASK = 1024;
   private static final int ROWS_PER_READ = 128;
 
+  /** With so many reloaded minority cells, no round tests whether any row waits here. */
+  private static final int MIN_UNCOUNTED_CELL_COUNT = 100;
+
   /** An entry of the owner's hash map, which is at least a third full. */
-  private static final long BYTES_PER_COPY = 36;
+  private static final long BYTES_PER_ID = 36;
 
   private final EngineContext context;
   private final SlabPool pool;
@@ -66,6 +72,11 @@ final class RetractionCheck implements AutoCloseable {
     majorityIds = new SpillableLongList(pool);
     groupIndexes = new SpillableLongList(pool);
     countsAndRows = new SpillableLongList(pool);
+  }
+
+  @FunctionalInterface
+  private interface RowReader {
+    void addIds(GroupRows group, int row, RowHistory history, LongList ids);
   }
 
   /** A value of one column of one group, with the number of its rows. */
@@ -115,27 +126,31 @@ final class RetractionCheck implements AutoCloseable {
    * copy. The table must not have changed since the first count. Collective.
    *
    * @param groupsToLoad receives the groups of the other majorities
-   * @param expectsRows saves the round that tests whether any worker has a row; equal on all
    */
-  void releaseRewrites(PendingRewrites pending, GroupKeySet groupsToLoad, boolean expectsRows) {
+  void releaseRewrites(PendingRewrites pending, GroupKeySet groupsToLoad, ErrorModel errors) {
     Exchange exchange = context.exchange();
-    if (!expectsRows && exchange.sumLongs(majorityIds.getSize())[0] == 0) {
+    long reloadedCount = errors.countReloadedCells();
+    if (reloadedCount < MIN_UNCOUNTED_CELL_COUNT
+        && exchange.sumLongs(majorityIds.getSize())[0] == 0) {
       return;
     }
-    List<Integer> dependents =
-        context.getTable().getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
-    List<GroupRows> localGroups =
-        context
-            .counter()
-            .findViolations(dependents, RowSelection.NAMED_GROUPS, groups.getKeys())
-            .localGroups();
-    MessageReader[] copyCounts = exchangeCopyCounts(listCopies(localGroups));
+    var unchecked = new BitSet();
+    unchecked.set(0, majorityIds.getSize());
+    if (reloadedCount
+        >= exchange.getWorkerCount() * context.parameters().get(Parameter.MIN_WITNESS_CELL_COUNT)) {
+      clearMajoritiesWithWitness(unchecked);
+    }
     var retractingRows = new BitSet();
-    for (int index = 0; index < majorityIds.getSize(); index++) {
-      long copyCount = copyCounts[exchange.getOwner(majorityIds.get(index))].readVarint();
-      if (copyCount == countsAndRows.getHighInt(index)) {
+    int[] indexes = unchecked.stream().toArray();
+    int[] copyCounts =
+        exchangeCounts(
+            readRows(RowSelection.NAMED_GROUPS, indexes, this::addCopies),
+            Arrays.stream(indexes).mapToLong(majorityIds::get).toArray());
+    for (int position = 0; position < indexes.length; position++) {
+      int index = indexes[position];
+      if (copyCounts[position] == countsAndRows.getHighInt(index)) {
         retractingRows.set(countsAndRows.getLowInt(index));
-        groupsToLoad.addKey(groups.getKeys().get((int) groupIndexes.get(index)));
+        groupsToLoad.addKey(getGroup(index));
       }
     }
     for (int row = 0; row < rewritesByRow.getSize(); row++) {
@@ -145,15 +160,47 @@ final class RetractionCheck implements AutoCloseable {
     }
   }
 
-  /** Returns the id of the value of each copy in a dependent of {@code localGroups}. */
-  private List<LongList> listCopies(List<GroupRows> localGroups) {
+  /** A <em>witness</em> is a row of a group's majorities that has no copy. One or two are read. */
+  private void clearMajoritiesWithWitness(BitSet unchecked) {
+    int[] indexes = unchecked.stream().toArray();
+    int[] witnessCounts =
+        exchangeCounts(
+            readRows(RowSelection.WITNESSES, indexes, RetractionCheck::addWitness),
+            Arrays.stream(indexes).mapToLong(this::hashGroupOfMajority).toArray());
+    for (int position = 0; position < indexes.length; position++) {
+      unchecked.set(indexes[position], witnessCounts[position] == 0);
+    }
+  }
+
+  private long hashGroupOfMajority(int majorityIndex) {
+    GroupKey key = getGroup(majorityIndex);
+    return hashGroup(context.findDeterminant(key), key);
+  }
+
+  private GroupKey getGroup(int majorityIndex) {
+    return groups.getKey((int) groupIndexes.get(majorityIndex));
+  }
+
+  /** Returns the ids that {@code reader} finds in this worker's rows of any worker's majorities. */
+  private List<LongList> readRows(RowSelection selection, int[] majorityIndexes, RowReader reader) {
+    List<Integer> dependents =
+        context.getTable().getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
+    List<GroupRows> localGroups =
+        context
+            .counter()
+            .findViolations(
+                dependents,
+                selection,
+                Lists.transform(Ints.asList(majorityIndexes), this::getGroup))
+            .localGroups();
     return context
         .scheduler()
-        .mapInParallel(Lists.partition(localGroups, GROUPS_PER_TASK), this::listCopiesOfTask);
+        .mapInParallel(
+            Lists.partition(localGroups, GROUPS_PER_TASK), part -> readRowsOfTask(part, reader));
   }
 
   /** Reads the rows in ascending order, because the storage overlaps the reads of one segment. */
-  private LongList listCopiesOfTask(List<GroupRows> localGroups) {
+  private LongList readRowsOfTask(List<GroupRows> localGroups, RowReader reader) {
     int[][] rowsByGroup = localGroups.stream().map(GroupRows::rows).toArray(int[][]::new);
     int[] groupStarts = new int[rowsByGroup.length + 1];
     for (int group = 0; group < rowsByGroup.length; group++) {
@@ -167,13 +214,26 @@ final class RetractionCheck implements AutoCloseable {
               order.rows(), start, Math.min(order.rows().length, start + ROWS_PER_READ));
       RowHistory[] histories = context.getTable().getSnapshot().getHistories(rows);
       for (int index = 0; index < rows.length; index++) {
-        if (Iterables.any(histories[index].cellsByColumn().values(), RowTimeline::isCopy)) {
-          int group = Ranges.findRange(groupStarts, order.originalIndexes()[start + index]);
-          addCopies(localGroups.get(group), rows[index], histories[index], ids);
-        }
+        int group = Ranges.findRange(groupStarts, order.originalIndexes()[start + index]);
+        reader.addIds(localGroups.get(group), rows[index], histories[index], ids);
       }
     }
     return ids;
+  }
+
+  /** An excepted cell is in no majority. */
+  private static void addWitness(GroupRows group, int row, RowHistory history, LongList ids) {
+    for (Rule rule : group.determinant().rules()) {
+      CellHistory cell = history.getCell(rule.dependent());
+      if (RowTimeline.isCopy(cell) || cell.exception() != null) {
+        return;
+      }
+    }
+    ids.add(hashGroup(group.determinant(), group.key()));
+  }
+
+  private static long hashGroup(Determinant determinant, GroupKey key) {
+    return ClassIds.forGroup(determinant.rules().getFirst(), key.values(), null);
   }
 
   private void addCopies(GroupRows group, int row, RowHistory history, LongList ids) {
@@ -188,28 +248,26 @@ final class RetractionCheck implements AutoCloseable {
   }
 
   /**
-   * Returns each owner's copy counts for this worker's {@link #majorityIds}, in their order. A
-   * request is the number of the sender's copies, their ids, and the ids of its majorities.
+   * Returns how often each of {@code requestedIds} is among the {@code foundIds} of all workers. A
+   * request is the number of the sender's found ids, those, and its requested ones.
    */
-  private MessageReader[] exchangeCopyCounts(List<LongList> copies) {
+  private int[] exchangeCounts(List<LongList> foundIds, long[] requestedIds) {
     Exchange exchange = context.exchange();
     var outbox = new Outbox(exchange);
     int[] countsByOwner = new int[exchange.getWorkerCount()];
-    copies.forEach(ids -> ids.forEach(id -> countsByOwner[exchange.getOwner(id)]++));
+    foundIds.forEach(ids -> ids.forEach(id -> countsByOwner[exchange.getOwner(id)]++));
     for (int owner = 0; owner < countsByOwner.length; owner++) {
       outbox.getWriter(owner).writeVarint(countsByOwner[owner]);
     }
     LongConsumer sender = id -> outbox.getWriter(exchange.getOwner(id)).writeFixedLong(id);
-    copies.forEach(ids -> ids.forEach(sender));
-    for (int index = 0; index < majorityIds.getSize(); index++) {
-      sender.accept(majorityIds.get(index));
-    }
+    foundIds.forEach(ids -> ids.forEach(sender));
+    Arrays.stream(requestedIds).forEach(sender);
     MessageReader[] requests = outbox.exchangeMessages();
     var countsById = new Long2IntOpenHashMap();
     for (MessageReader request : requests) {
-      int copyCount = request.readInt();
-      pool.reserveBytes(BYTES_PER_COPY * copyCount);
-      for (; copyCount > 0; copyCount--) {
+      int idCount = request.readInt();
+      pool.reserveBytes(BYTES_PER_ID * idCount);
+      for (; idCount > 0; idCount--) {
         countsById.addTo(request.readFixedLong(), 1);
       }
     }
@@ -220,7 +278,10 @@ final class RetractionCheck implements AutoCloseable {
             .writeVarint(countsById.get(requests[requester].readFixedLong()));
       }
     }
-    return outbox.exchangeMessages();
+    MessageReader[] replies = outbox.exchangeMessages();
+    return Arrays.stream(requestedIds)
+        .mapToInt(id -> replies[exchange.getOwner(id)].readInt())
+        .toArray();
   }
 
   @Override

@@ -51,14 +51,18 @@ final class SharingCosts {
       if (ruleIndexes.get(rule.index()) && !isProbed(rule) && mayBeExclusive(rule)) {
         List<Probe> probes = createProbes(rule);
         pendingProbes.put(rule.index(), probes);
-        probes.forEach(probe -> Collections.addAll(lookups, probe.rowsWithValue, probe.rowsWithKey));
+        probes.forEach(
+            probe -> Collections.addAll(lookups, probe.rowsWithValue, probe.rowsWithKey));
       }
     }
     return lookups;
   }
 
   void finishProbes() {
-    pendingProbes.forEach((rule, probes) -> costsByRule.put(rule, computeCost(rules.getTable().getRuleSet().rules().get(rule).dependent(), probes)));
+    pendingProbes.forEach((rule, probes) ->
+        costsByRule.put(
+            rule,
+            computeCost(rules.getTable().getRuleSet().rules().get(rule).dependent(), probes)));
     pendingProbes.clear();
   }
 
@@ -87,8 +91,14 @@ final class SharingCosts {
                 .filter(index -> rules.getDeterminant(index).rules().contains(rule))
                 .findFirst()
                 .orElseThrow());
-    return sample.selectKeysByValue(rule.determinant().getFirst(), rule.dependent(), PROBE_COUNT).entrySet().stream()
-        .map(pair -> new Probe(createGroup(valueGrouping, pair.getKey()), createGroup(determinant.grouping(), pair.getValue())))
+    return sample
+        .selectKeysByValue(rule.determinant().getFirst(), rule.dependent(), PROBE_COUNT)
+        .entrySet()
+        .stream()
+        .map(pair ->
+            new Probe(
+                createGroup(valueGrouping, pair.getKey()),
+                createGroup(determinant.grouping(), pair.getValue())))
         .toList();
   }
 

@@ -67,8 +67,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
             });
       }
       memory.resizeTo(0);
-      retractions.releaseRewrites(
-          pending, result.groupsToLoad, model.costs().getErrorModel().hasManyReloadedCells());
+      retractions.releaseRewrites(pending, result.groupsToLoad, model.costs().getErrorModel());
       pending.applyRewrites();
       return result;
     }

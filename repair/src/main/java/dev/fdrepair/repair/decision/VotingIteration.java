@@ -303,7 +303,8 @@ final class VotingIteration implements AutoCloseable {
     searches.advanceSearches(waiting, _ -> {});
     if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
-      searches.lookUpGroups(sharedValues.listLookups(violationList, status.rulesWithNewValues), waiting);
+      searches.lookUpGroups(
+          sharedValues.listLookups(violationList, status.rulesWithNewValues), waiting);
       sharedValues.markNewValues();
       context.runInParallel(
           violationList.size(),

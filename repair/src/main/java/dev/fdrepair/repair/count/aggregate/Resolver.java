@@ -69,7 +69,7 @@ final class Resolver {
     for (int group = candidateGroups.nextSetBit(start);
         group >= 0 && group < end;
         group = candidateGroups.nextSetBit(group + 1)) {
-      if (!search.needsSummaries()) {
+      if (!search.needsSummary(store, group)) {
         search.selectNamedGroup(store, group, /* isSplit= */ false);
       } else if (!hasSeveralTuples(group)
           || !search.examineGroup(

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
@@ -36,6 +37,9 @@ final class RowLocator {
   /** Grouping all rows of a segment costs about as much as this many scans for one tuple. */
   private static final int MAX_TUPLE_SCAN_COUNT = 32;
 
+  /** One address of a group may be that of a row which has left it. */
+  private static final int SAMPLED_ADDRESS_COUNT = 2;
+
   private final GroupingChannel channel;
   private final CountContext context;
   private final @Nullable KeyIndex index;
@@ -53,6 +57,7 @@ final class RowLocator {
   private final IntArrayList localRows = new IntArrayList();
   private final LongArrayList remoteAddresses = new LongArrayList();
   private SelectedGroups selectedGroups;
+  private boolean isSampling;
 
   /** The last result, which its caller is assumed to drop when it gets the next. */
   private SelectedGroups previousGroups;
@@ -66,6 +71,11 @@ final class RowLocator {
     lists = new SpillableLongList(context.slabs());
     selectedGroups = new SelectedGroups(channel);
     previousGroups = new SelectedGroups(channel);
+  }
+
+  /** Makes the next selections follow only a few addresses of each group, or all of them. */
+  void setSampling(boolean isSampling) {
+    this.isSampling = isSampling;
   }
 
   /** Returns the address of a row whose tuple has been rewritten, given the row's latest change. */
@@ -111,7 +121,7 @@ final class RowLocator {
 
   private void resolveAddresses(LongList addresses, int sender) {
     int receivedCount = addresses.size();
-    for (int i = 0; i < addresses.size(); i++) {
+    for (int i = 0; i < addresses.size() && (!isSampling || localRows.isEmpty()); i++) {
       long address = addresses.getLong(i);
       if (RowAddresses.getWorker(address) == context.getWorkerIndex()) {
         resolveAddress(address, i < receivedCount ? sender : context.getWorkerIndex(), addresses);
@@ -119,7 +129,24 @@ final class RowLocator {
         remoteAddresses.add(address);
       }
     }
+    if (isSampling) {
+      sampleRemoteAddresses();
+    }
     Arrays.sort(remoteAddresses.elements(), 0, remoteAddresses.size());
+  }
+
+  /** Chooses by hash, so that all workers get equally many. */
+  private void sampleRemoteAddresses() {
+    if (!localRows.isEmpty()) {
+      remoteAddresses.clear();
+    } else if (remoteAddresses.size() > SAMPLED_ADDRESS_COUNT) {
+      int size = remoteAddresses.size();
+      int start = Hashes.getBucket(Hashes.mixBits(remoteAddresses.getLong(0)), size);
+      long[] sample = new long[SAMPLED_ADDRESS_COUNT];
+      Arrays.setAll(sample, index -> remoteAddresses.getLong((start + index) % size));
+      remoteAddresses.clear();
+      remoteAddresses.addElements(0, sample);
+    }
   }
 
   /** Counts each remote address as one row. */

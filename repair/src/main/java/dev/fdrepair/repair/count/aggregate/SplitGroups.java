@@ -303,7 +303,7 @@ final class SplitGroups {
 
   void searchGroups(ViolationSearch search) {
     for (int group = 0; group < localVariants.getGroupCount(); group++) {
-      if (search.needsSummaries()) {
+      if (search.needsSummary(localVariants, group)) {
         var _ = search.examineGroup(localVariants, group, getSummary(group), /* isSplit= */ true);
       } else {
         search.selectNamedGroup(localVariants, group, /* isSplit= */ true);

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class ViolationSearch {
     this.channel = channel;
     this.locator = locator;
     this.selection = selection;
+    locator.setSampling(selection == RowSelection.WITNESSES);
     completeKeys = new ByteStringInterner(channel.getContext().slabs());
     columns = channel.getGrouping().getValueColumns();
     for (int position = 0; position < columns.size(); position++) {
@@ -52,15 +54,17 @@ final class ViolationSearch {
     violatedColumns = new ColumnSummary[columns.size()];
   }
 
-  /** Whether the search needs {@link #examineGroup}, and not {@link #selectNamedGroup}. */
-  boolean needsSummaries() {
-    return selection != RowSelection.NAMED_GROUPS;
+  /** Whether {@code group} needs {@link #examineGroup}, and not {@link #selectNamedGroup}. */
+  boolean needsSummary(GroupStore store, int group) {
+    return selection == RowSelection.WITNESSES
+        ? isComplete(store, group)
+        : selection != RowSelection.NAMED_GROUPS;
   }
 
   /** Selects all rows of {@code group} if a worker has named it. */
   void selectNamedGroup(GroupStore store, int group, boolean isSplit) {
     if (isComplete(store, group)) {
-      selectVariants(store, group, /* selectsAll= */ true, 0, isSplit);
+      selectVariants(store, group, _ -> true, isSplit);
       locator.selectRows(store.getKey(group), NO_SUMMARY, addresses, isSplit);
     }
   }
@@ -88,9 +92,18 @@ final class ViolationSearch {
         }
       }
     }
-    if (endPosition > 0) {
+    int end = endPosition;
+    if (endPosition > 0 && selection == RowSelection.WITNESSES) {
+      selectVariants(
+          store, group, variant -> !isInMinority(store.getValues(variant), end), isSplit);
+      locator.selectRows(store.getKey(group), NO_SUMMARY, addresses, isSplit);
+    } else if (endPosition > 0) {
       boolean selectsAll = selection.selectsAllRows(summary) || isComplete(store, group);
-      selectVariants(store, group, selectsAll, endPosition, isSplit);
+      selectVariants(
+          store,
+          group,
+          variant -> selectsAll || isInMinority(store.getValues(variant), end),
+          isSplit);
       locator.selectRows(store.getKey(group), encodedSummary, addresses, isSplit);
     }
     return isViolated;
@@ -124,13 +137,12 @@ final class ViolationSearch {
   }
 
   private void selectVariants(
-      GroupStore store, int group, boolean selectsAll, int endPosition, boolean isSplit) {
+      GroupStore store, int group, IntPredicate isSelected, boolean isSplit) {
     addresses.clear();
     for (int variant = store.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = store.getNextVariant(variant)) {
-      if ((isSplit || store.getRowCount(variant) != 0)
-          && (selectsAll || isInMinority(store.getValues(variant), endPosition))) {
+      if ((isSplit || store.getRowCount(variant) != 0) && isSelected.test(variant)) {
         selectedRowCount += store.getRowCount(variant);
         store.listAddresses(variant, addresses);
       }
