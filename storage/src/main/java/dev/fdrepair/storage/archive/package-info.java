@@ -8,7 +8,7 @@
  *
  * <pre>
  * sections = block+ bucket+ ArchiveFileMetadata
- * block    = zlib(ArchiveBlock)              records in ascending order of id
+ * block    = zstd(ArchiveBlock)              or zlib; records in ascending order of id
  * bucket   = entryCount:u32 entry*           selected by the high bits of a key hash
  * entry    = lowHashBits:u32 address:u32     address = blockIndex * 4096 + indexInBlock
  * </pre>

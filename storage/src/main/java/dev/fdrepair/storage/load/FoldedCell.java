@@ -3,6 +3,7 @@ package dev.fdrepair.storage.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Range;
@@ -10,6 +11,7 @@ import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.Collections;
 import java.util.HashSet;
@@ -34,6 +36,8 @@ final class FoldedCell {
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher ZERO = CharMatcher.is('0');
+  private static final CharMatcher SEPARATOR = CharMatcher.anyOf(".,");
+  private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
 
   /** A spreadsheet replaces the further digits of a number with zeros. */
   private static final MathContext SPREADSHEET_PRECISION = new MathContext(15, RoundingMode.DOWN);
@@ -45,6 +49,10 @@ final class FoldedCell {
   private final String text;
   private final List<String> digitGroups;
   private final @Nullable BigDecimal number;
+
+  /** The value if a comma precedes the fraction, and periods separate the thousands. */
+  private final @Nullable BigDecimal commaNumber;
+
   private final Set<String> dates;
   private final Set<String> forms;
   private final boolean hasWords;
@@ -54,16 +62,20 @@ final class FoldedCell {
 
   FoldedCell(String original) {
     this.original = original;
-    text = normalizeText(original);
+    text = normalizeText(restoreUtf8(original));
     List<String> tokens = TOKEN.matcher(text).results().map(MatchResult::group).toList();
     List<String> trimmedTokens = tokens.stream().map(ZERO::trimLeadingFrom).toList();
     digitGroups = trimmedTokens.stream().filter(DIGIT::matchesAllOf).toList();
-    number =
-        NUMBER.matcher(text).matches()
-            ? new BigDecimal(text.replace(",", "")).stripTrailingZeros()
+    number = parseNumber(text);
+    commaNumber =
+        SEPARATOR.matchesAnyOf(text)
+            ? parseNumber(text.replace('.', '\0').replace(',', '.').replace('\0', ','))
             : null;
     dates = DateReadings.readDates(text);
     forms = new HashSet<>(dates);
+    if (commaNumber != null) {
+      forms.add(commaNumber.toPlainString());
+    }
     if (number != null) {
       forms.add(number.toPlainString());
     } else {
@@ -172,6 +184,8 @@ final class FoldedCell {
   boolean canEqual(FoldedCell stored) {
     if (number != null && stored.number != null) {
       return number.compareTo(stored.number) == 0
+          || (stored.commaNumber != null && number.compareTo(stored.commaNumber) == 0)
+          || (commaNumber != null && commaNumber.compareTo(stored.number) == 0)
           || findRounding().flatMap(stored::findRoundedForm).filter(forms::contains).isPresent();
     }
     if (!removeDigits().equals(stored.removeDigits())) {
@@ -221,6 +235,21 @@ final class FoldedCell {
     return digitGroups.stream()
         .map(group -> ZERO.trimLeadingFrom(group.substring(Math.max(0, group.length() - 2))))
         .toList();
+  }
+
+  private static @Nullable BigDecimal parseNumber(String text) {
+    return NUMBER.matcher(text).matches()
+        ? new BigDecimal(text.replace(",", "")).stripTrailingZeros()
+        : null;
+  }
+
+  /** Reverts the decoding of UTF-8 as Windows-1252, which turns ü into Ã¼. */
+  private static String restoreUtf8(String cell) {
+    if (CharMatcher.ascii().matchesAllOf(cell) || !WINDOWS_1252.newEncoder().canEncode(cell)) {
+      return cell;
+    }
+    byte[] bytes = cell.getBytes(WINDOWS_1252);
+    return Utf8.isWellFormed(bytes) ? new String(bytes, UTF_8) : cell;
   }
 
   private static String normalizeText(String cell) {
