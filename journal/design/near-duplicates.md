@@ -38,6 +38,15 @@ duplicates. A match starts a full scan, so a refusal never depends on the order 
   other cell is a date in digits. An integer does not count as one there: `EU-1001` to `EU-9999` would all match ids from `100101` on.
   The general rule "equal other key cells, and a new format" was rejected, because it refuses `1a` after `1`, and `v1.1` after `v1`.
 
+- A second tester found `7,5` for `7.5`, `1.007` for `1007`, and UTF-8 that was read as Windows-1252. Folding now has both readings.
+
+## Keys of one format
+
+The scan ran under the table's lock, for each of 30 feeds. But two different keys of one strict format never fold alike: a prefix and a number
+without leading zeros, an identifier with one group of digits of a fixed width, or an ISO date. Each segment records which of these all its keys
+have, and a shard intersects those of its segments, memtables and the load. If one is common to all shards, nothing is scanned. One padded key
+anywhere brings the scan back, so the verdict is the same. UUIDs and other mixed keys are still scanned.
+
 ## Changed expectations
 
 The key `7.10` alone beside `7.1` is now refused, as is `008` in a table with `7`, `007` and `8`; `alter --near-duplicates allow` is the remedy.
@@ -46,4 +55,4 @@ A month name beside that of another language is found only through a unique cell
 ## Open
 
 - The request of about 40 kB goes from the client to every shard: 31 MB per load at 800 shards. Delegates could forward it.
-- A load of under 48 inserts scans the whole table's keys.
+- A load of under 48 inserts scans the whole table's keys, unless they have one format.

@@ -40,9 +40,8 @@ whose key has the inserted keys' format. They have no figure of their own.
 
 `StorageBenchmark` in one run: the sweep and its compaction take 24 to 29 µs per upsert, against 30 to 50 µs with a compaction after each feed.
 
-**The goal of five times is not met on small clusters.** With three nodes of 1.5 million rows on four cores, 703d3f02 took 12.5 s, and the second
-step above 12.0 s in night 1 and 8.5 s in night 2. There, a third of the CPU time is the compiler's, and most of the rest is fixed per load. The
-gain should be largest where the slowest of many machines ends each of 30 compactions. That has not been measured.
+With three nodes of 1.5 million rows on four cores, 703d3f02 took 12.5 s, and the second
+step above 12.0 s in night 1 and 8.5 s in night 2. There, a third of the CPU time is the compiler's, and most of the rest is fixed per load. 
 
 ## When to compact
 
@@ -60,10 +59,55 @@ the pass waited for it instead.
 - Comparing a large dictionary for all loads in row order, and keeping the differing values, took 13.5 and 16.6 µs per upsert against 17.6 and
   17.8, and 32.7 against 27.0 in the cold round. That is within this machine's noise, and was left out.
 
+## Removing steps
+
+**The goal of five times is not met.** The first measurement on 64 two-core machines with 640 million rows gave 56 s at `e39ed568`, against 120 s
+at `703d3f02`, in one run each on busy hosts. Its timeline had three parts that did not overlap:
+
+| Part | Time | Cause |
+|---|--:|---|
+| Until the first commit | 22 s | The nodes read the 30 parts in different orders, so each load was the last on some node. The first holder of the lock was then counted at a low priority, behind the uploads |
+| 30 commits | 17 s | 0.55 s each, of which counting took 55 to 110 ms of CPU on a median node. Each of nine replicated steps waits for the slowest machine |
+| The sweep | 18 s | 6 s on a median node |
+
+The changes below were found in profiles of one node with 10 million rows and two cores (A), of three nodes with 6 million rows on four cores (B),
+and of a [dense node](dense-nodes.md) (D). They are single runs on a shared machine, in CPU-seconds unless a row says otherwise. The last five
+followed the run on 64 machines.
+
+| Change | Before | After | Where |
+|---|--:|--:|---|
+| No scan for near duplicates if all keys have one [format](near-duplicates.md#keys-of-one-format) | 1.3 | 0.5 | B |
+| The sample's cells are read by column | 1.0 | under 0.3 | B |
+| The record of changes uses zstd instead of zlib | 0.9 | under 0.3 | B |
+| Each stored column is decoded once in row order, and the differing values are kept | 5.1 | 3.6 | A, the sweep's rows. In `StorageBenchmark`, 13.1 and 13.7 against 11.6 and 10.9 µs |
+| A node reads one source per core, in order of arrival | First commit after 2.2 to 2.8 s | 0.8 s | B, warm. The total did not change, because B is bound by its CPU |
+| The list of segments is written and replicated before the lock; one waiter at a time proposes to take the lock | 70 ms per commit | 55 ms | B, idle |
+| The record is encoded without protobuf's builders | | | No figure of its own |
+| No 8 ms pacing of a shard's requests during a load | | | Lost in this machine's noise. It delayed four steps per load |
+| A segment's metadata has its key formats | 0.6 | 0 | A. This moves a scan of the keys into the segment's build |
+| A Bloom filter of 10 bits per key in each segment | 1.7, and 0.45 in the sweep | 1.2, and under 0.3 | A, counting. It adds 1.25 bytes per row |
+| The sweep verifies each stored column when it has read it | | | D read the whole table a second time |
+| All nodes read the parts in one order, and a small load is counted at normal priority | | | Needs many machines |
+
+A took 12.9 s and 23.4 CPU-s after the first three changes, and 10.8 s and 19.1 CPU-s after all, against 24.1 s for `703d3f02` on another day.
+The rest is flat: the benchmark's generator 2.9, sending 0.9, encoding 1.8, counting 1.2, comparing 2.4, histories 1.5, deltas 0.6, the compiler 1.4
+and the collector 1.3. Five times would leave 6.7 CPU-s beside the generator, or 13 µs per upsert, for work that now takes 31.
+
+Wrong guesses:
+
+- That B's baseline was slow. `703d3f02` took 8.9 s there, because a feed of under 8,192 rows per shard starts no compaction. The concurrent loads
+  took 12.0 s, and raised the read p99 from 17 to 380 ms with about 90 runnable threads.
+- That the order of arrival is the same on all nodes. It is on three, and not on 64.
+- That a waiting upload may reserve 4 MiB. Sixty of them filled the pool of a heap of 920 MiB, and the active ones wrote a segment per 4 MiB.
+
+Rejected: returning from the last load before the sweep. It would show as a faster merge, and add the same time to the pass.
+
 ## Next
 
-1. Measure on many machines, with `--concurrent-feeds 1` too.
-2. Warm up the code of uploads, counts and screening, which costs night 1 about 4 CPU-s of compilation.
-3. Commit several uploaded loads in one operation. Each takes five controller records and four steps on every shard.
-4. The counts and the sweep join the same keys, and probe every segment. Key ranges or a filter per segment would serve dense nodes.
-5. A rewritten segment has at most 131,072 rows, so a dense shard gets four times as many segments over time.
+1. Measure on many machines again. If the commits still follow the uploads, commit several loads in one operation. That needs several open
+   operations per shard, a log position per load, and counts that survive the abort of an earlier member.
+2. The sweep runs at the pace of the slowest leader. A follower could compute it instead.
+3. Counting verifies the blocks of every match (0.5 CPU-s in A), although equal keys prove one.
+4. A history is decoded to protobuf objects and packed again, which allocates 2.6 kB per changed row.
+5. Each of 30 `load` commands spends 2 CPU-s on starting its JVM and compiling. For feeds of 10,000 rows that is 28 s on four cores, against 5.2 s
+   for one command with the 30 files.
