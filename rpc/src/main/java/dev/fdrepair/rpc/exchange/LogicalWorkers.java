@@ -53,6 +53,9 @@ final class LogicalWorkers {
   private final HostPace pace = new HostPace();
   private volatile @Nullable NetworkExchange hosts;
 
+  /** Only the host's task writes it. */
+  private volatile long requestWaitNanos;
+
   /** Whether any host had dropped a log in the last round. */
   private boolean hasDroppedLog;
 
@@ -98,6 +101,11 @@ final class LogicalWorkers {
   void excludeNodes(Collection<Integer> nodes) {
     host.locations().addLostNodes(nodes);
     abortIfLost(hosts);
+  }
+
+  /** Returns the time between the rounds in which even the busiest worker has waited. */
+  long getRequestWaitNanos() {
+    return requestWaitNanos;
   }
 
   int countLostNodes() {
@@ -196,12 +204,15 @@ final class LogicalWorkers {
   /** Returns the combined results after the last round. */
   private Optional<byte[]> runRound(NetworkExchange exchange, WorkerPlacement placement) {
     List<LogicalExchange> localWorkers = List.copyOf(workers.values());
+    long startNanos = host.scheduler().getNanoTime();
     List<RoundEntry> entries = awaitEntries(exchange, localWorkers);
     boolean isLast = entries.getFirst().isLast();
     if (entries.stream().anyMatch(entry -> entry.isLast() != isLast)) {
       throw new IllegalStateException("a logical worker has ended while another runs a round");
     }
     long busyNanos = entries.stream().mapToLong(RoundEntry::busyNanos).max().orElseThrow();
+    long stepNanos = host.scheduler().getNanoTime() - startNanos;
+    requestWaitNanos = getRequestWaitNanos() + Math.max(0, stepNanos - busyNanos);
     RoundTotals totals =
         RoundTotals.newBuilder()
             .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())

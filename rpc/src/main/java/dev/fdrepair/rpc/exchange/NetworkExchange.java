@@ -120,7 +120,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public long getWaitNanos() {
+    LogicalWorkers current = logicalWorkers;
     return mailbox.getWaitNanos()
+        + (current == null ? 0 : current.getRequestWaitNanos())
         + requests.getWaitNanos()
         + subsets.stream().mapToLong(NetworkExchange::getWaitNanos).sum();
   }

@@ -53,6 +53,27 @@ class IndexCopyTest extends IndexedTableFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {90, 400})
+  void nodeReturnsWithItsOldCopies(int absenceSeconds) {
+    startIndexedTable(new ClusterFixture(1, 4));
+    Set<Path> builtLists = listRowLists();
+    int absentNode = findFollowerNode();
+    fixture.cluster.getProcess(absentNode).kill();
+    editRows();
+    fixture.simulation.runFor(Duration.ofSeconds(absenceSeconds));
+
+    fixture.cluster.startNode(absentNode);
+    fixture.cluster.awaitReady();
+    deleteAndInsertRows();
+
+    assertPassEqualsFullPass("indexed");
+    fixture.simulation.runFor(CHECK_TIME.multipliedBy(2));
+    assertThat(countCopies()).isEqualTo(16);
+    assertPassEqualsFullPass("indexed");
+    assertThat(listRowLists()).isEqualTo(builtLists);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 60, 200, 400})
   void nodeThatIsLostDuringAPassChangesNoRewrite(int messageCount) {
     startIndexedTable(new ClusterFixture(1, 6));

@@ -255,6 +255,12 @@ class ReplayTest {
         });
     Pass pass = fixture.passes.repairTable(TABLE, options.build());
     fixture.simulation.getNetwork().setRequestListener(_ -> {});
+    if (faults.length > 0 && pendingFaults.size() == faults.length) {
+      // The number of messages depends on the leaders and on other jobs.
+      assertThat(messageCount).isLessThan(passMessageCount);
+      passMessageCount = messageCount;
+      return runPass(options, faults);
+    }
     assertThat(pendingFaults).isEmpty();
     return pass;
   }

@@ -204,8 +204,10 @@ class WorkBalanceTest {
   }
 
   /** The restarted replica lacks the baseline until it has replayed its log. */
-  @Test
-  void passCommitsIfAReplicaRestartsBeforeItsWorkerReadsTheBaseline() {
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void passCommitsIfAReplicaRestartsBeforeItsWorkerReadsTheBaseline(
+      String balance, int expectedAttemptCount) {
     var _ = fixture.passes.repairTable(TABLE, BALANCED);
     Table table = fixture.client.openTable(TABLE);
     delayRequests(Map.of("exchange.deliver", 500));
@@ -224,12 +226,13 @@ class WorkBalanceTest {
         });
 
     // A node's only worker opens its shards before the first round, and its baseline after that.
+    // Logical workers open both after the round that places them.
     Pass pass =
         fixture.passes.repairTable(
-            TABLE, PassOptions.newBuilder().putTuning("balance", "false").build());
+            TABLE, PassOptions.newBuilder().putTuning("balance", balance).build());
 
     assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
-    assertThat(pass.getAttemptCount()).isEqualTo(2);
+    assertThat(pass.getAttemptCount()).isEqualTo(expectedAttemptCount);
   }
 
   @ParameterizedTest
