@@ -63,6 +63,7 @@ No method has over 4% of this, so nothing was changed. Computing the difference 
 depends on the last feed. About 100,000 of a worker's 158,000 changed tuples are, by estimate, those of the 0.2% of rows that are inserted or
 move to another entity, because each changes every grouping. The next gain is there: send such a row once, to the owner of its closure's key.
 If that has an equal tuple, the row cannot add a violation, and its other groups need its count only when they are loaded.
+A [later estimate](../measurements/cpu-per-dirty-row.md#the-serial-steps-of-a-real-pass) puts that gain at only 3% of the pass.
 
 ## A lost machine: not solved
 

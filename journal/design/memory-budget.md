@@ -93,7 +93,18 @@ passes, of which one aborted, to 79 MiB in ten; the monitor's limit is 97 MiB. 3
 | Eight threads' sort buffers | 30 | One thread per 32 MiB of budget; released after each scan's rounds |
 
 Limiting only the records' slabs was not enough: the pass still aborted at 177 MiB. With all three changes it finishes on 170 MiB, which is the 29 bytes per row
-of a dense node, with at most 116 MiB live. What still grows with the rows on the heap is 5 bytes per representative, and 4 bytes per KiB of open files.
+of a dense node, with at most 116 MiB live.
+
+That was declared done too early. Twelve million rows on 340 MiB under G1 aborted three more times, each with another cause:
+
+| Phase | In the dump | MiB | Remedy |
+|---|---|--:|---|
+| Second scan | Links of the counted sources, which took all that was free, and then the aggregation tables | 83 and 52 | Several scans, each within a third of the budget |
+| Rounds of the screen; no abort, but 268 MiB live | Each run's partition offsets, which grow with the square of the rows | 38 | Spillable |
+| A nightly pass's first round | The changes of 49 groupings, each of which may send eight rounds' worth | 46 | On a large table, rounds of a 512th of the budget per grouping |
+
+The first pass then committed with at most 221 MiB live, and a night's dry run after a restart finished with 229 MiB. A node of the full size, with 33 million rows, was not run.
+What still grows with the rows on the heap is 5 bytes per representative, and 4 bytes per KiB of open files.
 
 ## Not done
 

@@ -28,6 +28,40 @@ each: probably rare branches that only a larger table takes. **The cost is 36 mo
 The warm-up now also polls four times as often, loads its shards in parallel, and begins with passes on a fifth of its table, so that the compiler
 starts during a short load. The gain of that for a first pass is not measured.
 
+## A warm-up with the real classes
+
+After that warm-up, the first nightly pass still cost nearly twice the CPU time of the fifth. Its deoptimization log named three causes, each in a method that is inlined almost everywhere:
+
+| Trap | Difference from a real pass | Remedy |
+|---|---|---|
+| The session check of a `ByteBuffer` | The index was in direct buffers, and a real one is in a mapped file | The warm-up builds it in scratch files, saves it and maps it |
+| The class of the exchange, in `getOwner` | There are four classes | `KeyOwners` copies the ranges into one final class |
+| The last elements of a `SpillableLongList` | Only lists of over 64 KiB had that branch | Lists of 512 elements have it |
+
+One node with two workers and 4 million rows restarted, warmed up, merged 30 feeds and made dry runs. Two such nodes always shared four cores of a busy machine.
+The three remedies were measured only together, and the two builds in separate runs.
+
+| First dry run | Before | After |
+|---|---|---|
+| CPU, s, without a profiler | 6.7 | 5.0, 4.6, 4.8 |
+| ... of the fifth dry run | 3.6 | 4.3, 3.9, 3.5 |
+| Optimizing compiler, s, in one profile | 2.3 | 0.9 |
+| Optimizing compilations; deoptimizations | 176; 157 | 87; 70 |
+
+The last two "after" figures of each row have later changes too. These did not help, each once beside the default:
+
+| Variant | First dry run, CPU s | Default |
+|---|--:|--:|
+| Three feeds of an eighth of the rows on two workers. Fewer traps, but less is compiled | 7.1 | 5.7 |
+| Two workers | 5.8 | 5.0 |
+| Forced inlining of `ByteSlice` and `MessageReader`, which are a fifth of the allocated bytes | 6.9 | 6.7 |
+| Tier 4 thresholds at 30% | 7.4 | 7.4 |
+| The JVM's own inlining limits | 6.9 | 4.6 |
+| A young generation of 96 MB | 4.6 | 4.8 |
+
+Wrong guess: the optimizing compiler starves a cold pass, whose threads have nice 10. A full pass over 1.5 million rows directly after a start, on four cores, took 6.2 and 6.1 s.
+With the compiler at nice 10 it took 5.9 and 7.0 s, and at nice 19, 8.5 and 9.4 s, because the profiled code is the slow part. Without that compiler it took 4.1 and 3.8 s, but later passes 2.7 to 3.0 s instead of 2.0.
+
 ## Settings, all rejected
 
 Two nodes on four cores of a quiet machine, 2.5 million rows, `0ac2c7dd`. The range of six runs, in seconds. No warm-up had time to run.
@@ -67,5 +101,4 @@ code, and the training would add half a minute to the first command.
 
 - Measure the early passes of the warm-up on one node with 16 cores.
 - Try recorded profiles with `SkipTier2IfPossible`, which should compile during the load without running a pass.
-- Try the larger young generation under 20,000 writes/s.
 - Each local node compiles the same code. One node per machine avoids that.

@@ -55,9 +55,33 @@ The profile is flat: no method outside the collector has 2% of the samples.
   known. Retaining all would save at most a sixth, and make each survive a collection.
 - **A second, flat implementation of the clear repairs** was not built. It could save at most 230 of 2,800 ms, and would repeat the cost function.
 
+## The serial steps of a real pass
+
+A profile of real nodes, with 2.5 million rows and two cores each, showed work that the two workers of one process never did. The figures are milliseconds per
+node and nightly pass, of about 3,000 on the pass's threads, from one profile each. The machine was too busy to resolve each change's gain in elapsed time.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Finding exception marks | 67, on one thread | Not in the profile | A delta's reference names the features that none of its histories has |
+| Estimating the changed rows, up to three times | 100, on one thread | Under 20 | 64 sampled histories per delta; the estimates are summed before any exact count |
+| Verifying the blocks of the indexed snapshot | 55, on one thread | Not in the profile | It reads through the mappings of the pass's snapshot, which has nearly the same blocks |
+| Verifying the index file | 36, on one thread | The same, on all cores | A checksum per 4 MiB |
+| Encoding the patch | One task per shard | Up to four | |
+| The sample of heavy changed keys | Every changed row of a small cluster | Not isolated | The stride follows the least size of a heavy key |
+| The guard's coverage, in a cold first pass of 1.25 million rows | 950 | Not in the profile | Only for a rule with five suspect groups |
+
+A parallel loop also no longer waits for helpers that have not started, and the largest grouping of a round starts first. Neither gain was measured.
+
+**Sending a moved row once was not built.** Decoding, sending and applying the changes took about 500 ms, of which moved and inserted rows cause an estimated 60%. A resolver
+must still know each group's exact count, so the owner would need a fingerprint per variant, and every reader of the index a table of differences. The cells must still be decoded to be
+hashed. That leaves an estimated gain of 3% of the pass.
+
+A warm nightly pass now takes about 9 CPU-seconds per 10 million rows, and the first one after the warm-up 12, both without requests or a network. That is six and eight times the roofline.
+The searches and their models have about half, the count a quarter, and the difference, recheck, patch and verification the rest. Each changed cell is still decoded four times.
+
 ## Next
 
 - **Voters of a majority do 70% of the nightly searches' work:** 3,600 searches for 650 minority rows. Rows of one entity mostly have equal results,
   but lie on different workers, so a cache gains nothing on a large cluster. Fewer voters would change the leads, and so the log. That needs the quality set.
 - A row's history is decoded for the statistics, for its repair, and for the retraction check of its neighbors.
-- One task encodes a whole shard's patch, and one sums all decisions. That limits a node with many cores.
+- One task sums all decisions. That limits a node with many cores.
