@@ -11,6 +11,9 @@ A tester's variants of [the bugs about a value's form](form-of-a-value.md).
 
 `Err:502` and `Not Specified` only extend the lists, as do `0` among phone numbers and the zero dates of spreadsheets and SQL Server.
 
+A second tester found further forms, which the same rules now cover: `nan nan`, `XXXXX`, escapes such as `Z&#252;rich`, `Zrich`, upper-cased mojibake, `4,11111E+15` and a
+spreadsheet's 15 digits. A date in a column of phone numbers still wins, as any value in another format does.
+
 ## Options that were rejected without a run
 
 - **A marker is a value that many unrelated groups have, in a column whose other values belong to one group each.** That needs no language. But `Self-employed`

@@ -120,6 +120,12 @@ class ValueFormInvariantTest {
                 "#REF!",
                 "#DIV/0!",
                 "#NAME?",
+                "nan nan",
+                "undefined undefined",
+                "#N/A N/A",
+                "XXXXX",
+                "0",
+                "-1",
                 "########",
                 "*",
                 "\u2022\u2022\u2022",
@@ -131,9 +137,6 @@ class ValueFormInvariantTest {
                 "Not Available"));
     if (column.equals("date")) {
       markers.addAll(List.of("1900-01-01", "0001-01-01T00:00:00Z", "1899-12-30"));
-    }
-    if (!column.equals("zip")) {
-      markers.addAll(List.of("0", "-1"));
     }
     if (column.equals("street")) {
       markers.addAll(List.of("No Address", "not on file"));
@@ -167,6 +170,8 @@ class ValueFormInvariantTest {
     "quantity, 0",
     "date, 1970-01-01",
     "city, No Name",
+    "city, Nan Nan",
+    "street, None Such Road",
     "city, Nat",
     "city, Winston-Salem",
     "street, One Market Plaza",
@@ -202,6 +207,13 @@ class ValueFormInvariantTest {
     "zip, 02132, 2132.0",
     "zip, 60601, 60601.0",
     "city, Zürich, ZÃ¼rich",
+    "city, Zürich, Z&#252;rich",
+    "city, Zürich, Z\\u00fcrich",
+    "city, Zürich, Zrich",
+    "city, Zürich, ZÃ¼RICH",
+    "phone, 4111111122224444, '4,11111E+15'",
+    "phone, 4111111122226666, 4.111111122226666e15",
+    "phone, 4111111122224444, 4111111122224440",
     "city, Zürich, Z¸rich"
   })
   void corruptedCopyLosesUnderEveryDirective(String column, String original, String copy) {
@@ -248,6 +260,8 @@ class ValueFormInvariantTest {
     "Kraków, windows-1252, x-MacRoman",
     "Bogotá, windows-1252, x-MacRoman",
     "Köln, IBM850, windows-1252",
+    "Málaga, IBM850, windows-1252",
+    "O’Fallon, windows-1252, IBM437",
     "München, x-MacRoman, windows-1252",
     "Wrocław, windows-1250, windows-1252",
     "Москва, windows-1251, windows-1252"
@@ -269,6 +283,8 @@ class ValueFormInvariantTest {
     "Acme™, Acmeô",
     "Straße, Straáe",
     "Köln, Käln",
+    "Oakton, Oaktonü",
+    "Zurich, Zürich",
     "Xµm, XÁm",
     "żółć, ¿ó³æ"
   })

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.Value;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -52,6 +54,9 @@ public final class Corruptions {
               + "])(?:(?<=\\p{L}).|.(?=\\p{L}))"
               // A capital after the start of a word in lower case, or the reverse.
               + "|(?<=\\p{Ll})\\p{Lu}|(?<=\\p{Lu})\\p{Lu}(?=\\p{Ll})|[\\p{Ll}&&[^\u00df]](?=\\p{Lu})"
+              + "|(?<=\\p{Lu})\\p{Lu}(?=\\p{Lu}\\p{Ll})"
+              // A no-break space after the first letter of a name.
+              + "|(?<=\\b\\p{Lu})\\u00a0(?=\\p{Ll})"
               // A letter of another script in a Latin word, except for the prefix micro.
               + "|(?=[\\p{Lm}[\\p{L}&&[^\\p{IsLatin}\\u00b5\\u03bc]]])(?:(?<=[a-zA-Z]).|.(?=[a-zA-Z]))"
               // The fifth accented letter in succession.
@@ -61,6 +66,21 @@ public final class Corruptions {
   /** What a spreadsheet or a data frame appends to an integer. */
   private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]00?$");
 
+  /** A non-ASCII character or byte as HTML, JSON, Python, R, a URL or an email escapes it. */
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "&#?\\w{2,8};|\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}{2}|[23][0-7]{2})|<(?:U\\+)?\\p{XDigit}{2,8}>|[%=][89A-F][0-9A-F]");
+
+  /** Stray characters are mostly symbols or at the end of a word, so removing those is no loss. */
+  private static final Pattern STRAY_CHARACTER =
+      Pattern.compile("[^\\p{ASCII}\\p{L}]|\\P{ASCII}(?!\\p{L})");
+
+  private static final Pattern EXPONENT_NOTATION =
+      Pattern.compile("\\d(?:[.,]\\d{1,20})?[eE]\\+?\\d\\d");
+
+  /** A spreadsheet or a double keeps so many digits of a number. */
+  private static final int PRESERVED_DIGIT_COUNT = 15;
+
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher SUBSTITUTE = CharMatcher.anyOf("?\uFFFD\u001A");
   private static final CharMatcher PRESERVED = CharMatcher.ascii().and(SUBSTITUTE.negate());
@@ -69,7 +89,7 @@ public final class Corruptions {
 
   /**
    * Whether {@code copy} is {@code original} decoded with a wrong charset, once or twice, or with
-   * substitutes for characters that a charset lacks.
+   * substitutes, escapes or nothing for the characters that a charset lacks.
    */
   public static boolean isMisdecoded(Value copy, Value original) {
     if (isAscii(original) || copy.equals(original)) {
@@ -77,13 +97,13 @@ public final class Corruptions {
     }
     String text = copy.toString();
     String source = original.toString();
-    if (SUBSTITUTE.countIn(text) > SUBSTITUTE.countIn(source)
-        && PRESERVED.retainFrom(text).equals(PRESERVED.retainFrom(source))
-        && SUBSTITUTE.removeFrom(text).chars().allMatch(code -> source.indexOf(code) >= 0)) {
+    if (hasSubstitutes(
+        ESCAPE.matcher(text).replaceAll("?"), ESCAPE.matcher(source).replaceAll("?"))) {
       return true;
     }
     if (isAscii(copy)) {
-      return false;
+      return text.equals(CharMatcher.ascii().retainFrom(source))
+          && !STRAY_CHARACTER.matcher(source).find();
     }
     // Each wrong decoding lengthens UTF-8 text.
     return (copy.getLength() > original.getLength()
@@ -110,9 +130,32 @@ public final class Corruptions {
         && CharMatcher.is('0').matchesAllOf(source.substring(0, source.length() - text.length()));
   }
 
-  /** Whether {@code copy} is a spreadsheet's rounded form of {@code original}, such as 1.2E+11. */
-  public static boolean isRoundedToExponent(Value copy, Value original) {
-    return hasExponent(copy) && !hasExponent(original) && ValueSimilarity.isRounded(copy, original);
+  /**
+   * Whether {@code copy} is a spreadsheet's form of the long number {@code original}: with an
+   * exponent, such as 1.2E+11, or with zeros after its first 15 digits.
+   */
+  public static boolean isRoundedBySpreadsheet(Value copy, Value original) {
+    byte[] bytes = copy.getBytes();
+    if (bytes.length == original.getLength()
+        && Arrays.mismatch(bytes, original.getBytes()) >= PRESERVED_DIGIT_COUNT
+        && DIGIT.matchesAllOf(original.toString())) {
+      return CharMatcher.is('0').matchesAllOf(copy.toString().substring(PRESERVED_DIGIT_COUNT));
+    }
+    if (!hasExponent(copy) || hasExponent(original)) {
+      return false;
+    }
+    BigDecimal precise = ValueSimilarity.parseNumber(original);
+    if (precise == null || !EXPONENT_NOTATION.matcher(copy.toString()).matches()) {
+      return false;
+    }
+    var number = new BigDecimal(copy.toString().replace(',', '.'));
+    BigDecimal error = number.subtract(precise).abs();
+    return error.compareTo(
+            number
+                .ulp()
+                .divide(BigDecimal.TWO)
+                .max(precise.abs().movePointLeft(PRESERVED_DIGIT_COUNT)))
+        <= 0;
   }
 
   /**
@@ -129,6 +172,12 @@ public final class Corruptions {
         .anyMatch(bytes ->
             LEGACY_CHARSETS.stream()
                 .anyMatch(charset -> matchesDecoding(text, new String(bytes, charset))));
+  }
+
+  private static boolean hasSubstitutes(String text, String source) {
+    return SUBSTITUTE.countIn(text) > SUBSTITUTE.countIn(source)
+        && PRESERVED.retainFrom(text).equals(PRESERVED.retainFrom(source))
+        && SUBSTITUTE.removeFrom(text).chars().allMatch(code -> source.indexOf(code) >= 0);
   }
 
   private static boolean hasOwnMisplacedCharacter(String text, String other) {
@@ -150,7 +199,7 @@ public final class Corruptions {
     for (int index = 0; isEqual && index < text.length(); index++) {
       char character = text.charAt(index);
       isEqual =
-          character == decoded.charAt(index)
+          Character.toUpperCase(character) == Character.toUpperCase(decoded.charAt(index))
               || (decoded.charAt(index) == '\uFFFD'
                   && (character == '?' || Character.isISOControl(character)));
     }
@@ -159,7 +208,8 @@ public final class Corruptions {
 
   private static boolean hasExponent(Value value) {
     byte[] bytes = value.getBytes();
-    return bytes.length > 4 && bytes[bytes.length - 3] == '+';
+    int last = bytes.length < 5 ? 0 : bytes[bytes.length - 3];
+    return last == '+' || last == 'e' || last == 'E';
   }
 
   private static boolean isAscii(Value value) {

@@ -248,7 +248,7 @@ public final class ValueSimilarity {
             || Corruptions.isMisdecoded(copy, original));
   }
 
-  static boolean isRounded(Value copy, Value original) {
+  private static boolean isRounded(Value copy, Value original) {
     BigDecimal number = parseNumber(copy);
     BigDecimal precise = number == null ? null : parseNumber(original);
     return number != null
@@ -257,7 +257,7 @@ public final class ValueSimilarity {
         && precise.setScale(number.scale(), RoundingMode.HALF_UP).compareTo(number) == 0;
   }
 
-  private static @Nullable BigDecimal parseNumber(Value value) {
+  static @Nullable BigDecimal parseNumber(Value value) {
     byte[] bytes = value.getBytes();
     if (bytes.length == 0
         || bytes.length > MAX_COMPARED_LENGTH

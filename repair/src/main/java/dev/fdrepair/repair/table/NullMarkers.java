@@ -2,6 +2,7 @@ package dev.fdrepair.repair.table;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -53,7 +54,8 @@ public final class NullMarkers {
       ImmutableSet.of("Na", "Nan", "Nat", "Nil", "Null");
   private static final CharMatcher WORD_PUNCTUATION =
       CharMatcher.anyOf(" -_./\\?()[]<>\u2013\u2014");
-  private static final int MAX_WORD_LENGTH = 16;
+  private static final int MAX_PHRASE_LENGTH = 32;
+  private static final int MIN_REPEATED_LETTER_COUNT = 4;
   private static final Pattern SPREADSHEET_ERROR =
       Pattern.compile("#[\u00a1\u00bf]?\\p{Lu}[\\p{Lu}/0]++[!?]|Err:\\d{3}");
   private static final Pattern BLANK = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]++");
@@ -119,15 +121,35 @@ public final class NullMarkers {
     return isBuiltInMarker(value) || isAmbiguousNullWord(value);
   }
 
-  /** Whether {@code value} is a word such as None or NA, or only punctuation such as a dash. */
+  /**
+   * Whether {@code value} is a word such as None or NA, several of them, only punctuation such as a
+   * dash, or one repeated letter.
+   */
   static boolean isAmbiguousNullWord(Value value) {
     Value trimmed = trimPadding(value);
-    if (trimmed.getLength() > MAX_WORD_LENGTH || !mayBeAmbiguousWord(trimmed.getBytes())) {
+    byte[] bytes = trimmed.getBytes();
+    if (isRepeatedLetter(bytes)) {
+      return true;
+    }
+    if (bytes.length > MAX_PHRASE_LENGTH || !mayBeAmbiguousWord(bytes)) {
       return false;
     }
     String text = trimmed.toString();
+    return isAmbiguousWord(text)
+        || Splitter.on(' ')
+            .splitToStream(text)
+            .allMatch(word -> isAmbiguousWord(CharMatcher.is('#').trimLeadingFrom(word)));
+  }
+
+  private static boolean isAmbiguousWord(String text) {
     return AMBIGUOUS_WORDS.contains(Ascii.toLowerCase(WORD_PUNCTUATION.removeFrom(text)))
         && !PERSONAL_NAMES.contains(text);
+  }
+
+  private static boolean isRepeatedLetter(byte[] bytes) {
+    return bytes.length >= MIN_REPEATED_LETTER_COUNT
+        && isAsciiLetter(bytes[0])
+        && Arrays.equals(bytes, 1, bytes.length, bytes, 0, bytes.length - 1);
   }
 
   /** Rejects nearly every value without creating a string. */
@@ -136,6 +158,9 @@ public final class NullMarkers {
     for (byte character : bytes) {
       if (character >= '0' && character <= '9') {
         return false;
+      }
+      if (character == ' ' && AMBIGUOUS_WORD_HASHES.contains(hash)) {
+        return true;
       }
       hash = isAsciiLetter(character) ? 31 * hash + (character | LOWER_CASE_BIT) : hash;
     }

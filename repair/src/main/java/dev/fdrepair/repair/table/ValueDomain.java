@@ -45,7 +45,7 @@ public final class ValueDomain {
   /** A spreadsheet's error in any language, such as #NV. */
   private static final Pattern ERROR_TAG = Pattern.compile("#\\p{Lu}[\\p{Lu}/.]++ *+");
 
-  private static final Pattern NEGATION = Pattern.compile("(?i)(?:no|not|none) \\D++");
+  private static final Pattern NEGATION = Pattern.compile("(?i)not? \\D++|none \\p{L}++");
   private static final Pattern ZERO = Pattern.compile("(?:0++|-1)(?:\\.0++)?");
 
   /** The earliest or zero date of .NET, SQL Server and spreadsheets. */
@@ -76,12 +76,16 @@ public final class ValueDomain {
   private final boolean hasWords;
   private final boolean hasLabelLength;
 
+  /** Whether the values have one format, and are too long or too padded to be amounts. */
+  private final boolean isCode;
+
   private ValueDomain() {
     hasAlphanumerics = false;
     hasNoTags = false;
     hasDigits = false;
     hasWords = false;
     hasLabelLength = false;
+    isCode = false;
     type = Type.UNKNOWN;
     categories = Set.of();
     codeFormat = NO_FORMAT;
@@ -98,6 +102,7 @@ public final class ValueDomain {
     int alphanumericCount = 0;
     int untaggedCount = 0;
     int shortCount = 0;
+    boolean hasLeadingZero = false;
     for (Value value : values) {
       if (NullMarkers.resemblesMarker(value)) {
         continue;
@@ -111,10 +116,15 @@ public final class ValueDomain {
       alphanumericCount += hasOnlySymbols(value) ? 0 : 1;
       untaggedCount += beginsWith(value, '#') ? 0 : 1;
       shortCount += value.getLength() <= MAX_LABEL_LENGTH ? 1 : 0;
+      hasLeadingZero |=
+          valueDigitCount == value.getLength() && valueDigitCount > 1 && beginsWith(value, '0');
       formats.add(hashFormat(value));
     }
     int count = formats.size();
     codeFormat = findCodeFormat(formats.toLongArray());
+    isCode =
+        codeFormat != NO_FORMAT
+            && (hasLeadingZero || codeFormat >> Integer.SIZE >= MIN_LONG_CODE_LENGTH);
     hasDigits = isNearlyAll(valuesWithDigitCount, count);
     hasAlphanumerics = isNearlyAll(alphanumericCount, count);
     hasNoTags = isNearlyAll(untaggedCount, count);
@@ -148,7 +158,7 @@ public final class ValueDomain {
 
   /**
    * Whether {@code value} cannot be data here: a word among numbers, a number among words, zero
-   * among long codes, or the date that a program writes for zero.
+   * among codes, or the date that a program writes for zero.
    */
   boolean excludesValue(Value value) {
     if (type != Type.NUMERIC) {
@@ -158,16 +168,11 @@ public final class ValueDomain {
     return lacksNumber(value)
         || (first <= '1'
             && (value.getLength() < MIN_LONG_CODE_LENGTH
-                ? getCodeLength() >= MIN_LONG_CODE_LENGTH && matches(ZERO, value)
+                ? isCode && matches(ZERO, value) && hashFormat(value) != codeFormat
                 : value.getLength() >= DATE_LENGTH
                     && value.getBytes()[4] == '-'
                     && matches(ZERO_DATE, value))
             && !categories.contains(value));
-  }
-
-  /** Returns a negative number if the values have no common format. */
-  private int getCodeLength() {
-    return (int) (codeFormat >> Integer.SIZE);
   }
 
   /** Whether {@code value} has a few capitals among short numbers, like the unit PH or size XL. */

@@ -40,7 +40,7 @@ public final class LossyCopies {
   public boolean isCorruptedCopy(int column, Value value, Value original) {
     return (Corruptions.isParsedAsNumber(value, original)
             && sample.getModel(column).isFixedWidthCode(original))
-        || Corruptions.isRoundedToExponent(value, original)
+        || Corruptions.isRoundedBySpreadsheet(value, original)
         || Corruptions.isMisdecoded(value, original);
   }
 
