@@ -10,6 +10,7 @@ import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RulesParser;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -62,9 +63,15 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
         new PassLog(
             table,
             pass,
-            rulesByVersion.computeIfAbsent(
-                getLogRulesVersion(client, table, pass),
-                version -> client.getAdminClient().readRules(table.getDescriptor(), version)));
+            pass.getOptions().hasTrialRules()
+                ? RulesParser.parseRules(
+                        "the rules of pass " + pass.getNumber(),
+                        pass.getOptions().getTrialRules(),
+                        table.getSchema())
+                    .rules()
+                : rulesByVersion.computeIfAbsent(
+                    getLogRulesVersion(client, table, pass),
+                    version -> client.getAdminClient().readRules(table.getDescriptor(), version)));
   }
 
   /** An undo's entries keep the rule indexes of the repair that they reverse. */

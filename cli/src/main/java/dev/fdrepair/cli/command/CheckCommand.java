@@ -7,6 +7,7 @@ import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Parameters;
       "Changes nothing. Exits with 1 if there are violations."
     },
     customSynopsis = {
-      "fdrepair check [OPTIONS] TABLE",
+      "fdrepair check [OPTIONS] TABLE [--rules FILE]",
       "       fdrepair check [OPTIONS] --input PATH --rules FILE"
     })
 final class CheckCommand implements Callable<Integer> {
@@ -38,7 +39,10 @@ final class CheckCommand implements Callable<Integer> {
       description = "A CSV or Parquet file, or a directory of them.")
   @Nullable Path inputPath;
 
-  @Option(names = "--rules", paramLabel = "FILE", description = "The rules for --input.")
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      description = "The rules for --input, or those to try on TABLE in place of its own.")
   @Nullable Path rulesPath;
 
   @Mixin TemporaryTableOptions temporaryTable;
@@ -53,9 +57,17 @@ final class CheckCommand implements Callable<Integer> {
   }
 
   private ViolationReport createReport() {
-    if (table != null && inputPath == null && rulesPath == null) {
+    if (table != null && inputPath == null) {
       try (FdRepairClient client = cluster.connect()) {
-        return checkTable(client, table);
+        if (rulesPath == null) {
+          return checkTable(client, table);
+        }
+        RulesFile rules =
+            RulesFile.readFile(rulesPath, temporaryTable.rulesEncoding, "--rules-encoding");
+        rules.checkRules(Schemas.fromTable(client.getAdminClient().getTable(table)));
+        return client
+            .getPassClient()
+            .checkRules(table, rules.text(), phase -> terminal.printProgress("check: " + phase));
       }
     }
     if (table == null && inputPath != null && rulesPath != null) {

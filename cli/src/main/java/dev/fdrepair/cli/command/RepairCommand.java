@@ -4,6 +4,9 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,9 +31,30 @@ final class RepairCommand extends TableCommand {
           "Commit exactly what dry run N showed. Refused if the rules have changed, or a load or pass has changed the table.")
   @Nullable Integer dryRunNumber;
 
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      order = 31,
+      description = "With --dry-run, try these rules in place of the table's.")
+  @Nullable Path rulesPath;
+
+  @Option(
+      names = "--rules-encoding",
+      paramLabel = "NAME",
+      order = 32,
+      converter = CsvDialectOptions.EncodingConverter.class,
+      description = "The encoding of --rules. Default: UTF-8.")
+  Charset rulesEncoding = StandardCharsets.UTF_8;
+
   @Override
   int runCommand(FdRepairClient client) {
-    PassOptions passOptions = options.toPassOptions();
+    PassOptions.Builder builder = options.toPassOptions().toBuilder();
+    if (rulesPath != null) {
+      RulesFile rules = RulesFile.readFile(rulesPath, rulesEncoding, "--rules-encoding");
+      rules.checkRules(fetchSchema(client));
+      builder.setTrialRules(rules.text());
+    }
+    PassOptions passOptions = builder.build();
     if (dryRunNumber == null) {
       return runAndPrintPass(client, passes -> passes.startRepair(table, passOptions));
     }

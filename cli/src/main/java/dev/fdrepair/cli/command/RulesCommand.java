@@ -12,9 +12,9 @@ import picocli.CommandLine.Mixin;
 /** Stores and shows a table's rules. */
 @Command(
     name = "rules",
-    description = "Set or show a table's rules.",
+    description = "Set, show or suggest a table's rules.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {RulesSetCommand.class, RulesShowCommand.class})
+    subcommands = {RulesSetCommand.class, RulesShowCommand.class, RulesSuggestCommand.class})
 final class RulesCommand {
   @Mixin HelpOption help;
 

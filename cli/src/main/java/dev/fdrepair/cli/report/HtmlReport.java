@@ -56,7 +56,7 @@ public final class HtmlReport {
         log.table().getShardCount(), shard -> log.readShard(shard).forEach(summary::addEntry));
     var report = new HtmlReport(log);
     Map<String, Object> model = report.createModel(summary);
-    model.put("showsCommands", showsCommands);
+    model.put("showsCommands", showsCommands && !log.pass().getOptions().hasTrialRules());
     model.putAll(report.createTopicModel(scheduler, decisions, summary));
     var page = new StringWriter();
     new DefaultMustacheFactory().compile(TEMPLATE).execute(page, model);

@@ -118,7 +118,10 @@ public final class ReviewPage implements WebPage {
     List<Pass> passes = client.getPassClient().listPasses(table).getPassesList();
     List<Pass> reviewable =
         passes.reversed().stream()
-            .filter(pass -> RewriteLogReader.hasResult(pass) && countConflicts(pass) > 0)
+            .filter(pass ->
+                RewriteLogReader.hasResult(pass)
+                    && !pass.getOptions().hasTrialRules()
+                    && countConflicts(pass) > 0)
             .limit(MAX_LINKED_PASSES)
             .toList();
     int number = parseNumber(request, "pass");

@@ -126,7 +126,10 @@ public final class PassText {
                 "Review: fdrepair report %s --pass %d --output report.html"
                     .formatted(table, pass.getNumber()),
                 "        fdrepair decisions %s --pass %d".formatted(table, pass.getNumber())));
-    if (isDryRun && pass.getStatistics().getLimitViolationsCount() == 0) {
+    if (pass.getOptions().hasTrialRules()) {
+      lines.add(
+          "The table's rules are unchanged. To commit, set these with `rules set`, and repair again.");
+    } else if (isDryRun && pass.getStatistics().getLimitViolationsCount() == 0) {
       lines.add("Commit: fdrepair repair %s --apply %d".formatted(table, pass.getNumber()));
     }
     return TerminalText.joinLines(lines);
@@ -162,7 +165,10 @@ public final class PassText {
 
   public static String describeKind(Pass pass) {
     return switch (PassKind.of(pass)) {
-      case REPAIR -> pass.getStatistics().getIncremental() ? "incremental repair" : "repair";
+      case REPAIR ->
+          pass.getOptions().hasTrialRules()
+              ? "trial of rules"
+              : pass.getStatistics().getIncremental() ? "incremental repair" : "repair";
       case UNDO -> "undo of pass " + pass.getUndonePass();
       case UNDO_LOAD -> "undo of " + describeUndoneLoad(pass);
       case REJECT -> "reject from pass " + pass.getUndonePass();

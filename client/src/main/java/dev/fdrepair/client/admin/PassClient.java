@@ -298,6 +298,28 @@ public final class PassClient {
     return inspectTable(request.setTable(table), phaseListener);
   }
 
+  /**
+   * Like {@link #checkTable}, under the rules file {@code rulesText}. The table's rules stay as
+   * they are.
+   */
+  public ViolationReport checkRules(
+      String table, String rulesText, Consumer<String> phaseListener) {
+    return inspectTable(createTrialCheck(table, rulesText), phaseListener);
+  }
+
+  /** Like {@link #checkRules}, but it does not predict the guards, which can cost a dry run. */
+  public ViolationReport countViolations(
+      String table, String rulesText, Consumer<String> phaseListener) {
+    return inspectTable(createTrialCheck(table, rulesText).setOnlyCounts(true), phaseListener);
+  }
+
+  private static InspectRequest.Builder createTrialCheck(String table, String rulesText) {
+    return InspectRequest.newBuilder()
+        .setKind(InspectRequest.Kind.CHECK)
+        .setTable(table)
+        .setTrialRules(UnicodeText.checkEncodable(rulesText, "the rules"));
+  }
+
   private static int checkPassNumber(int pass) {
     if (pass < 1) {
       throw new FdRepairException(

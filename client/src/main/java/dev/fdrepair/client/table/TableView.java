@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Streams;
@@ -265,6 +266,21 @@ public final class TableView implements AutoCloseable {
   /** Returns the shards that can hold rows that match {@code filter}. */
   public List<Integer> selectShards(Filter filter) {
     return listShards(filter).stream().map(table::getHandleShard).distinct().toList();
+  }
+
+  /** Returns all columns of each row with the probability {@code share}, which is above 0. */
+  public RowCursor scanSample(double share) {
+    checkArgument(share > 0 && share <= 1, "share %s is not above 0 and at most 1", share);
+    Projection projection = Projection.resolve(table.schema(), List.of());
+    List<ScanRequest> requests =
+        createRequests(listShards(Filter.ALL), Filter.ALL, projection.columns());
+    return new RowCursor(
+        table,
+        projection,
+        requests.stream()
+            .map(request -> request.toBuilder().setSampleShare(share).build())
+            .toList(),
+        Long.MAX_VALUE);
   }
 
   private TableView withoutLease() {

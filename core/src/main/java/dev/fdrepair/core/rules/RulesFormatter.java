@@ -52,6 +52,13 @@ public final class RulesFormatter {
     return lines;
   }
 
+  /** Returns the statement of a rule without clauses. */
+  public static String formatDependency(
+      Schema schema, List<Integer> determinant, int dependent, boolean isApproximate) {
+    return formatDeterminant(schema, determinant, isApproximate, Integer.MAX_VALUE)
+        + formatColumn(schema, dependent);
+  }
+
   /** Returns the statement that declares {@code placeholder} an ignored value. */
   public static String formatIgnore(Schema schema, Condition placeholder) {
     return "ignore " + formatCondition(schema, placeholder);

@@ -209,6 +209,11 @@ public final class ControllerService {
         request.getTableId(),
         passes -> {
           var history = new PassHistory(passes.getTable());
+          if (request.getPass() != 0
+              && passes.getPass(request.getPass()).getOptions().hasTrialRules()) {
+            return TrialRules.toVersion(
+                passes.getPass(request.getPass()).getOptions().getTrialRules());
+          }
           int version =
               request.getPass() == 0
                   ? request.getVersion()

@@ -100,6 +100,9 @@ public record PassHistory(TableRecord table) {
    * RulesArchive} has those of every pass.
    */
   public RulesVersion getRules(int number) {
+    if (number != 0 && getPass(number).getOptions().hasTrialRules()) {
+      return TrialRules.toVersion(getPass(number).getOptions().getTrialRules());
+    }
     return getRulesVersion(
         number == 0 ? table.getTable().getRulesVersion() : getPass(number).getRulesVersion());
   }

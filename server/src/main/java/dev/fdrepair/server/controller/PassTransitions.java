@@ -131,7 +131,9 @@ final class PassTransitions {
 
   private static Catalog startRepair(Catalog catalog, StartPassRequest request, Pass.Builder pass) {
     TableRecord table = catalog.getTable(request.getTable());
-    new PassHistory(table).checkRulesExist();
+    if (!request.getRepair().hasTrialRules()) {
+      new PassHistory(table).checkRulesExist();
+    }
     pass.setOptions(resolveOptions(request.getRepair()));
     return openNewPass(catalog, table, pass, createOperation(OperationKind.REPAIR, request));
   }
@@ -145,6 +147,7 @@ final class PassTransitions {
     checkPrecondition(
         !history.getPass(number).hasLoadUndo(),
         "pass " + number + " is the dry run of an undo; repeat that without --dry-run");
+    TrialRules.checkNotTrial(history.getPass(number));
     Pass dryRun = history.getRetainedPass(number);
     checkPrecondition(
         dryRun.getRulesVersion() == table.getTable().getRulesVersion(),
@@ -196,7 +199,7 @@ final class PassTransitions {
     pass.setOperationId(catalog.state().getPosition())
         .setSnapshotTimeMillis(catalog.isLegacyReplay() ? 0 : catalog.state().getTimeMillis())
         .setKind(operation.getKind())
-        .setRulesVersion(table.getTable().getRulesVersion())
+        .setRulesVersion(pass.getOptions().hasTrialRules() ? 0 : table.getTable().getRulesVersion())
         .setBaseVersion(table.getTable().getVersion())
         .setStartTimeMillis(catalog.state().getTimeMillis());
     var history = new PassHistory(table);

@@ -58,6 +58,7 @@ final class ReviewTransitions {
     if (review.getPass() != 0) {
       var history = new PassHistory(table);
       Pass repair = history.getPass(review.getPass());
+      TrialRules.checkNotTrial(repair);
       boolean isDryRun = repair.getState() == Pass.State.DRY_RUN;
       checkPrecondition(
           repair.getKind() == OperationKind.REPAIR

@@ -28,7 +28,8 @@ final class AbortForecast {
   /** Every worker calls this with an equal {@code report}. */
   static void addAbortReasons(
       WorkerContext context, TableInput input, ViolationReport.Builder report) {
-    if (report.getRulesList().stream().noneMatch(AbortForecast::mayTripGuard)) {
+    if (input.getOnlyCounts()
+        || report.getRulesList().stream().noneMatch(AbortForecast::mayTripGuard)) {
       return;
     }
     for (String reason : findAbortReasons(context, input)) {

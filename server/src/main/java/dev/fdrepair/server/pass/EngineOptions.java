@@ -62,7 +62,7 @@ final class EngineOptions {
           "a table with resolutions needs --policy guarded; `resolutions` lists and deletes them");
     }
     Schema schema = Schemas.fromTable(history.table().getTable());
-    String text = history.getRules(0).getText();
+    String text = options.hasTrialRules() ? options.getTrialRules() : history.getRules(0).getText();
     for (Rule rule :
         RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, text, schema).rules()) {
       if (rule.isApproximate() || rule.referenceTable() != null) {

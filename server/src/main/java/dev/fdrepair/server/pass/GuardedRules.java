@@ -21,27 +21,28 @@ final class GuardedRules {
 
   /** Returns the indexes of the current exact rules under which no repair has ever committed. */
   static List<Integer> listRuleIndexes(
-      PassHistory history, Controller controller, Cancellation cancellation) {
+      RulesVersion rules, PassHistory history, Controller controller, Cancellation cancellation) {
     List<RulesVersion> repairedVersions = history.listRepairedRules();
-    if (repairedVersions.contains(history.getRules(0))) {
+    if (repairedVersions.contains(rules)) {
       return List.of();
     }
     if (history.table().getRulesArchive().getFilesCount() == 0) {
-      return listUnacceptedRules(history, repairedVersions.stream());
+      return listUnacceptedRules(rules, history, repairedVersions.stream());
     }
     TableDescriptor table = history.table().getTable();
     return cancellation.await(
         controller.readPasses(
             table.getName(),
             table.getTableId(),
-            passes -> listUnacceptedRules(history, passes.getRules().streamRepairedRules())));
+            passes ->
+                listUnacceptedRules(rules, history, passes.getRules().streamRepairedRules())));
   }
 
   private static List<Integer> listUnacceptedRules(
-      PassHistory history, Stream<RulesVersion> repairedVersions) {
+      RulesVersion rules, PassHistory history, Stream<RulesVersion> repairedVersions) {
     Schema schema = Schemas.fromTable(history.table().getTable());
     Map<String, Integer> indexesByText = new LinkedHashMap<>();
-    parseRules(history.getRules(0), schema)
+    parseRules(rules, schema)
         .filter(rule -> !rule.isApproximate())
         .forEach(rule -> indexesByText.put(rule.text(), rule.index()));
     repairedVersions

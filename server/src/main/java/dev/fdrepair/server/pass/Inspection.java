@@ -15,9 +15,11 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.server.controller.TrialRules;
 import dev.fdrepair.server.job.JobAttempt;
 import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.PollLease;
@@ -133,12 +135,13 @@ final class Inspection {
   }
 
   private TableInput createParameters(Controller controller) {
-    var history =
-        new PassHistory(
-            cancellation
-                .await(controller.readCatalog())
-                .getTable(request.getTable(), request.getTableId()));
-    history.checkRulesExist();
+    Catalog catalog = cancellation.await(controller.readCatalog());
+    var history = new PassHistory(catalog.getTable(request.getTable(), request.getTableId()));
+    if (request.hasTrialRules()) {
+      TrialRules.checkRules(catalog, history.table().getTable(), request.getTrialRules());
+    } else if (request.getPass() == 0) {
+      history.checkRulesExist();
+    }
     int pass = request.getPass();
     TableDescriptor table =
         leadership
@@ -151,7 +154,9 @@ final class Inspection {
     TableInput.Builder input = TableInput.newBuilder();
     if (pass == 0) {
       view.setVersion(table.getVersion());
-      input.addAllGuardedRules(GuardedRules.listRuleIndexes(history, controller, cancellation));
+      input.addAllGuardedRules(
+          GuardedRules.listRuleIndexes(
+              readRules(controller, history), history, controller, cancellation));
     } else {
       view.setAfterOperationId(history.getRetainedPass(pass).getOperationId())
           .setOpenedVersion(table.getVersion());
@@ -167,12 +172,16 @@ final class Inspection {
         .setRulesText(readRules(controller, history).getText())
         .setSeed(seed)
         .setOmitsForecast(omitsForecast)
+        .setOnlyCounts(request.getOnlyCounts())
         .build();
   }
 
   private RulesVersion readRules(Controller controller, PassHistory history) {
-    if (request.getPass() == 0) {
-      return history.getRules(0);
+    if (request.hasTrialRules()) {
+      return TrialRules.toVersion(request.getTrialRules());
+    }
+    if (request.getPass() == 0 || history.getPass(request.getPass()).getOptions().hasTrialRules()) {
+      return history.getRules(request.getPass());
     }
     int version = history.getPass(request.getPass()).getRulesVersion();
     return cancellation.await(

@@ -8,18 +8,22 @@ import dev.fdrepair.client.admin.proto.AcceptRequest;
 import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
 import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.PassArchive;
 import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.server.controller.TrialRules;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
@@ -87,12 +91,34 @@ public final class PassService {
 
   private CompletableFuture<PassRequest> startPass(StartPassRequest request) {
     EngineOptions.validateOptions(request.getRepair());
+    if (request.getRepair().hasTrialRules()) {
+      return controller
+          .readCatalog()
+          .thenCompose(
+              catalog -> scheduler.startTask("parse-rules", () -> planTrial(catalog, request)))
+          .thenCompose(this::executeStart);
+    }
     return request.hasReview()
         ? controller
             .readCatalog()
             .thenCompose(catalog -> planReview(catalog, request))
             .thenCompose(this::executeStart)
         : executeStart(request);
+  }
+
+  /** No baseline and no retained index is of the trial rules, so the pass is full. */
+  private static StartPassRequest planTrial(Catalog catalog, StartPassRequest request) {
+    PassOptions options = request.getRepair();
+    if (!options.getDryRun()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "only a dry run can try rules; set them with `rules set` to repair the table");
+    }
+    TrialRules.checkRules(
+        catalog,
+        catalog.getTable(request.getTable(), request.getTableId()).getTable(),
+        options.getTrialRules());
+    return request.toBuilder().setRepair(options.toBuilder().setFull(true)).build();
   }
 
   /** The retry of a request that has started is not validated again, as its ids may be gone. */

@@ -136,9 +136,14 @@ public final class RepairJobRunner implements Stager {
             .setRulesText(history.getRules(operation.getPassNumber()).getText())
             .addAllGuardedRules(
                 options.getMaxRewriteShare() < 1
-                    ? GuardedRules.listRuleIndexes(history, controller, attempt.cancellation())
+                    ? GuardedRules.listRuleIndexes(
+                        history.getRules(operation.getPassNumber()),
+                        history,
+                        controller,
+                        attempt.cancellation())
                     : List.of())
             .setResolvedTable(history.table().getResolutionsCount() > 0 ? table.getName() : "")
+            .setHasTrialRules(options.hasTrialRules())
             .setSeed(random.nextLong());
     return RepairParameters.newBuilder()
         .setInput(input)

@@ -195,6 +195,9 @@ public final class RetainedIndexStore {
    */
   <R> R borrowIndex(TableInput input, Function<Lease, R> job) {
     long tableId = input.getView().getTableId();
+    if (input.getHasTrialRules()) {
+      return job.apply(new Lease(tableId, null));
+    }
     var lease = new Lease(tableId, removeParts(tableId));
     try {
       lease.deleteParts(part -> !part.matchesInput(input));

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ final class SnapshotScanner {
 
   private final Iterator<RowBatch> batches;
   private final RowFilter filter;
+  private final double sampleShare;
+  private final SplittableRandom random;
   private final List<Integer> columns;
   private final ColumnVector[] vectors;
   private final int[] chunkRows = new int[MAX_CHUNK_ROWS];
@@ -52,6 +55,8 @@ final class SnapshotScanner {
   SnapshotScanner(List<RowBatch> batches, RowFilter filter, ScanRequest request) {
     this.batches = batches.iterator();
     this.filter = filter;
+    this.sampleShare = request.getSampleShare();
+    this.random = new SplittableRandom(request.getShard());
     this.columns = request.getColumnsList();
     this.vectors = new ColumnVector[columns.size()];
     this.remainingLimit = request.getLimit();
@@ -78,12 +83,27 @@ final class SnapshotScanner {
     while (remainingLimit > 0 && nextRow < 0 && batches.hasNext()) {
       RowBatch batch = batches.next();
       matchingRows = filter.findMatchingRows(batch);
+      if (sampleShare > 0 && sampleShare < 1) {
+        matchingRows = drawSample(matchingRows, batch.getRowCount());
+      }
       nextRow = matchingRows.nextSetBit(0);
       if (nextRow >= 0) {
         Arrays.setAll(vectors, i -> batch.getColumn(columns.get(i)));
       }
     }
     return remainingLimit > 0 && nextRow >= 0;
+  }
+
+  /** Skips geometrically distributed gaps, so that the time is proportional to the sample. */
+  private BitSet drawSample(BitSet rows, int rowCount) {
+    var sample = new BitSet();
+    for (double row = -1;
+        (row += 1 + Math.floor(random.nextExponential() / -Math.log1p(-sampleShare)))
+            < rowCount; ) {
+      sample.set((int) row);
+    }
+    sample.and(rows);
+    return sample;
   }
 
   private RowChunk countBatch() {

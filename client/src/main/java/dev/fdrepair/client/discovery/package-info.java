@@ -1,0 +1,2 @@
+/** Finds the dependencies that a dirty table supports. */
+package dev.fdrepair.client.discovery;
