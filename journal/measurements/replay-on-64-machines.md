@@ -42,7 +42,9 @@ Dry runs of the same pass without requests, in this order:
 | Both | 43.8 | 78 |
 | Default, with a machine cut off after about 18 s | 84.9 | |
 
-- Stealing gains a quarter here, although it costs time among equal nodes.
+- Wrong guess: that stealing gains a quarter here. Both runs without it also replaced a node that seemed slow, so the comparison shows nothing.
+- Wrong guess: that the inference's busy time had risen by half. The new figure includes waits for requests; computed as before, it is 7.8 s against 7.1.
+- Half of the nodes spent 2 to 6 s in the kernel, because one major page fault turned on prefetching for every cell. `7170df3d` fixes that.
 - Wrong guess: that 64 machines would use direct lookups. Each node now runs two workers, so the limit of 64 peers sent them back to rounds.
 - **The lost machine was not replayed,** because a worker's messages did not fit into its log. The second attempt kept the index, but then replaced a slow node, and its screen took 27 s.
 - The merge is three steps that each wait for the slowest machine: 22 s until the first commit, 17 s for 30 commits in series on idle nodes, and a sweep of 6 s on the median node and 18 s on the slowest.
