@@ -6,7 +6,7 @@ import java.util.concurrent.Semaphore;
 /**
  * Bounds the number of tasks whose builders are large, because any request can start such a task. A
  * task that stays small never waits. Confined to one thread, which must wait for nothing else while
- * the permit is open.
+ * the permit is open. A nested permit shares the outer one, because waiting for it could deadlock.
  */
 public final class BuilderPermit implements AutoCloseable {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -26,6 +26,8 @@ public final class BuilderPermit implements AutoCloseable {
   private static final Semaphore PERMITS = new Semaphore(MAX_LONG_TASK_COUNT + 1, /* fair= */ true);
 
   private static final int SMALL_BUILDERS_PER_FULL_BUILDER = 8;
+
+  private static final ThreadLocal<Integer> THREAD_PERMIT_COUNT = ThreadLocal.withInitial(() -> 0);
 
   private final long maxSmallBytes;
   private final List<Semaphore> semaphores;
@@ -58,15 +60,15 @@ public final class BuilderPermit implements AutoCloseable {
         return false;
       }
     }
-    isAcquired = true;
+    recordAcquisition();
     return true;
   }
 
   /** Blocks while builders of {@code byteCount} may not grow further. */
   public void awaitGrowth(long byteCount) {
-    if (!isAcquired && byteCount > maxSmallBytes) {
+    if (!isAcquired && byteCount > maxSmallBytes && THREAD_PERMIT_COUNT.get() == 0) {
       semaphores.forEach(Semaphore::acquireUninterruptibly);
-      isAcquired = true;
+      recordAcquisition();
     }
   }
 
@@ -74,7 +76,13 @@ public final class BuilderPermit implements AutoCloseable {
   public void close() {
     if (isAcquired) {
       isAcquired = false;
+      THREAD_PERMIT_COUNT.set(THREAD_PERMIT_COUNT.get() - 1);
       semaphores.forEach(Semaphore::release);
     }
+  }
+
+  private void recordAcquisition() {
+    isAcquired = true;
+    THREAD_PERMIT_COUNT.set(THREAD_PERMIT_COUNT.get() + 1);
   }
 }

@@ -17,6 +17,23 @@ class BuilderPermitTest {
   private static final int ROW_COUNT = 20;
 
   @Test
+  void nestedPermitsDoNotWaitForEachOther() {
+    StorageLimits limits =
+        new StoreFixture(StoreFixture.SCHEMA, MAX_BUILDER_BYTES).files.getLimits();
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () -> {
+          List<BuilderPermit> permits =
+              Stream.generate(() -> new BuilderPermit(limits))
+                  .limit(BuilderPermit.MAX_LONG_TASK_COUNT + 1)
+                  .toList();
+          permits.forEach(permit -> permit.awaitGrowth(MAX_BUILDER_BYTES));
+          assertThat(permits).filteredOn(BuilderPermit::isAcquired).hasSize(1);
+          permits.forEach(BuilderPermit::close);
+        });
+  }
+
+  @Test
   void compactionOfWritesDoesNotWaitForMergesOfLoadsOrForUndos() {
     var fixture = new StoreFixture(StoreFixture.SCHEMA, MAX_BUILDER_BYTES);
     List<BuilderPermit> permits =
@@ -24,7 +41,7 @@ class BuilderPermitTest {
             .limit(BuilderPermit.MAX_LONG_TASK_COUNT)
             .toList();
     try {
-      permits.forEach(permit -> permit.awaitGrowth(MAX_BUILDER_BYTES));
+      permits.forEach(permit -> assertThat(permit.tryAcquire()).isTrue());
       for (int row = 0; row < ROW_COUNT; row++) {
         fixture.putCell("k" + row, 1, "z".repeat(MAX_BUILDER_BYTES));
       }
