@@ -28,6 +28,7 @@ Three nodes, 1 million rows, 500 writes/s and 500 reads/s through the Java clien
 | Four shared cores, `cluster restart`, probes after 50, 150 and 300 ms | 478, 452, 905 |
 | The same, probes every 20 ms | 194, 179, 338 |
 | One core per node, 12 s between restarts: same build, upgrade, rollback | 121, 389, 307 |
+| One core per node, 10 s between restarts | 325 |
 | One core per node, no restart | 134 |
 
 The first guess was that the shutdown causes the delays. They come with the start: the stale-disk guard resumes each replica in a new term, which deposes its leader.
@@ -35,5 +36,7 @@ That election took 20 to 230 ms, and the client's growing probe intervals nearly
 
 ## Open
 
-- The goal is missed in half of the runs, by 4 to 32 requests. In the run of 389 ms, a leadership returned to a node that was still starting its other replicas.
+- The goal is missed in four of the seven runs with fast probes, by 4 to 32 requests each. In the run of 389 ms, a leadership returned to a node that was still starting its
+  other replicas. A leader with recent commits that waits 5 s after its election before it hands back gave 220 ms against 325 ms, in one run each. That is within the noise,
+  and it left the leaders unsettled after a split, so it was not adopted.
 - The second build differs only in its version number. No format has yet been gated by the active version.

@@ -44,6 +44,15 @@ Three nodes and the client on four shared cores, one run each.
 In the first, the export and both rewrite logs were identical afterwards, and the first pass could be undone. In the third, no request failed, the p99 latency was 456 ms and
 the highest 1.1 s. The cluster's files grew from 0.96 to 2.5 GB, and were at 1.1 GB a minute later: a parent keeps its old files and all parts until the old store closes.
 
+A pass after growth was compared with one on a cluster of that size: nine nodes on four busy cores, 4 million rows, ten full dry runs after each restart, three restarts
+alternately. The means of the last five were 2.14, 2.50 and 2.37 s after growth from three nodes, and 2.63, 2.11 and 2.16 s otherwise.
+
+Under `fault.HistoryMain` at 200 writes/s, real processes on four cores grew from 3 to 30 nodes and 60 shards in 170 s, and shrank to 5 in 120 s, with five kills and two pauses of 5 s.
+All promises held, none of 84,265 writes failed, the slowest took 3.9 s, and a table of 1 million rows kept its export. Partitions ran only in the simulator, where 190 seeds
+of `--resize` and 240 of `--split` passed.
+
+That run missed a bug that `ResizeProcessTest` found: without a leader of the controller, a new client has only the founding shards, and `cluster status` failed on a replica beyond them.
+
 ## Open
 
 - The rewrite is not throttled, and nothing checks the disk space beforehand.
