@@ -95,11 +95,25 @@ difference, the count, the lookups' answers and the patch stay where the rows an
 - Hedging a late thief gains nothing here: the phase's last round waits for that worker anyway.
 - The first size estimate of a task counted four copies of each column's longest cell, so no `insurer` task fit a request and nothing was stolen.
 
+## On 64 machines
+
+Dry runs of the nightly pass over 640 million rows at `e39ed568`, with 128 workers on busy hosts. Each setting ran twice.
+
+| Setting | Seconds | Rows stolen, of 6.4 million |
+|---|---|--:|
+| Default: lookups in rounds beyond 64 workers | 31.9, 30.6 | About 400,000 |
+| Direct lookups | 28.1, 26.7 | About 100,000 |
+| No stealing | 40 to 44 | |
+
+The median worker ran its own tasks for 1.7 to 2.2 s and the slowest for 4.7 to 5.0 s, despite its thieves. On eight equal nodes, in contrast, stealing nearly doubled the inference's bytes and
+probably gained nothing. These changes follow from that, and **none has been measured on separate machines**:
+
+- Lookups are direct up to 256 workers.
+- A worker steals before its own lookups. Those wait for the slow nodes, which explains the few stolen rows of the second line.
+- It asks seven workers that are spread over the cluster. Slow nodes often had adjacent indexes, so successors were poor thieves.
+- A worker gives tasks away only if it has half of them, or 250 ms of work, left.
+
 ## Next steps
 
-1. Measure both tuning keys on 64 and 400 machines.
-2. Make replicas agree on their segments, order the parallel steps that the prototype found, and keep each part of the index on a second node. Then run
-   a worker per shard, log its messages, and verify a replay by the hashes of what its peers have received. A mismatch can fall back to a new attempt.
-   The speed probes and fixed shares stay until then.
-3. Steal the searches of the first vote, about a tenth of the busy time. A task must carry the violations' sides, and stay with its thief until the verdicts.
-4. The first use of each route costs up to four rounds, 8 of the 55 in the first vote alone. The count could prepare the routes of the previous pass.
+1. Measure both tuning keys again on 64 machines, and on 400.
+2. The first use of each route costs up to four rounds. The count could prepare the routes of the previous pass.

@@ -81,7 +81,4 @@ The searches and their models have about half, the count a quarter, and the diff
 
 ## Next
 
-- **Voters of a majority do 70% of the nightly searches' work:** 3,600 searches for 650 minority rows. Rows of one entity mostly have equal results,
-  but lie on different workers, so a cache gains nothing on a large cluster. Fewer voters would change the leads, and so the log. That needs the quality set.
-- A row's history is decoded for the statistics, for its repair, and for the retraction check of its neighbors.
-- One task sums all decisions. That limits a node with many cores.
+[Removing work from the nightly inference](inference-work.md) continues this.
