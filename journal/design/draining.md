@@ -13,7 +13,7 @@ leader hands over even during a pass, and no leader hands over to a draining fol
 | Question | Chosen | Rejected, and not built |
 |---|---|---|
 | Who judges a disk slow | The controller's leader, in its response to a heartbeat, against the other nodes | A local threshold: one load on shared storage would drain every node. A catalog command: the leader's own disk may be the slow one |
-| A worker of a running pass | The shutdown waits up to 23 s for it | Ending it at once, which discards every attempt of a rolling restart |
+| A worker of a running pass | The shutdown waits up to 23 s for it, and [later](logical-workers.md) 10 minutes | Ending it at once, which discards every attempt of a rolling restart |
 | `cluster stop` | A leader first asks its followers, sees that all drain, and exits | A separate command to stop without a handover |
 | Eviction | Copy first, one replica per group, and only while the group's other nodes run | One zone at a time. It needs more state, and the chosen rule already never lowers the number of running voters |
 

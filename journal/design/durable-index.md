@@ -65,9 +65,9 @@ move to another entity, because each changes every grouping. The next gain is th
 If that has an equal tuple, the row cannot add a violation, and its other groups need its count only when they are loaded.
 A [later estimate](../measurements/cpu-per-dirty-row.md#the-serial-steps-of-a-real-pass) puts that gain at only 3% of the pass.
 
-## A lost machine: not solved
+## A lost machine
 
-The next attempt still screens all rows. None of these was built, and all figures are estimates for 10 million rows per machine.
+The next attempt still screened all rows. A variant of the last design [was built later](logical-workers.md). All figures are estimates for 10 million rows per machine.
 
 | Design | Judgement |
 |---|---|

@@ -18,6 +18,8 @@ Two designs were built far enough to compare them.
 
 ## Replay
 
+[logical-workers.md](logical-workers.md) has since built this design.
+
 `ReplayPrototype` logged a full pass over 2 million `insurer` rows in one process, and ran worker 0 again on its received messages. The figures are the
 last of two to four runs per line, on a shared machine.
 
@@ -103,7 +105,7 @@ Dry runs of the nightly pass over 640 million rows at `e39ed568`, with 128 worke
 |---|---|--:|
 | Default: lookups in rounds beyond 64 workers | 31.9, 30.6 | About 400,000 |
 | Direct lookups | 28.1, 26.7 | About 100,000 |
-| No stealing | 40 to 44 | |
+| No stealing. Both runs also [replayed a slow node](logical-workers.md#wrong-guesses), so they do not compare | 40 to 44 | |
 
 The median worker ran its own tasks for 1.7 to 2.2 s and the slowest for 4.7 to 5.0 s, despite its thieves. On eight equal nodes, in contrast, stealing nearly doubled the inference's bytes and
 probably gained nothing. These changes follow from that, and **none has been measured on separate machines**:

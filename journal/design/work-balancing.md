@@ -1,5 +1,7 @@
 # Slow and lost machines
 
+[Logical workers](logical-workers.md) have replaced these weighted shares.
+
 ## Problem
 
 Every round waits for the slowest worker. On 128 machines the median node was idle for 25 of 52 core-seconds,

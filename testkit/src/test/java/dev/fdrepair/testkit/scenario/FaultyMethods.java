@@ -16,6 +16,7 @@ import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.patch.PatchWriter;
+import dev.fdrepair.storage.snapshot.TableSnapshot;
 import io.microraft.impl.state.RaftState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -138,6 +139,14 @@ public final class FaultyMethods {
   }
 
   public static List<?> listParts(Object transactions, long tableId) {
+    return List.of();
+  }
+
+  public static TableSnapshot withCommonOrder(Object snapshot) {
+    return (TableSnapshot) snapshot;
+  }
+
+  public static List<?> listCalls(Object log, int interval, int peer) {
     return List.of();
   }
 
