@@ -14,7 +14,18 @@ public record HistoryOptions(
     long seed,
     int writesPerSecond,
     int readsPerSecond,
-    Duration operationDelay) {
+    Duration operationDelay,
+    boolean resolvesGroups) {
+  /** Creates the options of a workload without resolves. */
+  public HistoryOptions(
+      HistoryTable table,
+      long seed,
+      int writesPerSecond,
+      int readsPerSecond,
+      Duration operationDelay) {
+    this(table, seed, writesPerSecond, readsPerSecond, operationDelay, false);
+  }
+
   public HistoryOptions {
     checkArgument(
         writesPerSecond > 0 && readsPerSecond > 0,

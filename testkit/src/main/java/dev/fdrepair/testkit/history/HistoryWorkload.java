@@ -55,7 +55,8 @@ public final class HistoryWorkload {
     var recorder = new HistoryRecorder(scheduler, options.table(), rowClientFactory.apply(table));
     var random = new SplittableRandom(options.seed());
     var generator = new RequestGenerator(recorder, random.split());
-    var driver = new OperationDriver(client, table, recorder, random.split());
+    var driver =
+        new OperationDriver(client, table, recorder, random.split(), options.resolvesGroups());
     var workload = new HistoryWorkload(scheduler, recorder, driver);
     workload.startTask("history-requests", () -> workload.sendRequests(generator, options));
     workload.startTask(

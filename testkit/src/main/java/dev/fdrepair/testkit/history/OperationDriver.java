@@ -3,9 +3,10 @@ package dev.fdrepair.testkit.history;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
-import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.admin.proto.Resolution;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -28,9 +29,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Runs loads, passes, dry runs and undos, one at a time, and records each. After a failed request
- * it finds out what happened before it continues, so every operation has a known outcome. One task
- * uses it.
+ * Runs loads, passes, dry runs, undos and resolves, one at a time, and records each. After a failed
+ * request it finds out what happened before it continues, so every operation has a known outcome.
+ * One task uses it.
  */
 final class OperationDriver {
   private static final long PASS_TIMEOUT_MILLIS = 120_000;
@@ -48,6 +49,7 @@ final class OperationDriver {
   private final String tableName;
   private final HistoryRecorder recorder;
   private final RandomGenerator random;
+  private final boolean resolvesGroups;
   private int lastLoadNumber;
   private int loadCount;
   private int lastPassNumber;
@@ -56,7 +58,12 @@ final class OperationDriver {
   private volatile boolean isLoading;
 
   OperationDriver(
-      FdRepairClient client, Table table, HistoryRecorder recorder, RandomGenerator random) {
+      FdRepairClient client,
+      Table table,
+      HistoryRecorder recorder,
+      RandomGenerator random,
+      boolean resolvesGroups) {
+    this.resolvesGroups = resolvesGroups;
     this.client = client;
     this.scheduler = client.getEnvironment().scheduler();
     this.passes = client.getPassClient();
@@ -88,7 +95,12 @@ final class OperationDriver {
 
   /** Runs an operation, usually one that changes the witness rows. */
   void runOperation() {
-    if (hasDirtyWitnessRows || random.nextInt(5) == 0) {
+    if (resolvesGroups && random.nextInt(3) == 0) {
+      String zip = HistoryTable.getZip(random.nextInt(recorder.getTable().getRowCount()));
+      runPass(() ->
+          passes.startResolve(
+              tableName, "zip -> city", List.of(zip), "resolved-" + lastPassNumber));
+    } else if (hasDirtyWitnessRows || random.nextInt(5) == 0) {
       runPass(this::startRepair);
     } else if (undoablePassNumber != NO_PASS && random.nextBoolean()) {
       runPass(() -> passes.startUndo(tableName, undoablePassNumber));
@@ -205,7 +217,9 @@ final class OperationDriver {
       recorder.addOperation(new Aborted(interval, "pass " + number + ": " + pass.getAbortReason()));
       return;
     }
-    boolean isUndo = pass.getKind() == OperationKind.UNDO;
+    PassKind kind = PassKind.of(pass);
+    boolean isUndo = kind == PassKind.UNDO;
+    Resolution resolution = pass.getResolution();
     recorder.addOperation(
         new CommittedPass(
             interval,
@@ -213,10 +227,14 @@ final class OperationDriver {
             isUndo,
             retryRequest(() -> scanView(table.openBeforePass(number))),
             retryRequest(() -> scanView(table.openAfterPass(number))),
-            retryRequest(() -> readLog(number))));
-
-    undoablePassNumber = isUndo ? NO_PASS : number;
-    hasDirtyWitnessRows = isUndo;
+            retryRequest(() -> readLog(number)),
+            kind == PassKind.RESOLVE
+                ? Map.of(resolution.getKey(0), resolution.getValue())
+                : Map.of()));
+    undoablePassNumber = kind == PassKind.REPAIR ? number : NO_PASS;
+    if (kind != PassKind.RESOLVE) {
+      hasDirtyWitnessRows = isUndo;
+    }
   }
 
   private List<RowState> scanView(TableView view) {

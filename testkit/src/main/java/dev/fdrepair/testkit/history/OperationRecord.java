@@ -15,11 +15,12 @@ public sealed interface OperationRecord {
   record Aborted(Interval interval, String description) implements OperationRecord {}
 
   /**
-   * A committed repair, or a committed undo of the repair just before it.
+   * A committed repair or resolve, or a committed undo of the repair just before it.
    *
    * @param before the pass's snapshot, indexed by row
    * @param after the pass's repaired snapshot, indexed by row
    * @param log the pass's rewrite log, by row
+   * @param resolvedCities by zip; empty unless it is a resolve
    */
   record CommittedPass(
       Interval interval,
@@ -27,7 +28,8 @@ public sealed interface OperationRecord {
       boolean isUndo,
       List<RowState> before,
       List<RowState> after,
-      Map<Integer, LogLine> log)
+      Map<Integer, LogLine> log,
+      Map<String, String> resolvedCities)
       implements OperationRecord {}
 
   /** One line of a rewrite log. */

@@ -49,4 +49,19 @@ final class PassChecker {
     }
     return Optional.empty();
   }
+
+  static Optional<PromiseViolation> checkResolutionsHold(
+      CommittedPass pass, Map<String, String> citiesByZip) {
+    return pass.after().stream()
+        .filter(row ->
+            row.zip() != null
+                && citiesByZip.containsKey(row.zip())
+                && !Objects.equals(row.city(), citiesByZip.get(row.zip())))
+        .findFirst()
+        .map(row ->
+            new PromiseViolation(
+                Promise.P3_RULES_HOLD,
+                "the repaired snapshot of pass %d has %s, but the resolved cities are %s"
+                    .formatted(pass.number(), row, citiesByZip)));
+  }
 }

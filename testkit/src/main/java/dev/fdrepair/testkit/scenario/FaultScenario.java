@@ -80,6 +80,7 @@ public final class FaultScenario {
   private long operationRequestCount;
   private long splitRequestCount;
   private int remainingSplitCount;
+  private boolean resolvesGroups;
   private final Supplier<FdRepairClient> splitClient = Suppliers.memoize(this::connectClient);
 
   private FaultScenario(
@@ -145,6 +146,18 @@ public final class FaultScenario {
         });
   }
 
+  /** Runs the history workload with resolves among its operations. */
+  public static ScenarioResult runResolveSeed(long seed) {
+    return runWorkload(
+        seed,
+        List.of(SimulatedFault.values()),
+        NODE_COUNTS,
+        (scenario, violationListener) -> {
+          scenario.resolvesGroups = true;
+          scenario.checkHistory(violationListener);
+        });
+  }
+
   /** Runs the scenario on a virtual thread, where task switches are cheapest. */
   private static ScenarioResult runWorkload(
       long seed,
@@ -199,7 +212,12 @@ public final class FaultScenario {
     FdRepairClient client = startClient();
     var options =
         new HistoryOptions(
-            TABLE, random.nextLong(), WRITES_PER_SECOND, READS_PER_SECOND, OPERATION_DELAY);
+            TABLE,
+            random.nextLong(),
+            WRITES_PER_SECOND,
+            READS_PER_SECOND,
+            OPERATION_DELAY,
+            resolvesGroups);
     HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
     injectFaults();
     History history = workload.finish();
@@ -207,6 +225,13 @@ public final class FaultScenario {
     runFinalPass(client.getPassClient());
     counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
     counts.put("committed passes and undos", (long) history.getCommittedPasses().size());
+    if (resolvesGroups) {
+      counts.put(
+          "committed resolves",
+          history.getCommittedPasses().stream()
+              .mapToLong(pass -> pass.resolvedCities().size())
+              .sum());
+    }
     counts.put("simulated seconds", Duration.ofNanos(simulation.getNanoTime()).toSeconds());
   }
 

@@ -8,21 +8,22 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Runs a range of seeds: {@code SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]}. Exits
- * with 1 if any fails.
+ * Runs a range of seeds: {@code SimulatorMain [--resize | --split | --resolve] FIRST_SEED
+ * [SEED_COUNT]}. Exits with 1 if any fails.
  */
 public final class SimulatorMain {
   private SimulatorMain() {}
 
   public static void main(String[] allArguments) {
     String mode =
-        allArguments.length > 0 && allArguments[0].matches("--resize|--split")
+        allArguments.length > 0 && allArguments[0].matches("--resize|--split|--resolve")
             ? allArguments[0]
             : "";
     String[] arguments =
         Arrays.copyOfRange(allArguments, mode.isEmpty() ? 0 : 1, allArguments.length);
     if (arguments.length < 1 || arguments.length > 2) {
-      System.err.println("usage: SimulatorMain [--resize | --split] FIRST_SEED [SEED_COUNT]");
+      System.err.println(
+          "usage: SimulatorMain [--resize | --split | --resolve] FIRST_SEED [SEED_COUNT]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
@@ -48,6 +49,7 @@ public final class SimulatorMain {
   private static List<ScenarioResult> runSeed(String mode, long seed) {
     return switch (mode) {
       case "--resize" -> List.of(ResizeScenario.runSeed(seed));
+      case "--resolve" -> List.of(FaultScenario.runResolveSeed(seed));
       case "--split" -> List.of(FaultScenario.runSplitSeed(seed));
       default ->
           List.of(

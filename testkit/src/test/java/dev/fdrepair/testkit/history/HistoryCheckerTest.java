@@ -206,7 +206,8 @@ class HistoryCheckerTest {
             isUndo,
             createTable(before),
             createTable(after),
-            log));
+            log,
+            Map.of()));
   }
 
   private void addPut(long start, long end, @Nullable String city, String note) {

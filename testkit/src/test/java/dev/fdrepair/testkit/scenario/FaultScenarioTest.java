@@ -51,4 +51,13 @@ class FaultScenarioTest {
           .isEqualTo(FaultScenario.runSeed(seed).toString());
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void historyWithResolvesKeepsEveryPromise(long seed) {
+    ScenarioResult result = FaultScenario.runResolveSeed(seed);
+
+    assertThat(result.failures()).as("%s", result).isEmpty();
+    assertThat(result.counts().get("committed resolves")).isPositive();
+  }
 }

@@ -12,8 +12,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.Provenance;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.backup.BackupClient;
 import dev.fdrepair.client.backup.proto.BackupJobStatus;
 import dev.fdrepair.client.backup.proto.BackupLocation;
@@ -21,6 +23,7 @@ import dev.fdrepair.client.backup.proto.BackupOptions;
 import dev.fdrepair.client.backup.proto.BackupSchedule;
 import dev.fdrepair.client.backup.proto.BackupSummary;
 import dev.fdrepair.client.backup.proto.RestoreOptions;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.RewriteEntry;
@@ -65,6 +68,47 @@ class OnlineBackupTest {
   private static final RestoreOptions LATEST = RestoreOptions.getDefaultInstance();
 
   @TempDir Path directory;
+
+  @Test
+  void restoredTableKeepsItsResolutionsAndAcceptedDecisions() {
+    ReviewState expectedState;
+    try (var original = new ClusterFixture(1, 3)) {
+      original.loadDirtyTable(GROUP_COUNT);
+      Pass repair = original.passes.repairTable(TABLE, REPAIR);
+      long decisionId =
+          original
+              .client
+              .openTable(TABLE)
+              .getRewriteLog()
+              .findRewrites(Key.of("5"))
+              .getFirst()
+              .decisionId();
+      original.passes.acceptDecisions(TABLE, repair.getNumber(), List.of(decisionId));
+      original.awaitPass(
+          original.passes.startResolve(TABLE, "zip -> city", List.of("zip0"), "Salem"));
+      expectedState = original.passes.getReviewState(TABLE, 1);
+      createBackup(original);
+    }
+
+    try (var copy = new ClusterFixture(2, 4)) {
+      restoreBackup(copy, LATEST);
+      copy.loadDirtyTable(GROUP_COUNT);
+      var _ = copy.passes.repairTable(TABLE, REPAIR);
+
+      Table table = copy.client.openTable(TABLE);
+      assertThat(copy.passes.getReviewState(TABLE, 1)).isEqualTo(expectedState);
+      assertThat(expectedState.getAcceptedDecisionIdsList()).hasSize(1);
+      assertThat(table.count(Filter.equalTo("city", "Salem"))).isEqualTo(5);
+      assertThat(
+              new Provenance(copy.client, table)
+                  .readCells(Key.of("1"))
+                  .get(1)
+                  .versions()
+                  .getFirst()
+                  .load())
+          .isEqualTo(1);
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
