@@ -115,12 +115,15 @@ public final class RetainedCuts {
     }
   }
 
-  /** Returns the rows of a cut that a transaction has followed, or throws VERSION_EXPIRED. */
+  /**
+   * Returns the rows of a cut that a transaction has followed, or throws ABORTED. VERSION_EXPIRED
+   * would tell a reader of changes to give up its cursor.
+   */
   synchronized Rows getRows(long tableId, long transactionPosition) {
     Cut cut = cuts.get(new CutKey(tableId, transactionPosition));
     if (cut == null || cut.rows == null) {
       throw new FdRepairException(
-          ErrorCode.VERSION_EXPIRED,
+          ErrorCode.ABORTED,
           "the read must be repeated: a shard has applied a transaction since it began, and no longer has the earlier rows");
     }
     return cut.rows;

@@ -1,0 +1,81 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterators;
+import dev.fdrepair.client.table.ChangeCursor;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Long reads of a cut that transactions have followed. */
+class TransactionCutTest {
+  @Test
+  void cutOutlastsItsLeaseAndALeader() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      Table table = createTable(fixture);
+      try (TableView version = table.pinVersion();
+          TableView cut = version.openCut(Filter.ALL)) {
+        writeCities(table, "later");
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        fixture.cluster.getProcess(0).losePower();
+
+        assertThat(cut.count(Filter.equalTo("city", "earlier")))
+            .isEqualTo(table.count(Filter.equalTo("city", "later")))
+            .isEqualTo(50);
+      }
+    }
+  }
+
+  @Test
+  void lostCutDoesNotExpireAChangeCursor() {
+    try (var fixture = new ClusterFixture(2, 3)) {
+      Table table = createTable(fixture);
+      ChangeCursor cursor = table.fetchCursor();
+      try (TableView version = table.pinVersion();
+          TableView cut = version.openCut(Filter.ALL)) {
+        for (int node = 0; node < 3; node++) {
+          fixture.cluster.getProcess(node).losePower();
+        }
+        IntStream.range(0, 3).forEach(fixture.cluster::startNode);
+        fixture.cluster.awaitReady();
+        // Without the renewals, no replica knows of the cut.
+        fixture
+            .simulation
+            .getNetwork()
+            .setRequestDelays(method -> Duration.ofHours(method.equals("rows.renewCut") ? 1 : 0));
+        fixture.simulation.runFor(Duration.ofSeconds(15));
+        writeCities(table, "later");
+
+        assertThatThrownBy(() -> Iterators.size(cut.scanChanges(cursor)))
+            .isInstanceOfSatisfying(
+                FdRepairException.class,
+                failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.ABORTED));
+        assertThat(Iterators.size(version.scanChanges(cursor))).isEqualTo(50);
+      }
+    }
+  }
+
+  private static Table createTable(ClusterFixture fixture) {
+    fixture.loadDirtyTable(10);
+    Table table = fixture.client.openTable(TABLE);
+    writeCities(table, "earlier");
+    return table;
+  }
+
+  private static void writeCities(Table table, String city) {
+    table.writeAll(
+        IntStream.range(0, 50)
+            .mapToObj(row -> Mutation.update(Key.of("" + row)).set("city", city))
+            .toList());
+  }
+}
