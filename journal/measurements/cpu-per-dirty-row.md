@@ -79,6 +79,16 @@ hashed. That leaves an estimated gain of 3% of the pass.
 A warm nightly pass now takes about 9 CPU-seconds per 10 million rows, and the first one after the warm-up 12, both without requests or a network. That is six and eight times the roofline.
 The searches and their models have about half, the count a quarter, and the difference, recheck, patch and verification the rest. Each changed cell is still decoded four times.
 
+Two nodes on four cores with 5 million rows and 500 reads and writes per second, alternately, at a load average of 50 to 110 on 32 cores. The results were not checked. The later
+version has all changes up to `7170df3d`, including those to the inference, so the gain is not only that of this table.
+
+| Seconds | First pass | Index build, during the warm-up | Nightly pass |
+|---|---|---|---|
+| `703d3f02` | 16.8, 16.1, 15.9 | 11.1, 8.4, 7.7 | 4.6, 4.3, 5.2 |
+| Later | 13.3, 12.1, 12.5 | 12.1, 12.5, 9.8 | 2.8, 2.4, 2.3 |
+
+The goal of a third was missed. Eight nodes on 32 cores showed no clear gain at `67825709`: 2.8, 2.1 and 2.8 s against 2.9, 3.2 and 2.7 s.
+
 ## Next
 
 [Removing work from the nightly inference](inference-work.md) continues this.
