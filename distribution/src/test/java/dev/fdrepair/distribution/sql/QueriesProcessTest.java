@@ -162,6 +162,32 @@ class QueriesProcessTest {
   }
 
   @Test
+  void statementThatReadsATableTwiceSeesWholeTransactions() throws Exception {
+    sql.execute("CREATE TABLE equals (id text PRIMARY KEY, n text)");
+    sql.execute("INSERT INTO equals SELECT i, 0 FROM generate_series(0, 7) i");
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          thread.submit(() -> {
+            for (int index = 1; index <= 150; index++) {
+              other.execute("UPDATE equals SET n = ? WHERE id IN (0, 1, 2, 3, 4, 5, 6, 7)", index);
+            }
+            return null;
+          });
+      while (!writer.isDone()) {
+        assertThat(
+                sql.selectRows(
+                    "SELECT a.n = b.n FROM equals a, equals b WHERE a.id = 0 AND b.id = 5"))
+            .containsExactly("t");
+        assertThat(
+                sql.selectRows(
+                    "SELECT count(*) FROM equals WHERE n = (SELECT n FROM equals WHERE id = 0)"))
+            .containsExactly("8");
+      }
+      writer.get();
+    }
+  }
+
+  @Test
   void concurrentIncrementsAreAllApplied() throws Exception {
     String increment =
         "INSERT INTO totals VALUES ('counter', 1, 1) ON CONFLICT (owner, item) DO UPDATE SET total = totals.total::int + 1";

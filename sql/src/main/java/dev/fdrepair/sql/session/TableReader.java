@@ -154,8 +154,10 @@ final class TableReader implements Relation {
     if (wholeCut != null) {
       return wholeCut;
     }
-    cuts.add(getView().openCut(filter));
-    if (getView().selectShards(filter).equals(getView().selectShards(Filter.ALL))) {
+    // The statement's other reads of the table may need any shard.
+    Filter cutFilter = isRetained ? Filter.ALL : filter;
+    cuts.add(getView().openCut(cutFilter));
+    if (getView().selectShards(cutFilter).equals(getView().selectShards(Filter.ALL))) {
       wholeCut = cuts.getLast();
     }
     return cuts.getLast();
@@ -258,7 +260,7 @@ final class TableReader implements Relation {
     Map<Key, Row> rows =
         keys.size() == 1 && allowsLiveRead()
             ? table.fetchRow(keys.getFirst(), columns)
-            : getView().getAll(keys, columns);
+            : (isRetained ? openCut(Filter.ALL) : getView()).getAll(keys, columns);
     columnCheck.run();
     return rows;
   }
