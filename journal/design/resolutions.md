@@ -47,6 +47,9 @@ does that, and the page does not.
 
 It uses forms and no scripts, so that the content security policy can forbid them all. The first screenshots showed long cells printed over their neighbors, which the report had always done too.
 
+On a pass with a million decisions, three nodes and four busy cores, the first request after a restart took 1.6 s, and the next four 0.68, 0.59, 0.57 and 0.42 s. Directly after the pass, they took 2.5, 1.3, 0.68 and 0.77 s. The goal of one second
+thus holds only once a node has served the page. It was not profiled; each request scans the log's decision ids. There, `accept` took 2.0 s, `resolve` 1.4 s, and a reject of 250,551 decisions 3.6 s, each once and with the JVM's start.
+
 ## Not built
 
 `delete --purge` has to rewrite segments, deltas, tombstones, patches and their decision blocks, archives of logs and changes, retained snapshots, retained indexes and Raft logs. The controller now also has cell values, in resolutions and

@@ -32,6 +32,19 @@ That gave 91 rules, which imply all 73. Of its 85 exact rules, 27 do not follow 
 A `check` with those 91 rules had not ended after 9 minutes, on four shared cores. Its forecast is a dry run, and the `~>` rules with 5 to 16% of minority rows gave it several hundred thousand rows
 to search. Such lines are now commented out.
 
+## False composites remain
+
+A dry run with the remaining 86 rules took 8 s, and made 49,982 rewrites with 23,790 NULLs, against 15,953 and 27 under the known rules. The false-rule guard did not trip. Four composites such as `plan, premium -> tier` have
+0.3 to 0.7% of minority rows, where true ones have 0.03%, and pass within the absolute tolerance.
+
+Dropping that tolerance for composites removed three of them. But it lost `plan, state -> filing_no` and `product_line, state -> tax_rate`, admitted `county, plan -> filing_no`, and a dry run with the result exceeded 25 s. It was
+not kept. The counts of the whole table separate these cases clearly, so the next step is to confirm the composites before removing the implied ones, and to compare each with the table's median.
+
+## Time
+
+The goal was two full passes, and it is missed: 6.6, 7.5 and 8.8 s on 1 million insurer rows, against 2.3 s for a full dry run, on four busy cores. About half is the search in the client, which does not grow
+with the table. Larger tables were not measured.
+
 ## Limits
 
 - Hospital's `HospitalType` is constant apart from typos, so nothing explains it, and its rule is the one miss.

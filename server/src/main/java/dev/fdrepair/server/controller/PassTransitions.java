@@ -154,7 +154,7 @@ final class PassTransitions {
         "the rules have changed since dry run " + number);
     checkPrecondition(
         dryRun.getBaseVersion() == table.getTable().getVersion(),
-        "a load, a pass or an undo has changed the table since dry run " + number);
+        "a load, a pass or an undo has committed since dry run " + number);
     List<String> limitViolations = dryRun.getStatistics().getLimitViolationsList();
     checkPrecondition(limitViolations.isEmpty(), String.join("; ", limitViolations));
     Pass.Builder pass =

@@ -141,7 +141,7 @@ class ReviewQueueTest {
     int outdated = fixture.passes.repairTable(TABLE, DRY_RUN).getNumber();
     fixture.loadRows(COLUMNS, List.of(List.of("9", "zip9", "city9")));
     assertThatThrownBy(() -> fixture.passes.startApply(TABLE, outdated))
-        .hasMessageContaining("has changed the table");
+        .hasMessageContaining("has committed since");
   }
 
   @Test
