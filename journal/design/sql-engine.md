@@ -25,7 +25,7 @@ These were decided by their semantics, not by measurement.
 - `error()` is volatile, so a checked cast was refused in a window's `ORDER BY`. A Java function raises these errors.
 
 - Of 10,000 random queries (seed 4711), four differed from PostgreSQL: `sum(DISTINCT 3)` of no rows was 3, because a fragment without a
-  key yields a row. The 400 queries of the regular test had not found it.
+  key yields a row. The 400 queries of the regular test had not found it. After the fix, none of 10,000 (seed 90125) differed or was refused.
 
 ## The memory of expressions
 
