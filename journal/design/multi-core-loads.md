@@ -19,6 +19,10 @@ had 2,168 MB against 1,996 MB, after a pass in which other changes differ too.
 The filter of added keys has a fixed size, so it saturates after some tens of segments. Each row then probed each earlier segment by a separate call.
 Those probes are now batched. They still grow with the square of the segment count, and no load of that size has been timed.
 
+On two cores the load has become slower, although its own work has not. Six million rows took 51 s at `703d3f02` and 70 s at `b649bf09`, in one run each.
+Generating and encoding took 40 and 42 CPU-s. The warm-up, the compiler and the collector took 45 and 73 meanwhile. On 64 machines the load
+took 204 and 238 s. Deferring the warm-up until the load ends would make the first pass run cold; that was not tried.
+
 ## Parquet export
 
 The first guess was that Snappy or the scan was the limit. In fact 16 of 37 CPU-s were lookups in the library's dictionaries, which miss the cache when
