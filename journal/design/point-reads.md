@@ -38,7 +38,7 @@ virtual device's notifications more than double it.
 
 ## Roofline, per core at the dense ratios
 
-These are estimates. A core leads 33 million rows, or 7.8 GB with indexes, beside 2 to 3 GB of cache.
+[dense-nodes.md](dense-nodes.md) has later measurements with a realistic cache. These are estimates. A core leads 33 million rows, or 7.8 GB with indexes, beside 2 to 3 GB of cache.
 
 | Work | Bound | Today |
 |---|---|---|
