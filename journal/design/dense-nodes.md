@@ -8,8 +8,8 @@ against 25. The benchmark does not complete yet. No run had three replicas or se
 Three nodes on one core left 0.85 GB of cache, because each JVM has a fixed size. A real dense node has about 90 bytes of cache per row that it leads,
 and so has one node with 4 GiB. It lacks the followers' writes and the network.
 
-That overturned the conclusion of [point-reads.md](point-reads.md) for idle nodes. The codes and offsets are the smallest structures, so they stay cached. A read
-took 17 page faults on average during `verify` and up to 43 during a pass, with the row cache's hits and the jobs' own faults included. Reads used 7 to 14% of
+That overturned the conclusion of [point-reads.md](point-reads.md) for idle nodes. The codes and offsets are the smallest structures, so they probably stay cached. A read
+took 17 page faults on average during `verify` and up to 43 during a pass, with the row cache's hits and the jobs' own faults included. Reads used 8 to 14% of
 the core, and the idle p99 was 6 to 9 ms. So the segment format was kept. Groups of 256 rows with all their columns would make a cold row one read, but
 every scan of a column would then read the whole table.
 
@@ -22,7 +22,7 @@ The bounds are estimates, from 450 MB/s and the CPU times of cached nodes.
 | Merge | Reads 6 GB once: 14 s | 1.7 million upserts at 37 µs: 63 s | 115 s, and about 60 s of the pass | Requests, the collector (up to 20%), page faults |
 | Nightly pass | The same read: 14 s | About 2 s per million rows: 65 s | 330 s after the sweep | 3,700 major faults/s in the screen; the collector takes 25% of the inference |
 | First pass | 14 s per scan | About 5 s per million rows: 165 s | 451 s | It read 160 to 510 MB/s throughout, or about 18 times the table. Each round returns to sections that have been evicted |
-| Reads | 170 uncached rows/s | 40 µs each if cached | 7 to 14% of the core | `madvise`, which also reclaims pages |
+| Reads | 170 uncached rows/s | 40 µs each if cached | 8 to 14% of the core | `madvise`, which also reclaims pages |
 
 ## What the first runs showed
 
