@@ -90,4 +90,5 @@ One kill came 5 s after a build, probably before the copies existed, and cost an
   cost 15 to 17%. Parts on four neighbors need shards whose replicas are spread over more than the two successors.
 - Nothing is hedged: a slow node leaves before its replay begins.
 - A node that has restarted cannot join the running attempt, so losses of both holders of a part cost one.
+- A node that starts an attempt without a worker takes none over. That happens if it led no shard during the build, until the next check copies its parts.
 - An adopter does not keep its second copies in the page cache.

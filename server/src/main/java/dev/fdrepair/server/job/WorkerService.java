@@ -125,7 +125,7 @@ public final class WorkerService {
     // A second worker would wait for ever for the rounds that the first one has confirmed.
     if (request.getIncarnation() != incarnation) {
       return CompletableFuture.completedFuture(
-          Worker.createFailureStatus(ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted"));
+          Worker.createLossStatus(ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted"));
     }
     if (!request.getBuild().equals(Builds.LOCAL)) {
       return CompletableFuture.completedFuture(

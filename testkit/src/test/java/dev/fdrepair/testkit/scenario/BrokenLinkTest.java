@@ -111,8 +111,8 @@ class BrokenLinkTest {
 
   /** Nodes 14 and 21 are the fastest of their groups, and so become hubs after the first round. */
   @ParameterizedTest
-  @CsvSource({"false, 1", "true, 2"})
-  void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(boolean isIsolated, int attemptCount) {
+  @CsvSource({"false, 0", "true, 1"})
+  void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(boolean isIsolated, int lostNodeCount) {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
       for (int node = 0; node < LARGE_NODE_COUNT; node++) {
@@ -132,7 +132,8 @@ class BrokenLinkTest {
               ClusterFixture.TABLE, PassOptions.newBuilder().putTuning("balance", "true").build());
 
       assertThat(messageCount).hasValueGreaterThan(1_500);
-      assertThat(pass.getAttemptCount()).isEqualTo(attemptCount);
+      assertThat(pass.getAttemptCount()).isOne();
+      assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(LARGE_NODE_COUNT - lostNodeCount);
       assertThat(pass.getSeconds()).isLessThan(15);
       assertThat(fixture.countViolations()).isZero();
     }

@@ -193,6 +193,8 @@ class ReplayTest {
   private void loadWorkload(String name, int rowCount) {
     Workload workload = Workloads.createWorkload(name, rowCount, 38, Map.of("error-rate", "0.1"));
     List<String> columns = workload.getSchema().columnNames();
+    // A node that leads no shard during the build starts with no worker, and so takes none over.
+    fixture.simulation.runFor(Duration.ofSeconds(20));
     fixture.loadRows(
         columns,
         IntStream.range(0, rowCount - 200)
