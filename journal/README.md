@@ -23,6 +23,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The counter after the screen: arrays and rounds](design/counter-arrays.md)
 - [CSV as people save it](design/csv-dialects.md)
 - [One decision engine](design/decision-engine.md)
+- [A night on a dense node](design/dense-nodes.md)
 - [Failed fsyncs, unreadable pages, DNS and clocks](design/device-errors.md)
 - [Draining a node](design/draining.md)
 - [A retained index that survives its process](design/durable-index.md)
@@ -30,6 +31,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The exchange between workers](design/exchange.md)
 - [Why a table's files grow](design/file-growth.md)
 - [Releasing file mappings](design/file-mappings.md)
+- [Lookups that do not ask every shard](design/global-indexes.md)
 - [The false-rule guard judges shares of groups](design/guard.md)
 - [Checking histories](design/history-checker.md)
 - [The baseline of an incremental pass](design/incremental-baseline.md)
@@ -39,9 +41,11 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Garbage collector, compiler and thread priorities](design/jvm-settings.md)
 - [Wrong rewrites in large entities and under copied keys](design/large-entities.md)
 - [The undo of a load](design/load-undo.md)
+- [Logical workers, copies of the index, and replay](design/logical-workers.md)
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
 - [Loads and Parquet exports on all cores](design/multi-core-loads.md)
+- [Writes of several shards](design/multi-shard-transactions.md)
 - [Near duplicates in place of key spellings](design/near-duplicates.md)
 - [Merging a night's feeds in one sweep](design/one-sweep-merge.md)
 - [Online backup and restore](design/online-backup.md)
@@ -49,28 +53,32 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Parquet in and out](design/parquet.md)
 - [Restarting without the reports of all voters](design/partial-reports.md)
 - [Coordinating a pass](design/pass-coordination.md)
-- [Continuing without nodes that never return (not built)](design/permanent-loss.md)
+- [Continuing without nodes that never return](design/permanent-loss.md)
 - [Point reads of whole rows](design/point-reads.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
 - [The model of random passes](design/random-pass-model.md)
 - [Verifying what was read](design/read-verification.md)
 - [Adding and removing nodes](design/resizing.md)
+- [Resolutions, accepted decisions and provenance](design/resolutions.md)
 - [Resolver assignment and split groups](design/resolver-assignment.md)
 - [A restart beside a dead node](design/restart-beside-dead-node.md)
 - [The retained index](design/retained-index.md)
 - [Decisions, rejects and exceptions](design/review.md)
+- [Rolling upgrades](design/rolling-upgrades.md)
 - [One record of row changes](design/row-changes.md)
+- [Suggesting rules](design/rule-discovery.md)
 - [The format of scan pages](design/scan-pages.md)
 - [Rewriting the screen](design/screen-rewrite.md)
 - [Segment encoding and build speed](design/segment-encoding.md)
 - [Exact sequence numbers and timestamps](design/sequence-values.md)
 - [The cluster simulator](design/simulator.md)
+- [Splitting shards](design/splitting.md)
 - [Queries in an embedded engine](design/sql-engine.md)
 - [Parsing SQL without ignoring any of it](design/sql-parsing.md)
 - [SQL connection pools under faults](design/sql-pools.md)
 - [The SQL server's threads, speed and start-up cost](design/sql-server.md)
-- [SQL transactions on single-shard writes](design/sql-transactions.md)
+- [SQL transactions on buffered writes](design/sql-transactions.md)
 - [Replicas that return with an old or empty disk](design/stale-disks.md)
 - [Storage: a stack of immutable layers](design/storage-layers.md)
 - [Finding the superseded rewrites](design/superseded-flags.md)
@@ -96,11 +104,14 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Finding allocations outside the budget](measurements/heap-limits.md)
 - [The cost of inference](measurements/inference-cost.md)
 - [The rounds of the inference](measurements/inference-rounds.md)
+- [Removing work from the nightly inference](measurements/inference-work.md)
+- [The night on one machine, beside the last release](measurements/night-on-one-machine.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
 - [Checking the promises on separate machines](measurements/promise-check.md)
 - [Quality after the eight fixes of wrong repairs](measurements/quality-after-pass-fixes.md)
 - [Evidence for repair quality](measurements/quality-evidence.md)
 - [A held-out timeline, written without the engine](measurements/rental-timeline.md)
+- [The night on 64 machines, with replay and one sweep](measurements/replay-on-64-machines.md)
 - [The CPU cost and the latency of a few requests](measurements/request-cost.md)
 - [The runs on separate machines](measurements/scale-runs.md)
 - [Bytes shipped by the screen](measurements/screen-bytes.md)
@@ -257,7 +268,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One history of over 24 prices among short ones aborted a pass](bugs/long-history-among-short-ones-aborts.md)
 - [Long merges or undos could stop the writes to other tables](bugs/long-merges-starve-compactions.md)
 - [A pass on long primary keys ended its node](bugs/long-primary-keys-end-pass.md)
-- [A pass after an upsert of long values ends a node that has a retained index (open)](bugs/long-upsert-beside-retained-index.md)
+- [A pass after an upsert of long values ends a node that has a retained index](bugs/long-upsert-beside-retained-index.md)
 - [A value of over 512 bytes hid a repeated load](bugs/long-value-hides-repeated-load.md)
 - [One group whose distinct values exceed the heap ended a node](bugs/long-variants-end-node.md)
 - [A pass aborted if a long value won a large group](bugs/long-winner-aborts-pass.md)
@@ -265,6 +276,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One malformed line disables the check for literal quotes](bugs/malformed-line-disables-quote-check.md)
 - [Many wide tables ended nodes](bugs/many-tables.md)
 - [An exception outlived a change of a later rule's determinant](bugs/mark-misses-change-during-reject.md)
+- [Markers and corrupted copies under `prefer`, and legacy charsets](bugs/markers-and-copies-under-prefer.md)
 - [A memtable updated a mark that an earlier write had ended](bugs/memtable-updates-ended-mark.md)
 - [`merge` aborted on a class of ten long values](bugs/merge-of-long-values-aborts.md)
 - [`merge` aborted on many groups of long values](bugs/merge-of-many-long-groups-aborts.md)
@@ -277,6 +289,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A node whose configured peers had all moved never joined](bugs/moved-peers-isolate-node.md)
 - [Valid files with two-line addresses were refused](bugs/multiline-addresses-refused.md)
 - [A TSV cell of two lines is refused before empty columns](bugs/multiline-cell-before-empty-columns.md)
+- [Nested builder permits deadlocked](bugs/nested-builder-permits-deadlock.md)
 - [A new controller leader restarted `--timeout`](bugs/new-leader-restarts-timeout.md)
 - [Literal quotes before an empty field merged the rows of a TSV file](bugs/null-disables-quote-check.md)
 - [Dates before 1900 or subtotal rows let a feed insert stored dates again](bugs/old-dates-disable-date-check.md)
@@ -289,7 +302,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [`load --on-nodes` omitted the parts of a larger cluster](bugs/on-nodes-surplus-parts.md)
 - [One pair of codes let feeds duplicate a table](bugs/one-code-pair-disables-key-check.md)
 - [A single node without a replica's directory answered as if it were empty](bugs/only-replica-missing.md)
-- [Open variants of the wrong-answer bugs](bugs/open-variants.md)
+- [Variants that broke the first fixes of the wrong-answer bugs](bugs/open-variants.md)
 - [`--output /dev/stdout >> FILE` replaced the file](bugs/output-behind-descriptor.md)
 - [Commands exited with 0 when their output was lost](bugs/output-error-ignored.md)
 - [An output directory failed after all the work](bugs/output-fails-after-work.md)

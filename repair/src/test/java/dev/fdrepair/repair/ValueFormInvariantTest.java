@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.testkit.ExpectedFailure;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -157,6 +158,19 @@ class ValueFormInvariantTest {
 
       assertThat(listLabels(table, rows)).containsOnly(expected);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"street, UNK", "street, Invalid Date", "phone, 1970-01-01"})
+  void unlistedMarkerDoesNotWinUnderPreferLatest(String column, String marker) {
+    String expected = getColumn(column).apply(7);
+    VersionedTable table = createTable(column, PREFER_LATEST);
+    List<Integer> rows = addHistory(table, expected, 3, marker, 1);
+
+    table.runPass(POLICIES.getFirst());
+
+    ExpectedFailure.expectFailure(
+        "labels", () -> assertThat(listLabels(table, rows)).as("labels").containsOnly(expected));
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,18 @@ class NearDuplicateTest {
           .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
           .hasMessageContainingAll("row 1", "'" + keys.get(0) + "'", "--allow-near-duplicates");
       assertThat(countRows(request.table())).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void refusesEpochMillisecondsAndPythonByteLiterals() {
+    for (List<String> keys :
+        List.of(List.of("2024-01-01", "1704067200000"), List.of("A7", "b'A7'"))) {
+      LoadRequest request = createTable(List.of(List.of(keys.get(0), "old")));
+
+      ExpectedFailure.expectFailure(
+          "to raise a throwable",
+          () -> assertThatThrownBy(() -> loadRows(request, List.of(List.of(keys.get(1), "new")))));
     }
   }
 

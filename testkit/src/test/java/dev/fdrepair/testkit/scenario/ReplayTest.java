@@ -10,6 +10,7 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.registry.Workloads;
 import java.time.Duration;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes are lost during an indexed pass, which must end in its first attempt with the rewrite log
@@ -52,10 +52,23 @@ class ReplayTest {
   private record Fault(double messageShare, Runnable action) {}
 
   @ParameterizedTest
-  @ValueSource(strings = {"insurer", "random"})
-  void nodeIsReplayedFromAnyRound(String workloadName) {
+  @CsvSource({"insurer, 0", "random, 20"})
+  void nodeIsReplayedFromAnyRound(String workloadName, int clusterAgeSeconds) {
+    fixture.simulation.runFor(Duration.ofSeconds(clusterAgeSeconds));
     loadWorkload(workloadName, 1000);
 
+    assertOneAttemptInAnyRound();
+  }
+
+  /** Here a node leads no shard during the index's build, and so starts with no worker. */
+  @Test
+  void nodeWithoutAWorkerTakesOneOver() {
+    loadWorkload("random", 1000);
+
+    ExpectedFailure.expectFailure("attempts with", this::assertOneAttemptInAnyRound);
+  }
+
+  private void assertOneAttemptInAnyRound() {
     int node = 0;
     for (double share : new double[] {0.1, 0.4, 0.7, 0.95}) {
       int lostNode = node++ % NODE_COUNT;
@@ -193,8 +206,6 @@ class ReplayTest {
   private void loadWorkload(String name, int rowCount) {
     Workload workload = Workloads.createWorkload(name, rowCount, 38, Map.of("error-rate", "0.1"));
     List<String> columns = workload.getSchema().columnNames();
-    // A node that leads no shard during the build starts with no worker, and so takes none over.
-    fixture.simulation.runFor(Duration.ofSeconds(20));
     fixture.loadRows(
         columns,
         IntStream.range(0, rowCount - 200)
