@@ -66,6 +66,11 @@ public interface Scheduler extends AutoCloseable {
     return SpeedProbe.measureSpeed(this, duration);
   }
 
+  /** Returns the CPU time of all background tasks and executors so far, or 0 if unknown. */
+  default long getBackgroundCpuNanos() {
+    return 0;
+  }
+
   /** Marks the start of a long computation. Only a simulated slow process takes time for it. */
   default void yieldTask() {}
 

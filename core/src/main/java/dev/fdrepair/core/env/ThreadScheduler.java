@@ -34,8 +34,10 @@ final class ThreadScheduler implements Scheduler {
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
   private final ExecutorService foregroundPool;
+  private final ThreadCpuMeter backgroundCpu = new ThreadCpuMeter();
   private final ExecutorService backgroundPool =
-      Executors.newCachedThreadPool(BackgroundThread::new);
+      Executors.newCachedThreadPool(
+          body -> new BackgroundThread(() -> backgroundCpu.runThread(body)));
 
   ThreadScheduler() {
     this(createThreadFactory("foreground"));
@@ -112,6 +114,11 @@ final class ThreadScheduler implements Scheduler {
   public int getParallelism() {
     Runtime runtime = Runtime.getRuntime();
     return computeParallelism(runtime.availableProcessors(), runtime.maxMemory());
+  }
+
+  @Override
+  public long getBackgroundCpuNanos() {
+    return backgroundCpu.getCpuNanos();
   }
 
   static int computeParallelism(int coreCount, long heapBytes) {
