@@ -258,11 +258,17 @@ final class LogicalWorkers {
     }
   }
 
-  /** More work, such as a large group, also causes a delay, but would do so on any node. */
+  /**
+   * More work, such as a large group, also causes a delay, but would do so on any node. Every
+   * replay stops all hosts, so none leaves after a loss, which can also occur during the test.
+   */
   private void leaveIfSlow(NetworkExchange exchange) {
     if (!hasDroppedLog
+        && countLostNodes() == 0
         && canReplayElsewhere(exchange.listNodes())
-        && host.plan().slowdownTest().getAsBoolean()) {
+        && host.plan().slowdownTest().getAsBoolean()
+        && countLostNodes() == 0) {
+      LOGGER.info("This node leaves its job, because its machine has become slow");
       job.abort(new SlowHostException(host.localNode()));
     }
   }

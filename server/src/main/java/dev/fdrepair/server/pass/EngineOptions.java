@@ -22,11 +22,12 @@ import java.util.TreeMap;
 
 /**
  * Translates a pass's options for the repair module. The tuning keys are {@code
- * split-heavy-groups}, {@code balance} and {@code broadcast}, each true or false, and the numbers
- * {@code max-direct-call-count} and {@code victim-count}.
+ * split-heavy-groups}, {@code balance}, {@code move} and {@code broadcast}, each true or false, and
+ * the numbers {@code max-direct-call-count} and {@code victim-count}.
  */
 final class EngineOptions {
   private static final String BALANCE_KEY = "balance";
+  private static final String MOVE_KEY = "move";
   private static final String BROADCAST_KEY = "broadcast";
 
   private EngineOptions() {}
@@ -37,6 +38,12 @@ final class EngineOptions {
    */
   static Optional<Boolean> findBalanceChoice(PassOptions options) {
     return removeChoice(new TreeMap<>(options.getTuningMap()), BALANCE_KEY, List.of(true, false));
+  }
+
+  /** Whether workers may move from a node that becomes slow during the pass. */
+  static boolean allowsMoves(PassOptions options) {
+    return removeChoice(new TreeMap<>(options.getTuningMap()), MOVE_KEY, List.of(true, false))
+        .orElse(true);
   }
 
   /** Whether a pass may broadcast the keys that have changed since its baseline. */
@@ -89,6 +96,7 @@ final class EngineOptions {
             parameters, Parameter.MAX_DIRECT_CALL_COUNT, tuning, List.of(0, 16, 64, 256, 1024));
     parameters = applyChoice(parameters, Parameter.VICTIM_COUNT, tuning, List.of(0, 1, 3, 7));
     var _ = removeChoice(tuning, BALANCE_KEY, List.of(true, false));
+    var _ = removeChoice(tuning, MOVE_KEY, List.of(true, false));
     var _ = removeChoice(tuning, BROADCAST_KEY, List.of(true, false));
     if (!tuning.isEmpty()) {
       throw new FdRepairException(
