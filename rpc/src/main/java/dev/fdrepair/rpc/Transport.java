@@ -51,6 +51,6 @@ public interface Transport extends AutoCloseable {
   @Override
   void close();
 
-  /** Cumulative socket bytes, including framing and TLS. */
-  record TrafficCount(long sentBytes, long receivedBytes) {}
+  /** Cumulative socket bytes, including framing and TLS, and the writes that have sent them. */
+  record TrafficCount(long sentBytes, long receivedBytes, long writeCount) {}
 }

@@ -83,6 +83,11 @@ public interface Exchange {
     return 0;
   }
 
+  /** Returns the trace that the workers of this node share. */
+  default RoundTrace getTrace() {
+    return new RoundTrace();
+  }
+
   /** Throws if the attempt is cancelled. Any thread may call it, during a long computation. */
   default void throwIfCancelled() {}
 

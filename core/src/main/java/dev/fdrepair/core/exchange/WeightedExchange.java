@@ -100,6 +100,11 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public RoundTrace getTrace() {
+    return delegate.getTrace();
+  }
+
+  @Override
   public void throwIfCancelled() {
     delegate.throwIfCancelled();
   }

@@ -38,8 +38,9 @@ final class Iterations {
     Optional<IterationPhase> next = Optional.of(new VotingPhase(context, this, groupsToLoad));
     for (int index = 0; next.isPresent(); index++) {
       IterationPhase phase = next.get();
+      context.timer().startPhase("count" + index);
       Violations violations = phase.findViolations();
-      context.timer().endPhase("count" + index);
+      context.timer().startPhase("support" + index);
       if (violations.isTableConsistent()
           && context.getTable().getRuleSet().referenceValues().isEmpty()) {
         return List.of();

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
@@ -74,8 +75,9 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
     var queue =
         new TaskQueue(
             context.exchange(), context.scheduler(), waitingByTask.size(), victimCount, this);
+    context.timer().startPhase("tasks");
     queue.runOwnTasks();
-    context.timer().endPhase("tasks");
+    context.timer().startPhase("unambiguous");
     List<RowEvaluation> waiting = Lists.newArrayList(Iterables.concat(waitingByTask));
     waitingByTask.clear();
     // Stealing precedes the lookups, because those wait for the slow workers too.
@@ -94,6 +96,7 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
 
   @Override
   public void runTask(int task) {
+    countRows(getStart(task + 1) - getStart(task));
     waitingByTask.set(task, ownBatch.startSearches(getStart(task), getStart(task + 1)));
   }
 
@@ -129,6 +132,7 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
     memory.reserveBytes(task.byteCount());
     MinorityCells stolenCells = codec.decodeRows(task.input(), memory);
     int rowCount = stolenCells.getRowCount();
+    countRows(rowCount);
     var batch = new MinorityRowBatch(context, model, stolenCells, 0, rowCount);
     return new StolenBatch(task, memory, stolenCells, batch, batch.startSearches(0, rowCount));
   }
@@ -145,6 +149,10 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
         batches.remove();
       }
     }
+  }
+
+  private void countRows(int rowCount) {
+    context.exchange().getTrace().addCount(RoundTrace.Counter.ROWS, rowCount);
   }
 
   private int getStart(int task) {

@@ -33,6 +33,7 @@ final class PhaseTimer {
   private final Scheduler scheduler;
   private final Exchange exchange;
   private final Map<String, Usage> usagesByPhase = new LinkedHashMap<>();
+  private String currentPhase = "";
   private Usage phaseStart;
   private long stolenRowCount;
 
@@ -42,11 +43,11 @@ final class PhaseTimer {
     phaseStart = getTotalUsage();
   }
 
-  /** Adds the time and the rounds since the previous call to the phase {@code name}. */
-  void endPhase(String name) {
-    Usage total = getTotalUsage();
-    usagesByPhase.merge(name, total.minus(phaseStart), Usage::plus);
-    phaseStart = total;
+  /** Ends the current phase. A phase that occurs several times is summed. */
+  void startPhase(String name) {
+    endPhase();
+    currentPhase = name;
+    exchange.getTrace().startStep(name);
   }
 
   void countStolenRows(int rowCount) {
@@ -54,6 +55,7 @@ final class PhaseTimer {
   }
 
   void logPhases() {
+    endPhase();
     long nanos = usagesByPhase.values().stream().mapToLong(Usage::nanos).sum();
     var text = new StringJoiner(", ");
     usagesByPhase.forEach((name, usage) ->
@@ -71,6 +73,14 @@ final class PhaseTimer {
             "Inference phases (ms/ms waiting/rounds): {}; rows of other nodes: {}",
             text,
             stolenRowCount);
+  }
+
+  private void endPhase() {
+    Usage total = getTotalUsage();
+    if (!currentPhase.isEmpty()) {
+      usagesByPhase.merge(currentPhase, total.minus(phaseStart), Usage::plus);
+    }
+    phaseStart = total;
   }
 
   private Usage getTotalUsage() {

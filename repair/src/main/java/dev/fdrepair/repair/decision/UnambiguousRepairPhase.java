@@ -67,6 +67,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
             });
       }
       memory.resizeTo(0);
+      context.timer().startPhase("retractions");
       retractions.releaseRewrites(pending, result.groupsToLoad, model.costs().getErrorModel());
       pending.applyRewrites();
       return result;

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
@@ -152,7 +153,7 @@ final class VotingIteration implements AutoCloseable {
     var reduction = new ReductionBatch();
     samples.drawSamples(status.sampledMajorities, reduction);
     aggregateSupport(status, reduction);
-    endPhase("support");
+    startPhase("search");
     var result = new Result(context);
     try (var votes = new VoteAggregator(context);
         var pending = new PendingRewrites(context)) {
@@ -166,7 +167,7 @@ final class VotingIteration implements AutoCloseable {
         votes.addBatch(violations, evaluated.evaluations);
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
-      endPhase("search");
+      startPhase("vote");
       rows.releaseBatch();
       var voteReduction = new ReductionBatch();
       Supplier<Boolean> anyNonVoter = voteReduction.addDisjunction(hasNonVoter);
@@ -201,12 +202,12 @@ final class VotingIteration implements AutoCloseable {
       rows.close();
       pending.applyRewrites();
     }
-    endPhase("vote");
     return result;
   }
 
   /** Removes violations without a vote. */
   Result applyFallback(Status status, DetachFallback fallback) {
+    startPhase("fallback");
     aggregateSupport(status, new ReductionBatch());
     var result = new Result(context);
     try (FallbackConstraints constraints = fallback.startStep(status.progress);
@@ -226,13 +227,11 @@ final class VotingIteration implements AutoCloseable {
       }
       pending.applyRewrites();
     }
-    endPhase("fallback");
     return result;
   }
 
-  /** Adds the time since the previous phase to the phase {@code name} of this iteration. */
-  void endPhase(String name) {
-    context.timer().endPhase(name + iteration);
+  private void startPhase(String name) {
+    context.timer().startPhase(name + iteration);
   }
 
   @Override
@@ -300,6 +299,7 @@ final class VotingIteration implements AutoCloseable {
                     true,
                     context.getMaxLookupBatchCount()));
     List<RowEvaluation> waiting = selectRows(evaluations, filter);
+    context.exchange().getTrace().addCount(RoundTrace.Counter.ROWS, waiting.size());
     searches.advanceSearches(waiting, _ -> {});
     if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());

@@ -5,6 +5,8 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.RequestServer;
+import dev.fdrepair.core.exchange.RoundTrace;
+import dev.fdrepair.core.exchange.RoundTrace.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +23,17 @@ abstract class EncodedRequests implements PeerRequests {
   private final Scheduler scheduler;
   private final Mailbox mailbox;
   private final PayloadCodec codec;
+  private final RoundTrace trace;
   private final RequestServer server;
   private volatile long waitNanos;
 
   /** {@code worker} is a logical worker or {@link Mailbox#HOST}. */
-  EncodedRequests(Scheduler scheduler, Mailbox mailbox, PayloadCodec codec, int worker) {
+  EncodedRequests(
+      Scheduler scheduler, Mailbox mailbox, PayloadCodec codec, RoundTrace trace, int worker) {
     this.scheduler = scheduler;
     this.mailbox = mailbox;
     this.codec = codec;
+    this.trace = trace;
     server = mailbox.getRequestServer(worker);
   }
 
@@ -61,7 +66,11 @@ abstract class EncodedRequests implements PeerRequests {
     }
     long startNanos = scheduler.getNanoTime();
     List<ByteString> encoded = mailbox.awaitConcurrently(Futures.collectResults(calls));
-    waitNanos = getWaitNanos() + scheduler.getNanoTime() - startNanos;
+    long elapsedNanos = scheduler.getNanoTime() - startNanos;
+    waitNanos = getWaitNanos() + elapsedNanos;
+    trace.addCount(
+        service == Service.TASKS ? Counter.TASK_WAIT : Counter.LOOKUP_WAIT, elapsedNanos);
+    trace.addCount(Counter.CALLS, calls.size());
     byte[][] responses =
         codec.decodePayloads(encoded.toArray(ByteString[]::new), mailbox.getMemory());
     SortedMap<Integer, byte[]> responsesByWorker = new TreeMap<>();

@@ -5,6 +5,7 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.PeerRequests;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
@@ -83,7 +84,7 @@ public final class ExchangeService {
    */
   public NetworkExchange openExchange(
       long exchangeId, List<Integer> workerNodeIds, int workerIndex) {
-    return openExchange(exchangeId, workerNodeIds, workerIndex, _ -> 0);
+    return openExchange(exchangeId, workerNodeIds, workerIndex, _ -> 0, new RoundTrace());
   }
 
   /** All workers pass the same {@code speedsByNode}. The fastest nodes forward small rounds. */
@@ -91,7 +92,8 @@ public final class ExchangeService {
       long exchangeId,
       List<Integer> workerNodeIds,
       int workerIndex,
-      IntToDoubleFunction speedsByNode) {
+      IntToDoubleFunction speedsByNode,
+      RoundTrace trace) {
     Mailbox mailbox = getMailbox(exchangeId);
     mailbox.markOpened();
     var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
@@ -105,6 +107,7 @@ public final class ExchangeService {
             new MessageSender(scheduler, workers, chunks),
             mailbox,
             codec,
+            trace,
             speedsByNode);
     exchange.connectReceivers();
     exchange.scheduleSenderPings();

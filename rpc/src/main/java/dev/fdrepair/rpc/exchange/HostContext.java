@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.Transport;
 import java.util.function.IntConsumer;
 
@@ -15,6 +16,7 @@ record HostContext(
     Transport transport,
     Mailbox mailbox,
     PayloadCodec codec,
+    RoundTrace trace,
     long exchangeId,
     int localNode,
     WorkerPlan plan,

@@ -2,6 +2,7 @@ package dev.fdrepair.rpc.exchange;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.List;
@@ -145,6 +146,11 @@ final class LogicalExchange implements Exchange {
   }
 
   @Override
+  public RoundTrace getTrace() {
+    return host.trace();
+  }
+
+  @Override
   public void throwIfCancelled() {
     host.mailbox().checkOpen();
   }
@@ -155,6 +161,7 @@ final class LogicalExchange implements Exchange {
   }
 
   private CompletableFuture<RoundResult> enterRound(SharedRound.Input input, boolean isLast) {
+    host.trace().recordSite();
     requests.checkLoggedCalls();
     long digest = log.isDropped() ? 0 : computeDigest(input);
     long requestNanos = requests.getWaitNanos() - roundEndRequestNanos;

@@ -45,7 +45,7 @@ final class LogicalRequests extends EncodedRequests {
   private final List<WorkerCall> unservedCalls = new ArrayList<>();
 
   LogicalRequests(HostContext host, int worker, WorkerLog log) {
-    super(host.scheduler(), host.mailbox(), host.codec(), worker);
+    super(host.scheduler(), host.mailbox(), host.codec(), host.trace(), worker);
     this.host = host;
     this.worker = worker;
     this.log = log;

@@ -185,6 +185,7 @@ final class LogicalWorkers {
       if (host.locations().getNode(worker) == host.localNode() && !workers.containsKey(worker)) {
         var exchange = new LogicalExchange(host, worker, sharedObjects);
         workers.put(worker, exchange);
+        host.trace().setWorkerCount(workers.size());
         CompletableFuture<?> task =
             host.scheduler()
                 .startBackgroundTask("logical-worker", () -> function.apply(exchange))

@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
@@ -8,6 +9,7 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.PeerRequests;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Transport;
@@ -46,6 +48,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private final Mailbox mailbox;
   private final PayloadCodec codec;
   private final RoundTimes roundTimes;
+  private final RoundTrace trace;
 
   private final NetworkRequests requests;
   private final List<NetworkExchange> subsets = new CopyOnWriteArrayList<>();
@@ -66,9 +69,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       MessageSender sender,
       Mailbox mailbox,
       PayloadCodec codec,
+      RoundTrace trace,
       IntToDoubleFunction speedsByNode) {
     this.service = service;
     this.codec = codec;
+    this.trace = trace;
     this.roundTimes = new RoundTimes(scheduler);
     this.scheduler = scheduler;
     this.workers = workers;
@@ -79,7 +84,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
         new HubRouter(
             workers, sender, mailbox, index -> speedsByNode.applyAsDouble(getNodeId(index)));
     this.transport = transport;
-    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, sender);
+    this.requests = new NetworkRequests(scheduler, transport, mailbox, codec, trace, sender);
   }
 
   @Override
@@ -101,6 +106,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   public int getRoundCount() {
     return roundTimes.getRoundCount()
         + subsets.stream().mapToInt(NetworkExchange::getRoundCount).sum();
+  }
+
+  @Override
+  public RoundTrace getTrace() {
+    return trace;
   }
 
   @Override
@@ -177,6 +187,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
         transport,
         mailbox,
         codec,
+        trace,
         workers.exchangeId(),
         getNodeId(getWorkerIndex()),
         plan,
@@ -195,7 +206,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     }
     NetworkExchange subset =
         service.openExchange(
-            exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())), speedsByNode);
+            exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())), speedsByNode, trace);
     subsets.add(subset);
     mailbox.addCloseListener(subset::abort);
     return subset;
@@ -272,9 +283,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
     mailbox.checkOpen();
     HubRouter.Result result =
-        hubs.runRound(
-            new ByteString[0], false, roundTimes.startRound(), contribution, combiner, getHubTag());
+        hubs.runRound(new ByteString[0], false, startRound(), contribution, combiner, getHubTag());
     finishRound(Route.HUBS, 0, result);
+    trace.finishRound("reduce");
     return result.reduced();
   }
 
@@ -286,7 +297,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   public RoundResult exchangeAndReduce(
       byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
     mailbox.checkOpen();
-    long busyNanos = roundTimes.startRound();
+    long busyNanos = startRound();
     byte[][] encoded = sendLargePayloads(outgoing);
     Route smallRoute = chooseSmallRoute(encoded);
     @Nullable ByteString[] hubPayloads = new ByteString[getWorkerCount()];
@@ -317,10 +328,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     byte[][] incoming =
         codec.decodePayloads(receivePayloads(result.payloads(), slots), getMemory());
     incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
-    finishRound(
-        2 * directCount > slots.length ? Route.DIRECT : smallRoute,
-        Arrays.stream(encoded).mapToLong(payload -> payload.length).sum(),
-        result);
+    Route route = 2 * directCount > slots.length ? Route.DIRECT : smallRoute;
+    finishRound(route, Arrays.stream(encoded).mapToLong(payload -> payload.length).sum(), result);
+    trace.finishRound(Ascii.toLowerCase(route.name()));
     return new RoundResult(incoming, result.reduced());
   }
 
@@ -388,6 +398,13 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   private int getBundleTag() {
     return getHubTag() + HubRouter.TAG_COUNT;
+  }
+
+  /** Returns the nanoseconds since the end of the previous round. */
+  private long startRound() {
+    trace.recordSite();
+    trace.enterRound();
+    return roundTimes.startRound();
   }
 
   private void finishRound(Route route, long sentBytes, HubRouter.Result result) {

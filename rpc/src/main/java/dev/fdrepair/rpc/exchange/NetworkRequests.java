@@ -8,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.RequestServer;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.PeerRequest;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,9 @@ final class NetworkRequests extends EncodedRequests {
       Transport transport,
       Mailbox mailbox,
       PayloadCodec codec,
+      RoundTrace trace,
       MessageSender sender) {
-    super(scheduler, mailbox, codec, Mailbox.HOST);
+    super(scheduler, mailbox, codec, trace, Mailbox.HOST);
     this.scheduler = scheduler;
     this.transport = transport;
     this.mailbox = mailbox;

@@ -12,14 +12,16 @@ import java.util.concurrent.atomic.LongAdder;
 @Sharable
 final class TrafficCounter extends ChannelDuplexHandler {
   private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder writeCount = new LongAdder();
   private final LongAdder receivedBytes = new LongAdder();
 
   Transport.TrafficCount getCount() {
-    return new Transport.TrafficCount(sentBytes.sum(), receivedBytes.sum());
+    return new Transport.TrafficCount(sentBytes.sum(), receivedBytes.sum(), writeCount.sum());
   }
 
   /** Adds the bytes that {@code other} has counted. */
   void addCount(TrafficCounter other) {
+    writeCount.add(other.writeCount.sum());
     sentBytes.add(other.sentBytes.sum());
     receivedBytes.add(other.receivedBytes.sum());
   }
@@ -34,6 +36,7 @@ final class TrafficCounter extends ChannelDuplexHandler {
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
       throws Exception {
     sentBytes.add(((ByteBuf) message).readableBytes());
+    writeCount.increment();
     super.write(context, message, promise);
   }
 }

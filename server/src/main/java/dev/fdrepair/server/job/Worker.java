@@ -7,6 +7,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.Trace;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
@@ -39,6 +41,7 @@ final class Worker {
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
 
   private final StartJobRequest request;
+  private final Scheduler scheduler;
   private final Transport transport;
   private final NetworkExchange exchange;
   private final Transport.TrafficCount initialTraffic;
@@ -56,6 +59,7 @@ final class Worker {
   Worker(
       StartJobRequest request, Scheduler scheduler, Transport transport, NetworkExchange exchange) {
     this.request = request;
+    this.scheduler = scheduler;
     this.transport = transport;
     this.exchange = exchange;
     this.initialTraffic = transport.getTrafficCount(TrafficClass.PASS);
@@ -103,10 +107,15 @@ final class Worker {
             request.getShardsList(),
             request.getShardCount(),
             exchange,
-            phaseTimer::startPhase,
+            this::startPhase,
             cancellation);
     var output = WorkerOutput.newBuilder();
-    function.apply(context, request.getParameters()).ifPresent(output::setResult);
+    startTrace();
+    try {
+      function.apply(context, request.getParameters()).ifPresent(output::setResult);
+    } finally {
+      exchange.getTrace().finishJob();
+    }
     List<PhaseTime> phases = phaseTimer.getPhaseTimes();
     if (phases.stream().mapToDouble(PhaseTime::getSeconds).sum() >= MIN_LOGGED_SECONDS) {
       LOGGER.info(
@@ -116,6 +125,31 @@ final class Worker {
           exchange.formatRoundTimes());
     }
     return output.addAllPhases(phases).setIsWhole(exchange.hasLogicalWorkers()).build();
+  }
+
+  private void startTrace() {
+    exchange
+        .getTrace()
+        .startJob(
+            scheduler,
+            () ->
+                Trace.startSpan(
+                    scheduler,
+                    request.getJobType(),
+                    request.getSeriesId(),
+                    request.getAttempt(),
+                    Phase.OPEN.getLabel()),
+            () -> {
+              Transport.TrafficCount count = transport.getTrafficCount(TrafficClass.PASS);
+              return new RoundTrace.Traffic(
+                  count.sentBytes(), count.receivedBytes(), count.writeCount());
+            });
+    exchange.getTrace().startPhase(Phase.OPEN.getLabel());
+  }
+
+  private void startPhase(Phase phase) {
+    phaseTimer.startPhase(phase);
+    exchange.getTrace().startPhase(phase.getLabel());
   }
 
   private static String formatPhase(PhaseTime phase) {

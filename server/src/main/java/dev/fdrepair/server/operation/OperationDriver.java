@@ -12,6 +12,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.ClusterStability;
@@ -124,6 +125,7 @@ final class OperationDriver {
                         precedesRecovery(operation),
                         leadership.getCancellation())));
     executeCommand(
+        "close",
         CatalogCommand.newBuilder()
             .setClose(
                 CloseOperation.newBuilder().setOperationId(operationId).setStatistics(statistics)));
@@ -150,7 +152,8 @@ final class OperationDriver {
               .setAbortReason(failure.getMessage())
               .setRetryable(failure.getCode().isRetryable());
     }
-    executeCommand(CatalogCommand.newBuilder().setDecide(decision.setOperationId(operationId)));
+    executeCommand(
+        "decide", CatalogCommand.newBuilder().setDecide(decision.setOperationId(operationId)));
   }
 
   private DecideOperation.Builder runAttempts() {
@@ -212,7 +215,10 @@ final class OperationDriver {
           () -> participants.beginAll(getOperation(), stagingCancellation));
     }
     StagingAttempt attempt = openAttempt(isInherited);
-    Stager.Result staged = dependencies.stager().stageChange(attempt);
+    Stager.Result staged;
+    try (var _ = startSpan(Phase.STAGE.getLabel())) {
+      staged = dependencies.stager().stageChange(attempt);
+    }
     statistics.mergeFrom(staged.statistics());
     if (staged.outcome() == Outcome.COMMITTED
         && !OperationHandler.of(attempt.operation()).replacesStore()) {
@@ -233,6 +239,7 @@ final class OperationDriver {
         isInherited
             ? dependencies.controller().getLocalCatalog()
             : executeCommand(
+                "attempt",
                 haveWorkersRun
                     ? CatalogCommand.newBuilder().setReplaceLostAttempt(operationId)
                     : CatalogCommand.newBuilder().setStartAttempt(operationId));
@@ -259,7 +266,9 @@ final class OperationDriver {
   private void runPhase(Phase phase, PassStatistics.Builder statistics, Runnable step) {
     progress = phase;
     long startNanos = dependencies.scheduler().getNanoTime();
-    step.run();
+    try (var _ = startSpan(phase.getLabel())) {
+      step.run();
+    }
     if (!OperationHandler.of(getOperation()).continuesDryRun()) {
       long elapsedNanos = dependencies.scheduler().getNanoTime() - startNanos;
       statistics.addPhases(
@@ -294,9 +303,18 @@ final class OperationDriver {
 
   /** A deposed leader proposes nothing more, so losing the leadership never aborts an operation. */
   @CanIgnoreReturnValue
-  private Catalog executeCommand(CatalogCommand.Builder command) {
+  private Catalog executeCommand(String phase, CatalogCommand.Builder command) {
     leadership.getCancellation().throwIfCancelled();
-    return leadership.getCancellation().await(dependencies.controller().executeCommand(command));
+    try (var _ = startSpan(phase)) {
+      return leadership.getCancellation().await(dependencies.controller().executeCommand(command));
+    }
+  }
+
+  private Trace.Span startSpan(String phase) {
+    OperationRecord operation = getOperation();
+    return Trace.startSpan(
+            dependencies.scheduler(), "controller", operationId, operation.getAttempt(), phase)
+        .setField("kind", operation.getKind());
   }
 
   private synchronized void cancelDeadline() {

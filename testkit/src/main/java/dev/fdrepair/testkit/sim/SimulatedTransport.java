@@ -117,7 +117,7 @@ public final class SimulatedTransport implements Transport {
 
   @Override
   public TrafficCount getTrafficCount(TrafficClass trafficClass) {
-    return trafficCounts.getOrDefault(trafficClass, new TrafficCount(0, 0));
+    return trafficCounts.getOrDefault(trafficClass, new TrafficCount(0, 0, 0));
   }
 
   /** Simulated messages need no connections. */
@@ -217,6 +217,9 @@ public final class SimulatedTransport implements Transport {
     TrafficCount count = getTrafficCount(method.trafficClass());
     trafficCounts.put(
         method.trafficClass(),
-        new TrafficCount(count.sentBytes() + sentBytes, count.receivedBytes() + receivedBytes));
+        new TrafficCount(
+            count.sentBytes() + sentBytes,
+            count.receivedBytes() + receivedBytes,
+            count.writeCount() + Long.signum(sentBytes)));
   }
 }

@@ -1,0 +1,174 @@
+package dev.fdrepair.core.exchange;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.Trace;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides one node's part of a job into one {@link Trace.Span} per round. A span starts when the
+ * previous round ends, and has the phase and the step in which its round is entered. All workers of
+ * the node share an instance, which does nothing until it is started. Thread-safe.
+ */
+public final class RoundTrace {
+  private static final int MAX_SITE_FRAME_COUNT = 4;
+
+  /** Their classes only pass a round on. */
+  private static final List<String> TRANSPORT_PACKAGES =
+      List.of(".core.", ".rpc.", ".wire.", ".collective.");
+
+  /** A quantity that the workers add up between two rounds. */
+  public enum Counter {
+    /** Nanoseconds of waiting for direct lookups. */
+    LOOKUP_WAIT,
+    /** Nanoseconds of waiting for stolen tasks, or for the receipt of their results. */
+    TASK_WAIT,
+    /** Direct requests. */
+    CALLS,
+    /** Rows whose search has started here. */
+    ROWS
+  }
+
+  /** Cumulative counts of the job's sockets. */
+  public record Traffic(long sentBytes, long receivedBytes, long writeCount) {}
+
+  private record Source(
+      Scheduler scheduler, Supplier<Trace.Span> spanFactory, Supplier<Traffic> trafficSupplier) {}
+
+  private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+
+  /** The milliseconds into the current span at which the first worker has started each step. */
+  private final Map<String, Long> offsetsByStep = new LinkedHashMap<>();
+
+  private @Nullable Source source;
+  private Trace.@Nullable Span span;
+  private long spanStartMillis;
+  private Traffic spanStartTraffic = new Traffic(0, 0, 0);
+  private String phase = "";
+  private String step = "";
+  private int roundCount;
+  private int workerCount = 1;
+
+  /** Starts the first span, if the trace is enabled. */
+  public synchronized void startJob(
+      Scheduler scheduler, Supplier<Trace.Span> spanFactory, Supplier<Traffic> trafficSupplier) {
+    if (Trace.IS_ENABLED) {
+      source = new Source(scheduler, spanFactory, trafficSupplier);
+      startSpan(source, trafficSupplier.get());
+    }
+  }
+
+  /** Logs the time since the last round. */
+  public synchronized void finishJob() {
+    enterRound();
+    finishRound("local");
+    source = null;
+    span = null;
+  }
+
+  /** Also starts a step of that name. */
+  public synchronized void startPhase(String name) {
+    phase = name;
+    startStep(name);
+  }
+
+  /** Ignores a step that another worker has started since the last round. */
+  public synchronized void startStep(String name) {
+    if (source != null && !offsetsByStep.containsKey(name)) {
+      offsetsByStep.put(name, source.scheduler.getCurrentTimeMillis() - spanStartMillis);
+      step = name;
+    }
+  }
+
+  public synchronized void setWorkerCount(int count) {
+    workerCount = count;
+  }
+
+  public void addCount(Counter counter, long amount) {
+    if (Trace.IS_ENABLED) {
+      synchronized (this) {
+        counts.merge(counter, amount, Long::sum);
+      }
+    }
+  }
+
+  /** Records the methods through which the calling worker enters the next round. */
+  public void recordSite() {
+    String site = Trace.IS_ENABLED ? describeCallers() : "";
+    synchronized (this) {
+      if (span != null && !site.isEmpty()) {
+        span.setField("site", site);
+      }
+    }
+  }
+
+  /** Records that all workers of the node have entered the round. */
+  public synchronized void enterRound() {
+    if (span != null) {
+      span.setField("phase", phase).setField("step", step).markDone();
+    }
+  }
+
+  /** Logs the current span and starts the next. */
+  public synchronized void finishRound(String kind) {
+    if (source == null || span == null) {
+      return;
+    }
+    Traffic traffic = source.trafficSupplier.get();
+    span.setField("round", roundCount++).setField("kind", kind).setField("workers", workerCount);
+    for (Counter counter : Counter.values()) {
+      long count = counts.getOrDefault(counter, 0L);
+      span.setField(
+          Ascii.toLowerCase(counter.name()),
+          switch (counter) {
+            case LOOKUP_WAIT, TASK_WAIT -> count / workerCount / 1_000_000;
+            case CALLS, ROWS -> count;
+          });
+    }
+    if (!offsetsByStep.isEmpty()) {
+      span.setField("steps", Joiner.on(',').withKeyValueSeparator('@').join(offsetsByStep));
+    }
+    span.setField("sent_kb", (traffic.sentBytes - spanStartTraffic.sentBytes) >> 10)
+        .setField("received_kb", (traffic.receivedBytes - spanStartTraffic.receivedBytes) >> 10)
+        .setField("writes", traffic.writeCount - spanStartTraffic.writeCount);
+    Trace.Span finished = span;
+    startSpan(source, traffic);
+    finished.close();
+  }
+
+  private void startSpan(Source current, Traffic traffic) {
+    span = current.spanFactory.get();
+    spanStartMillis = current.scheduler.getCurrentTimeMillis();
+    spanStartTraffic = traffic;
+    counts.clear();
+    offsetsByStep.clear();
+  }
+
+  private static String describeCallers() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames
+                .filter(RoundTrace::isCaller)
+                .limit(MAX_SITE_FRAME_COUNT)
+                .map(frame -> getSimpleClassName(frame) + "." + frame.getMethodName())
+                .collect(Collectors.joining("<")));
+  }
+
+  private static boolean isCaller(StackWalker.StackFrame frame) {
+    String className = frame.getClassName();
+    return className.startsWith("dev.fdrepair.")
+        && !frame.getMethodName().startsWith("lambda$")
+        && TRANSPORT_PACKAGES.stream().noneMatch(className::contains);
+  }
+
+  private static String getSimpleClassName(StackWalker.StackFrame frame) {
+    return frame.getClassName().substring(frame.getClassName().lastIndexOf('.') + 1);
+  }
+}
