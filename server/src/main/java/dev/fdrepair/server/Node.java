@@ -95,6 +95,7 @@ public final class Node implements AutoCloseable {
   private final RaftService raft;
   private final ShardHost shards;
   private final WorkerService workers;
+  private final LoadService loads;
   private final MembershipService membership;
   private final NodeDrain drain;
   private final VersionFollower versions;
@@ -160,6 +161,8 @@ public final class Node implements AutoCloseable {
             options.getNodeId(),
             controllerClient,
             rowHashSecret);
+    this.loads =
+        new LoadService(environment, transport, options.getNodeId(), controllerClient, shards);
   }
 
   /**
@@ -215,6 +218,11 @@ public final class Node implements AutoCloseable {
   /** Yields the error with which the process must end, once it is removed or replaced. */
   public CompletableFuture<FdRepairException> getReplacementError() {
     return replacementError;
+  }
+
+  /** Whether a pass, another foreground job or a load is using the cores. */
+  boolean isBusy() {
+    return workers.hasForegroundWorker() || loads.isWritingRows();
   }
 
   WorkerService getWorkers() {
@@ -382,8 +390,7 @@ public final class Node implements AutoCloseable {
     workers.registerHandlers(dispatcher);
     new DelegateService(controllerClient.getRouter()).registerHandlers(dispatcher);
     shards.registerHandlers(dispatcher, raft);
-    new LoadService(environment, transport, options.getNodeId(), controllerClient, shards)
-        .registerHandlers(dispatcher);
+    loads.registerHandlers(dispatcher);
   }
 
   private FdRepairClient createClient() {

@@ -169,7 +169,7 @@ public final class NodeProcess implements AutoCloseable {
             options.dataDirectory(),
             options.jobMemoryBytes(),
             () -> node.getStatus().getState() == NodeStatus.State.UP,
-            node.getWorkers()::hasForegroundWorker);
+            node::isBusy);
     node.setWarmUpDetector(isWarmingUp);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 

@@ -1,17 +1,13 @@
 package dev.fdrepair.bench.job;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.primitives.Bytes;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
-import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.workload.RowBuffer;
 import dev.fdrepair.workload.Workload;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * Generates a workload's dirty rows on the nodes. Each row has one more column than the workload,
@@ -43,18 +39,6 @@ public final class GeneratedRowProvider implements RowSourceProvider {
     return new IdRange(workload, 0, workload.getRowCount(), shard, shardCount);
   }
 
-  /** Adds 1 to a decimal number, in place unless it needs another digit. */
-  private static byte[] incrementDigits(byte[] digits) {
-    for (int index = digits.length - 1; index >= 0; index--) {
-      if (digits[index] != '9') {
-        digits[index]++;
-        return digits;
-      }
-      digits[index] = '0';
-    }
-    return Bytes.concat(new byte[] {'1'}, digits);
-  }
-
   /** The rows with an id in {@code [firstId, endId)} that belong to {@code shard}. */
   private record IdRange(Workload workload, long firstId, long endId, int shard, int shardCount)
       implements RowSource {
@@ -79,7 +63,8 @@ public final class GeneratedRowProvider implements RowSourceProvider {
       int[] lengths = new int[columnCount + 1];
       lengths[columnCount] = RowSink.NULL_LENGTH;
       long splitFirstId = firstId + (long) split * ROWS_PER_SPLIT;
-      for (long id : selectIds(splitFirstId, Math.min(endId, splitFirstId + ROWS_PER_SPLIT))) {
+      long splitEndId = Math.min(endId, splitFirstId + ROWS_PER_SPLIT);
+      for (long id : ShardIdSelector.selectIds(splitFirstId, splitEndId, shard, shardCount)) {
         workload.generateDirtyRow(id, row);
         for (int column = 0; column < columnCount; column++) {
           offsets[column] = row.getOffset(column);
@@ -88,20 +73,6 @@ public final class GeneratedRowProvider implements RowSourceProvider {
         }
         sink.addRow(row.getBytes(), offsets, lengths, id - splitFirstId);
       }
-    }
-
-    private long[] selectIds(long fromId, long toId) {
-      var partitioner = new Partitioner(workload.getSchema(), shardCount);
-      LongStream.Builder ids = LongStream.builder();
-      byte[] digits = Long.toString(fromId).getBytes(StandardCharsets.UTF_8);
-      for (long id = fromId; id < toId; id++) {
-        long hash = Partitioner.addCell(Partitioner.INITIAL_HASH, digits, 0, digits.length);
-        if (partitioner.getShardOfHash(hash) == shard) {
-          ids.add(id);
-        }
-        digits = incrementDigits(digits);
-      }
-      return ids.build().toArray();
     }
   }
 }

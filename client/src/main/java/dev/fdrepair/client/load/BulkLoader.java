@@ -19,6 +19,7 @@ import dev.fdrepair.client.load.proto.UploadId;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,9 +134,11 @@ public final class BulkLoader {
         if (repeated.isPresent()) {
           return repeated.get();
         }
-        if (!stager.uploadRows(
-            createPlan(shardMap, request, layout, found.get(), history, lease).build())) {
-          lease.discardRows();
+        try (var _ = startSpan(lease, "upload")) {
+          if (!stager.uploadRows(
+              createPlan(shardMap, request, layout, found.get(), history, lease).build())) {
+            lease.discardRows();
+          }
         }
       }
       try (LoadOperation operation =
@@ -155,6 +158,10 @@ public final class BulkLoader {
                 () -> runLoad(operation, plan.build(), history.getLastNumber() + 1, stager, lease));
       }
     }
+  }
+
+  private Trace.Span startSpan(UploadLease lease, String phase) {
+    return Trace.startSpan(calls.scheduler(), "load-client", lease.getId(), 1, phase);
   }
 
   private LoadHistory readHistory(TableDescriptor table, LoadRequest request) {
@@ -191,7 +198,10 @@ public final class BulkLoader {
       LoadOperation operation, LoadPlan plan, int number, ShardStager stager, UploadLease lease) {
     TableDescriptor table = operation.getTable();
     InputLayout layout = stager.getLayout();
-    Collection<FinishShardResponse> shards = stager.stageAllShards(plan);
+    Collection<FinishShardResponse> shards;
+    try (var _ = startSpan(lease, "stage")) {
+      shards = stager.stageAllShards(plan);
+    }
     List<String> notices =
         new NearDuplicateCheck(calls, controller, plan, shards)
             .checkInserts(stager.getInput(), layout);
@@ -229,7 +239,9 @@ public final class BulkLoader {
     }
     lease.closeWithoutWaiting();
     if (table.getVersion() > 0) {
-      awaitCompaction(committedTable, lease);
+      try (var _ = startSpan(lease, "compaction")) {
+        awaitCompaction(committedTable, lease);
+      }
     }
     return new LoadResult(committedTable, number, false, counts, isExact, changes, notices);
   }

@@ -61,7 +61,8 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
     var request =
         SendPartRequest.newBuilder()
             .setPlan(plan)
-            .putAllNodeByShard(nodeByShard)
+            .addAllShards(nodeByShard.keySet())
+            .addAllNodeIds(nodeByShard.values())
             .setStartTimeMillis(calls.scheduler().getCurrentTimeMillis());
     List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();
     for (int nodeId : shardMap.listNodes()) {

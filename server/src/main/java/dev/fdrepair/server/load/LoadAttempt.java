@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import com.google.common.collect.Streams;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.PartSender;
 import dev.fdrepair.client.load.proto.AttemptId;
@@ -7,8 +8,10 @@ import dev.fdrepair.client.load.proto.NearDuplicateRequest;
 import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
+import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.storage.TableStore;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * One node's work for one attempt of a load: its shards, and its part of the source. Thread-safe.
  */
 final class LoadAttempt {
+  /** A client with many loads polls each on each node, and every poll repeats the whole plan. */
+  private static final Duration QUEUED_POLL_DURATION = Duration.ofSeconds(10);
+
   private final LoadContext context;
   private final AttemptId id;
   private final Map<Integer, ShardLoad> shardLoads = new TreeMap<>();
@@ -91,7 +97,10 @@ final class LoadAttempt {
       part = startPart(request);
     }
     return LongPoll.awaitResult(
-        context.getScheduler(), part.result(), () -> createProgress().build());
+        context.getScheduler(),
+        part.result(),
+        context.sourceQueue().hasWaiters() ? QUEUED_POLL_DURATION : LongPoll.MAX_WAIT,
+        () -> createProgress().build());
   }
 
   /** Stops the work, and releases the files that have not been staged. */
@@ -105,22 +114,26 @@ final class LoadAttempt {
   }
 
   private RunningPart startPart(SendPartRequest request) {
+    Map<Integer, Integer> nodeByShard = new HashMap<>();
+    Streams.forEachPair(
+        request.getShardsList().stream(), request.getNodeIdsList().stream(), nodeByShard::put);
     var sender =
         new PartSender(
-            context.calls(),
-            request.getPlan(),
-            request.getPlan().getShardCount(),
-            request.getNodeByShardMap());
+            context.calls(), request.getPlan(), request.getPlan().getShardCount(), nodeByShard);
     Callable<SendPartResponse> task =
         context.createSourceTask(
             request.getSource(),
             source -> {
-              long[] rowCounts =
-                  sender.sendRows(
-                      source,
-                      request.getSource().getPart(),
-                      context.memory().openAccount(MemoryPool.FILES),
-                      sentRowCount::add);
+              long[] rowCounts;
+              try (Trace.Span span = context.startSpan(id, "send")) {
+                rowCounts =
+                    sender.sendRows(
+                        source,
+                        request.getSource().getPart(),
+                        context.memory().openAccount(MemoryPool.FILES),
+                        sentRowCount::add);
+                span.setField("rows", sentRowCount.sum());
+              }
               return createProgress()
                   .setDone(true)
                   .setReport(source.finishReading())

@@ -4,10 +4,12 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
+import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.shard.ShardHost;
 import java.util.ServiceLoader;
@@ -30,6 +32,10 @@ record LoadContext(
     SourceQueue sourceQueue) {
   Scheduler getScheduler() {
     return calls.scheduler();
+  }
+
+  Trace.Span startSpan(AttemptId id, String phase) {
+    return Trace.startSpan(getScheduler(), "load", id.getUploadId(), id.getAttempt(), phase);
   }
 
   /** Opens {@code part} with the provider that it names. It may access the disk. */

@@ -63,6 +63,11 @@ public final class LoadService {
             new SourceQueue(environment.scheduler()));
   }
 
+  /** Whether some shard of this node is taking the rows of a load. */
+  public boolean isWritingRows() {
+    return context.workerCount().get() > 0;
+  }
+
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(
         LoadMethods.DESCRIBE_SOURCE,

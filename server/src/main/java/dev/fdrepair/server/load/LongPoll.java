@@ -8,15 +8,20 @@ import java.util.function.Supplier;
 
 /** Answers the polls of work that can outlast an RPC timeout. */
 public final class LongPoll {
-  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
+  static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   private LongPoll() {}
 
   /** Yields {@code result}, or the value of {@code progress} if that takes more than a second. */
   public static <R> CompletableFuture<R> awaitResult(
       Scheduler scheduler, CompletableFuture<R> result, Supplier<R> progress) {
+    return awaitResult(scheduler, result, MAX_WAIT, progress);
+  }
+
+  static <R> CompletableFuture<R> awaitResult(
+      Scheduler scheduler, CompletableFuture<R> result, Duration maxWait, Supplier<R> progress) {
     CompletableFuture<R> response = result.copy();
-    Scheduler.Timer timer = scheduler.schedule(MAX_WAIT, () -> response.complete(progress.get()));
+    Scheduler.Timer timer = scheduler.schedule(maxWait, () -> response.complete(progress.get()));
     Futures.onCompletion(response, (_, _) -> timer.cancel());
     return response;
   }

@@ -19,6 +19,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.server.shard.LocalShard;
@@ -72,6 +73,7 @@ final class ShardLoad {
   private final AtomicBoolean isStaging = new AtomicBoolean();
   private final long openedVersion;
   private final Runnable endDeferral;
+  private final Trace.Span uploadSpan;
   private final LongSet blockIds = new LongOpenHashSet();
   private final List<String> unstagedFiles = new CopyOnWriteArrayList<>();
 
@@ -94,6 +96,7 @@ final class ShardLoad {
     this.shardNumber = request.getShard();
     this.shard = shard;
     this.store = store;
+    this.uploadSpan = startSpan("receive");
     this.openedVersion = store.getVersion();
     this.executor = createExecutor(context.getScheduler(), "load-shard-" + shardNumber);
     var firstWriter =
@@ -112,6 +115,10 @@ final class ShardLoad {
             () -> tryCreateSink(request, firstWriter),
             this::recordFailure);
     endDeferral = store.expectLoad();
+  }
+
+  private Trace.Span startSpan(String phase) {
+    return context.startSpan(plan.getId(), phase).setField("shard", shardNumber);
   }
 
   /** Other loads wait while this one is counted, so a small one must not yield to their uploads. */
@@ -181,6 +188,9 @@ final class ShardLoad {
       useWriterAfter(
           uploadResult,
           openWriter -> {
+            Trace.Span span = startSpan("stage");
+            Futures.onCompletion(outcome, (_, _) -> span.close());
+
             if (workers.dependsOnStoredRows() && store.getVersion() != openedVersion) {
               throw new FdRepairException(
                   ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
@@ -197,6 +207,7 @@ final class ShardLoad {
             if (plan.hasIfNewerColumn()) {
               recounter = new LoadRecounter(store, load);
             }
+            span.markDone();
             stageFiles(request.getId(), load, response.setStagedRowCount(load.rowCount()).build());
           });
     }
@@ -229,6 +240,8 @@ final class ShardLoad {
       uploadedLoad = openWriter.finish();
       replicateFile(uploadedLoad.fileName());
     }
+    uploadSpan.setField("rows", workers.getRowCount()).markDone();
+    Futures.onCompletion(uploadResult, (_, _) -> uploadSpan.close());
     Futures.onCompletion(
         shard.getFiles().replicate(List.copyOf(unstagedFiles)),
         // Staging reports a failure of the replication.

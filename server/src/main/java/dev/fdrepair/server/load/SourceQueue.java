@@ -47,6 +47,10 @@ final class SourceQueue {
         });
   }
 
+  synchronized boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
   private synchronized CompletableFuture<Boolean> acquireSlot(long startTimeMillis, long uploadId) {
     var slot = new CompletableFuture<Boolean>();
     if (usedSlotCount < scheduler.getParallelism()) {

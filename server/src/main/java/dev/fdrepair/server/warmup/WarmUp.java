@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Repairs a small generated table a few times, as soon as a node stores enough data for the speed
  * of its first pass to matter: first as it was loaded, and then after feeds and edits. It touches
- * no table and no other node, and interrupts a pass when a real job starts.
+ * no table and no other node, and interrupts a pass when a real job or a load starts.
  */
 public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);

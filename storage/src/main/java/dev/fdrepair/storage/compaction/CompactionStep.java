@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.compaction;
 
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.storage.archive.Archive;
@@ -14,6 +15,7 @@ import dev.fdrepair.storage.directory.StoreHost;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Overlay;
 import dev.fdrepair.storage.state.TableState;
 import java.util.List;
 import java.util.Set;
@@ -69,11 +71,19 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
     Set<String> fileNames = new TreeSet<>();
     output.base().collectFileNames(fileNames);
     fileNames.addAll(Archive.listFileNames(output.changes().getArchive()));
-    files
-        .getScheduler()
-        .await(
-            host.proposeCompactionFinish(
-                beginPosition, output.base().fileName(), List.copyOf(fileNames)));
+    try (Trace.Span span = startSpan("replicate")) {
+      span.markDone();
+      files
+          .getScheduler()
+          .await(
+              host.proposeCompactionFinish(
+                  beginPosition, output.base().fileName(), List.copyOf(fileNames)));
+    }
+  }
+
+  private Trace.Span startSpan(String phase) {
+    return Trace.startSpan(
+        files.getScheduler(), "compaction", System.identityHashCode(state), 1, phase);
   }
 
   private boolean isSuperseded(long beginPosition) {
@@ -104,8 +114,13 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       memory.awaitBytes(
           files.getMemory().getGuaranteedBytes(MemoryPool.COMPACTION) / 2,
           files.getScheduler()::sleep);
-      compacted = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
-      changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);
+      try (Trace.Span span = startSpan("sweep")) {
+        span.setField("rows", input.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum());
+        compacted = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
+      }
+      try (var _ = startSpan("record")) {
+        changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);
+      }
       segments = compacted.segments();
       if (updatesIndexes) {
         segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
