@@ -48,7 +48,7 @@ def main() -> None:
     parser.add_argument("pid", type=int, help="the node's JVM")
     parser.add_argument("--disk", required=True, help="a name in /sys/block")
     parser.add_argument("--interface", required=True, help="a name in /sys/class/net")
-    parser.add_argument("--interval", type=float, default=0.5, help="seconds")
+    parser.add_argument("--interval", type=float, default=0.25, help="seconds")
     options = parser.parse_args()
     counters = read_machine_counters(options.disk, options.interface)
     thread_ticks = read_thread_ticks(options.pid)
