@@ -30,8 +30,8 @@ def read_machine_counters(disk: str, interface: str) -> dict[str, int]:
     return counters
 
 
-def read_thread_ticks(pid: int) -> dict[tuple[str, str], int]:
-    """Returns the CPU ticks by thread id and by the thread's name without its number."""
+def read_thread_ticks(pid: int) -> dict[str, tuple[str, int]]:
+    """Returns each thread's name without its number, and its CPU ticks, by thread id."""
     ticks = {}
     for task in Path(f"/proc/{pid}/task").iterdir():
         try:
@@ -39,7 +39,7 @@ def read_thread_ticks(pid: int) -> dict[tuple[str, str], int]:
         except (FileNotFoundError, ProcessLookupError):
             continue  # The thread has ended.
         name = re.sub(r"[-# ]*\d[-\d]*$", "", head.partition("(")[2])
-        ticks[task.name, name] = sum(map(int, tail.split()[11:13]))
+        ticks[task.name] = name, sum(map(int, tail.split()[11:13]))
     return ticks
 
 
@@ -59,8 +59,9 @@ def main() -> None:
         counters = read_machine_counters(options.disk, options.interface)
         thread_ticks = read_thread_ticks(options.pid)
         increases = Counter(counters) - Counter(previous_counters)
-        for thread, ticks in thread_ticks.items():
-            increases["thread:" + thread[1]] += ticks - previous_ticks.get(thread, 0)
+        for thread_id, (name, ticks) in thread_ticks.items():
+            _, previous = previous_ticks.get(thread_id, (name, 0))
+            increases["thread:" + name] += ticks - previous
         line = {"time": end_millis} | dict(+increases)
         print(json.dumps(line, separators=(",", ":")), flush=True)
         time.sleep(options.interval)

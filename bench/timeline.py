@@ -18,14 +18,14 @@ from statistics import mean, median
 from sample_machine import CPU_STATES
 
 THREAD_PREFIXES_BY_USE = {
-    "Job": ("background",),
     "Compiler": ("C1 ", "C2 "),
     "Collector": ("GC ", "G1 ", "VM "),
-    "Network threads": ("rpc", "epoll"),
+    "Network threads": ("rpc",),
+    "Requests and Raft": ("foreground", "timer", "sql"),
 }
 USES = (
+    "Jobs",
     *THREAD_PREFIXES_BY_USE,
-    "Other threads",
     "Other processes",
     "Stolen",
     "Disk wait",
@@ -83,7 +83,7 @@ def group_ticks(sample: dict[str, int]) -> dict[str, int]:
                 for use, prefixes in THREAD_PREFIXES_BY_USE.items()
                 if name.removeprefix("thread:").startswith(prefixes)
             )
-            counters[next(uses, "Other threads")] += ticks
+            counters[next(uses, "Jobs")] += ticks
             node_ticks += ticks
     for use, state in (("Stolen", "steal"), ("Disk wait", "iowait"), ("Idle", "idle")):
         counters[use] = counters.pop(state, 0)
