@@ -30,3 +30,17 @@ other logs but equal scores, and so have two timelines each of `billing` and `re
 The four public tables were not run.
 
 **Test.** `ValueFormInvariantTest`.
+
+## The remaining forms
+
+| Symptom | Rule |
+|---|---|
+| `UNK`, `Invalid Date` and `Keine Angabe` overwrote streets | A text is missing if it lacks both the digit and the word count of nine in ten values. `One Market Plaza` has the words. `Broadway` alone loses, which is the price |
+| `1970-01-01` overwrote a phone | A date is missing in a column that has none |
+| `Mßlaga` overwrote `Málaga` | A sharp s after a consonant is misplaced. That alone would leave `Espańa`, `Mõrz` and `Dvoøák`, whose direction no rule shows. So time does not decide between two transcodings: the newer one needs more rows |
+| Copies won under `merge` | The class's aggregate already has its three heaviest values. The pairs are compared after the reduction, which therefore stays associative |
+| `Keine Angabe` overwrote cities | `UnlistedMarkers` aborts the pass, and names the `ignore` line |
+
+The last one is an abort and not a repair, because a new warehouse that products from many others move to has the same statistics. Three conditions keep ordinary changes
+out: no digit (a sale price, a renewal date), about one replaced value per group (a new manager replaces a few), and few rows outside the conflicts (a city that people move to has residents).
+A phrase in under eight groups of a text column has neither a form nor a frequency that shows it, and still wins. Tables without `prefer latest` run no further round.

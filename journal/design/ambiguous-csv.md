@@ -44,8 +44,23 @@ rows. Its test now expects the refusal, and a complete load with `--quote`.
 A tester found indented JSON refused in files of two columns, because each of its lines ends with a comma. A line whose first field has a pair of escaped quotes
 is therefore no row: a writer that escapes quotes leaves no literal ones. Verse whose lines end with commas, and log lines with `,123` for milliseconds, stay refused in two columns.
 
-**Limit.** All files that still lose rows have two or three rows, so that one or two records are the whole sample. `A,"Deluxe⏎B, Monitor 27"` has the form of
-`Al,"12 Main St⏎Springfield, IL"`, and no rule separates them. Two adjacent rows also merge if one is malformed.
+## The size of the sample
+
+The rule above took one record as proof, and a thousand as no better. Now a single difference suffices among 16 records, and the bound of 16 fields grows with the records.
+In a smaller file, spaces after the delimiters no longer excuse a quote that can be an inch mark. The type of a first field also has symbols beside digits, which tells `1.` and
+`12:00:00` from ids. A new fuzzer, whose valid files all have a cell with delimiters and line breaks, and in which three files of five with literal quotes are padded:
+
+| Files | `80c78e6f` | Now |
+|---|--:|--:|
+| 4,000 valid: refused | 359 | 181 |
+| 6,400 with an inch mark: rows lost | 154 | 7 |
+| 1,600 whose closing quote follows a word: rows lost | 33 | 33 |
+
+Requiring four records for any difference of the delimiters was tried first. It refused `Al,"12 Main St⏎Springfield, IL"` as a small feed or a `COPY` of one row, which every
+release has loaded, and which is far more common than a padded row that ends with a stray quote.
+
+**Limit.** `A,"Deluxe⏎B, Monitor"` has the form of that address, and no rule separates them. The seven others have mixed keys as well as padding. No file of 16 or more rows
+lost any. Two adjacent rows also merge if one is malformed.
 
 `COPY` assigns fields by position. Two labels that are no column's name could be swapped, so a table with rows then needs a column list. An empty table has no cell to
 overwrite, and its first `COPY` behaves as in PostgreSQL. `COPY TO` streams, so it cannot mark its header.

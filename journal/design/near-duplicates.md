@@ -40,6 +40,9 @@ duplicates. A match starts a full scan, so a refusal never depends on the order 
 
 - A second tester found `7,5` for `7.5`, `1.007` for `1007`, and UTF-8 that was read as Windows-1252. Folding now has both readings.
 
+- Epoch milliseconds and `b'A7'` were left open as further spellings. Each is one reading: a number is a distance from 1970 in any of five units, and an identifier
+  before quotes or parentheses is a literal. Two literals are compared whole, since `a(1)` is not `b(1)`.
+
 ## Keys of one format
 
 The scan ran under the table's lock, for each of 30 feeds. But two different keys of one strict format never fold alike: a prefix and a number

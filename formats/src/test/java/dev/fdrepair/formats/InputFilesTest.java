@@ -202,6 +202,8 @@ class InputFilesTest {
         "id,name,price\n1,\"Deluxe,  5\n2,Monitor 27\", 12\n",
         "id,qty,text\n1,1000,\"Deluxe\n2,   2,Monitor 27\"\n",
         "id,text\n1,\"Deluxe\n2, Monitor 27\"\n",
+        "sku,text\nA,\"Deluxe\nB, Monitor 27\"\n",
+        "sku,qty,text\nA,1000,\"Deluxe\nB,   2,Pipe 1/2\"\nC,2000,Chair\n",
         "id,qty\n\"1, 553\n2\",1246\n",
         "sku,text\nA,\"Deluxe\nB, Monitor 27\"\nC, Chair\n",
         "id,name,note\n1,\"Deluxe,\n2,Monitor 27\",x\n",
@@ -368,6 +370,28 @@ class InputFilesTest {
       })
   void readsTextWhoseLinesHaveTheFieldCountOfARow(String row) throws IOException {
     assertThat(readRows(writeFile("items.csv", "id,text\n" + row + "\n"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Owes $3,400|1",
+        "2026-01-31 12:00:00,123 started|5",
+        "Roses are red,|20",
+        "1.,open the valve|9"
+      })
+  void readsLinesWhoseFirstFieldDiffersFromThoseOfManyRecords(String line, int lineCount)
+      throws IOException {
+    var text = new StringBuilder("id,text\n");
+    for (int id = 1; id < 50; id++) {
+      text.append(id).append(",plain\n");
+    }
+    String cell = "Note" + ("\n" + line).repeat(lineCount);
+
+    assertThat(readRows(writeFile("items.csv", text + "50,\"" + cell + "\"\n")))
+        .hasSize(51)
+        .endsWith(createRow("50", cell));
   }
 
   @Test

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.testkit.ExpectedFailure;
+import dev.fdrepair.repair.pass.RepairPass;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -161,16 +161,67 @@ class ValueFormInvariantTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"street, UNK", "street, Invalid Date", "phone, 1970-01-01"})
-  void unlistedMarkerDoesNotWinUnderPreferLatest(String column, String marker) {
+  @CsvSource({
+    "street, UNK",
+    "street, Invalid Date",
+    "street, Keine Angabe",
+    "street, 1970-01-01T00:00:00Z",
+    "phone, 1970-01-01",
+    "phone, 1/1/1970",
+    "zip, 01.01.1970 00:00"
+  })
+  void newestValueOfAnotherTypeLoses(String column, String marker) {
     String expected = getColumn(column).apply(7);
-    VersionedTable table = createTable(column, PREFER_LATEST);
-    List<Integer> rows = addHistory(table, expected, 3, marker, 1);
+    for (RepairOptions options : POLICIES) {
+      VersionedTable table = createTable(column, PREFER_LATEST);
+      List<Integer> rows = addHistory(table, expected, 3, marker, 1);
+      rows.addAll(addHistory(table, expected, 1, marker, 1));
 
-    table.runPass(POLICIES.getFirst());
+      table.runPass(options);
 
-    ExpectedFailure.expectFailure(
-        "labels", () -> assertThat(listLabels(table, rows)).as("labels").containsOnly(expected));
+      assertThat(listLabels(table, rows)).containsOnly(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The replaced values, the groups that already agree on the newest value, the breaches.
+    "Keine Angabe, 12, 0, 1",
+    "Newtown, 3, 0, 0",
+    "Newtown, 12, 4, 0"
+  })
+  void newTextThatWouldReplaceUnrelatedValuesStopsThePass(
+      String newest, int replacedValueCount, int agreeingGroupCount, int expectedCount) {
+    for (RepairPolicy policy : RepairPolicy.values()) {
+      VersionedTable table = createTable("city", PREFER_LATEST);
+      IntStream.range(0, 12)
+          .forEach(
+              group -> addHistory(table, createCity(group % replacedValueCount), 3, newest, 1));
+      IntStream.range(0, agreeingGroupCount).forEach(_ -> addGroup(table, newest, 4, "", 0));
+      var options = new RepairOptions(policy, 0.1, 1);
+
+      assertThat(table.runJob(context -> RepairPass.runFullPass(context, options)))
+          .allSatisfy(result ->
+              assertThat(result.limitBreaches())
+                  .hasSize(expectedCount)
+                  .allMatch(message -> message.contains("12 keys") && message.contains(newest)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"España, Espańa", "März, Mõrz", "Dvořák, Dvoøák", "François, Franþois"})
+  void newerTranscodingNeedsMoreRowsToWin(String original, String copy) {
+    for (RepairOptions options : POLICIES) {
+      VersionedTable table = createTable("city", PREFER_LATEST);
+      List<Integer> rows = addHistory(table, original, 3, copy, 1);
+      rows.addAll(addHistory(table, original, 400, copy, 1));
+      rows.addAll(addHistory(table, original, 1, copy, 1));
+      rows.addAll(addHistory(table, copy, 1, original, 3));
+
+      table.runPass(options);
+
+      assertThat(listLabels(table, rows)).containsOnly(original);
+    }
   }
 
   @ParameterizedTest
@@ -228,24 +279,30 @@ class ValueFormInvariantTest {
     "phone, 4111111122224444, '4,11111E+15'",
     "phone, 4111111122226666, 4.111111122226666e15",
     "phone, 4111111122224444, 4111111122224440",
-    "city, Zürich, Z¸rich"
+    "city, Zürich, Z¸rich",
+    "city, Málaga, Mßlaga"
   })
   void corruptedCopyLosesUnderEveryDirective(String column, String original, String copy) {
     for (String directive :
         List.of(
             PREFER_LATEST,
+            "",
             "prefer majority for label",
             "prefer edits for label",
             "trust day = '2026-02-01' weight 5")) {
-      VersionedTable table = createTable(column, directive);
-      List<Integer> rows = new ArrayList<>();
-      for (int[] counts : new int[][] {{3, 1}, {1, 1}, {1, 9}, {400, 1}, {1, 400}}) {
-        rows.addAll(addHistory(table, original, counts[0], copy, counts[1]));
+      for (RepairOptions options : POLICIES) {
+        VersionedTable table = createTable(column, directive);
+        List<Integer> rows = new ArrayList<>();
+        for (int[] counts : new int[][] {{3, 1}, {1, 1}, {1, 9}, {400, 1}, {1, 400}}) {
+          rows.addAll(addHistory(table, original, counts[0], copy, counts[1]));
+        }
+
+        table.runPass(options);
+
+        assertThat(listLabels(table, rows))
+            .as("%s, %s", directive, options.policy())
+            .containsOnly(original);
       }
-
-      table.runPass();
-
-      assertThat(listLabels(table, rows)).as(directive).containsOnly(original);
     }
   }
 

@@ -17,12 +17,26 @@ import java.util.Set;
  * journal/design/ambiguous-csv.md}.
  */
 public final class LiteralQuoteDetector {
-  /** A candidate must differ in one more respect per this many fields in its rows. */
+  /**
+   * A candidate must differ in one more respect per this many fields in its rows, or per as many as
+   * the input has records.
+   */
   private static final int FIELDS_PER_DIFFERENCE = 16;
+
+  /** Rows differ from fewer records by chance, so a single difference needs further evidence. */
+  private static final int MIN_RECORD_COUNT = 16;
+
+  /** A quote after a longer number, such as a postal code, is no inch mark. */
+  private static final int MAX_SIZE_DIGIT_COUNT = 3;
 
   // The type of a first field is a combination of these bits. A set of types has the bit 1 << type.
   private static final int HAS_DIGIT = 1;
   private static final int HAS_LETTER = 2;
+
+  /** Only codes and numbers have a fixed format, so this bit counts only beside a digit. */
+  private static final int HAS_SYMBOL = 4;
+
+  private static final int NUMBER_TYPES = (1 << HAS_DIGIT) | (1 << (HAS_DIGIT | HAS_SYMBOL));
 
   // What follows a delimiter.
   private static final int BEFORE_TEXT = 1;
@@ -34,9 +48,14 @@ public final class LiteralQuoteDetector {
    *
    * @param firstFieldTypes those of the lines that start between quotes
    * @param delimiterStyles those of the delimiters between quotes
+   * @param hasInchMark whether a quote after the first line follows a small number
    */
   private record Candidate(
-      int firstFieldTypes, int delimiterStyles, int rowCount, boolean isFirstFieldMultiline) {}
+      int firstFieldTypes,
+      int delimiterStyles,
+      int rowCount,
+      boolean hasInchMark,
+      boolean isFirstFieldMultiline) {}
 
   private enum Delimiter {
     NONE,
@@ -51,6 +70,7 @@ public final class LiteralQuoteDetector {
   private final Map<Candidate, Long> firstLineByCandidate = new HashMap<>();
   private int inputFirstFieldTypes;
   private int inputDelimiterStyles = BEFORE_TEXT;
+  private long recordCount;
   private long quotedRecordCount;
 
   private int lineCount;
@@ -61,6 +81,10 @@ public final class LiteralQuoteDetector {
   private int unquotedDelimiterStyles;
   private boolean hasQuotedSeparator;
   private boolean isFirstFieldMultiline;
+  private boolean hasInchMark;
+
+  /** The digits that directly precede the next character. */
+  private int digitCount;
 
   /** The kind of the previous character, if it is a delimiter. */
   private Delimiter previousDelimiter = Delimiter.NONE;
@@ -122,12 +146,16 @@ public final class LiteralQuoteDetector {
   /** Starts the first field of a record, or one after a delimiter that is not between quotes. */
   public void startField() {
     addDelimiterStyle(BEFORE_TEXT);
+    digitCount = 0;
     previousDelimiter = lineFieldCount == 0 ? Delimiter.NONE : Delimiter.UNQUOTED;
     lineFieldCount++;
   }
 
   /** Adds a character that is not escaped. A delimiter or line break is between quotes. */
   public void addCharacter(char character) {
+    hasInchMark |=
+        character == '"' && lineCount > 0 && digitCount > 0 && digitCount <= MAX_SIZE_DIGIT_COUNT;
+    digitCount = Character.isDigit(character) ? digitCount + 1 : 0;
     if (character == '\n' || character == '\r') {
       hasQuotedSeparator = true;
       endLine();
@@ -144,9 +172,15 @@ public final class LiteralQuoteDetector {
     if (lineFieldCount == 1) {
       lineQuoteRunCount += character == '"' && !followsQuote ? 1 : 0;
       followsQuote = character == '"';
-      lineFirstFieldType |=
-          Character.isDigit(character) ? HAS_DIGIT : Character.isLetter(character) ? HAS_LETTER : 0;
+      lineFirstFieldType |= classifyCharacter(character);
     }
+  }
+
+  private static int classifyCharacter(char character) {
+    if (Character.isLetterOrDigit(character)) {
+      return Character.isDigit(character) ? HAS_DIGIT : HAS_LETTER;
+    }
+    return character == '"' || CharMatcher.whitespace().matches(character) ? 0 : HAS_SYMBOL;
   }
 
   /** Adds a quote, whether or not it is escaped. */
@@ -159,6 +193,7 @@ public final class LiteralQuoteDetector {
     boolean hasFields = lineFieldCount > 0;
     endLine();
     if (hasFields && line > lastHeaderLine) {
+      recordCount++;
       inputFirstFieldTypes |= 1 << recordFirstFieldType;
       inputDelimiterStyles |= unquotedDelimiterStyles;
     }
@@ -166,7 +201,11 @@ public final class LiteralQuoteDetector {
     if (rowCount >= 2 && 2 * rowCount > lineCount) {
       firstLineByCandidate.putIfAbsent(
           new Candidate(
-              quotedFirstFieldTypes, quotedDelimiterStyles, rowCount, isFirstFieldMultiline),
+              quotedFirstFieldTypes,
+              quotedDelimiterStyles,
+              rowCount,
+              hasInchMark,
+              isFirstFieldMultiline),
           line);
     }
     lineCount = 0;
@@ -175,6 +214,7 @@ public final class LiteralQuoteDetector {
     quotedDelimiterStyles = 0;
     unquotedDelimiterStyles = 0;
     hasQuotedSeparator = false;
+    hasInchMark = false;
     lineFieldCount = 0;
     isLineBlank = false;
   }
@@ -193,22 +233,27 @@ public final class LiteralQuoteDetector {
   }
 
   private boolean isAmbiguous(Candidate candidate) {
-    // An input without a second quoted record could come from a writer that never quotes. A
-    // first field of several lines is free text, whose type proves nothing.
+    // A first field of several lines is free text, whose type proves nothing.
     boolean hasOtherFirstFields =
-        quotedRecordCount > 1
-            && !candidate.isFirstFieldMultiline()
+        !candidate.isFirstFieldMultiline()
             && (candidate.firstFieldTypes() & inputFirstFieldTypes) == 0;
     boolean startsWithNumbers =
-        candidate.firstFieldTypes() == 1 << HAS_DIGIT
-            && (inputFirstFieldTypes & 1 << HAS_DIGIT) != 0;
+        (candidate.firstFieldTypes() & ~NUMBER_TYPES) == 0
+            && (candidate.firstFieldTypes() & inputFirstFieldTypes) != 0;
     boolean hasOtherDelimiters =
         candidate.delimiterStyles() != 0
             && (candidate.delimiterStyles() & inputDelimiterStyles) == 0
             && !startsWithNumbers;
-    int differenceCount = (hasOtherFirstFields ? 1 : 0) + (hasOtherDelimiters ? 1 : 0);
-    return differenceCount
-        <= candidate.rowCount() * validFieldCounts.lowerEndpoint() / FIELDS_PER_DIFFERENCE;
+    long fieldCount = (long) candidate.rowCount() * validFieldCounts.lowerEndpoint();
+    long requiredCount = 1 + fieldCount / Math.max(FIELDS_PER_DIFFERENCE, recordCount);
+    if (hasOtherFirstFields && hasOtherDelimiters) {
+      return requiredCount > 2;
+    }
+    boolean isConfirmed =
+        hasOtherFirstFields
+            ? recordCount >= MIN_RECORD_COUNT || quotedRecordCount > 1
+            : hasOtherDelimiters && (recordCount >= MIN_RECORD_COUNT || !candidate.hasInchMark());
+    return requiredCount > 1 || !isConfirmed;
   }
 
   private void addDelimiterStyle(int style) {
@@ -227,6 +272,7 @@ public final class LiteralQuoteDetector {
     boolean startsWithQuotedText = lineCount > 0 && lineQuoteRunCount >= 2;
     boolean isRow =
         !isLineBlank && !startsWithQuotedText && validFieldCounts.contains(lineFieldCount);
+    lineFirstFieldType &= (lineFirstFieldType & HAS_DIGIT) == 0 ? ~HAS_SYMBOL : -1;
     if (lineCount == 0) {
       recordFirstFieldType = lineFirstFieldType;
       isFirstFieldMultiline = unquotedDelimiterStyles == 0;

@@ -11,10 +11,12 @@ import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.PreferredValue;
+import dev.fdrepair.repair.similarity.Corruptions;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
+import dev.fdrepair.repair.table.ValueDomain;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
@@ -124,6 +126,52 @@ record ClassAggregate(
                 all.stream().min(Candidate.KIND_ORDER).stream())
             .distinct()
             .toList());
+  }
+
+  /**
+   * Returns this complete aggregate after a winner that is a corrupted copy has added its weight
+   * and its time to its original. A client's edit and a forced value are no copies.
+   */
+  ClassAggregate mergeCopies(ValueDomain domain) {
+    Value winner = getWinner();
+    if (winner == null || Recency.toEditTime(preferred.recency()) != 0) {
+      return this;
+    }
+    long copyWeight =
+        candidates.stream()
+            .filter(candidate -> candidate.value().equals(winner))
+            .mapToLong(Candidate::weight)
+            .sum();
+    for (Candidate original : candidates) {
+      if (original.kind() == ValueKind.REAL
+          && (Corruptions.isCorrupted(winner, original.value(), domain::isFixedWidthCode)
+              || (preferred.recency() != Recency.NONE
+                  && original.weight() >= copyWeight
+                  && Corruptions.areTranscodings(winner, original.value())
+                  && !Corruptions.isMisdecoded(original.value(), winner)))) {
+        var confirmed =
+            new Candidate(
+                original.value(),
+                original.kind(),
+                original.cellCount(),
+                original.weight() + copyWeight,
+                original.firstRowHash());
+        return new ClassAggregate(
+            cellCount,
+            weight,
+            nullCount,
+            nullWeight,
+            firstRowHash,
+            candidates.stream()
+                .map(candidate -> candidate.equals(original) ? confirmed : candidate)
+                .sorted(Candidate.RANK_ORDER)
+                .toList(),
+            preferred.recency() == Recency.NONE
+                ? preferred
+                : new PreferredValue(original.value(), preferred.recency()));
+      }
+    }
+    return this;
   }
 
   long countValueBytes() {

@@ -231,6 +231,7 @@ public final class ColumnMerger {
     }
     new Reduction<>(ClassAggregate.CODEC, ClassAggregate::addOtherValues)
         .reduceByKey(exchange, aggregatesByClass);
+    aggregatesByClass.replaceAll((_, aggregate) -> aggregate.mergeCopies(table.getDomain(column)));
     return aggregatesByClass;
   }
 

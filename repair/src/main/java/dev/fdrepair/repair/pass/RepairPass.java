@@ -5,6 +5,8 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
@@ -12,6 +14,7 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.check.ConflictLimit;
 import dev.fdrepair.repair.check.FalseRuleGuard;
 import dev.fdrepair.repair.check.RewriteLimit;
+import dev.fdrepair.repair.check.UnlistedMarkers;
 import dev.fdrepair.repair.classes.MergeRepair;
 import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.count.GroupCounter;
@@ -21,7 +24,7 @@ import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.decision.DecisionEngine;
-import dev.fdrepair.repair.decision.statistics.LatestValueDomains;
+import dev.fdrepair.repair.decision.statistics.ValueDomains;
 import dev.fdrepair.repair.recency.TimestampCheck;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.PatchRewrites;
@@ -126,7 +129,12 @@ public final class RepairPass {
 
   private RepairResult computeResult(Consumer<RepairResult> resultListener) {
     TimestampCheck.checkColumns(table, exchange);
-    LatestValueDomains.sampleColumns(table, exchange);
+    List<Integer> latestColumns =
+        context.rules().preferences().stream()
+            .filter(PreferLatest.class::isInstance)
+            .map(Preference::column)
+            .toList();
+    ValueDomains.sampleColumns(table, exchange, latestColumns);
     counter.screenSnapshot();
     context.phaseListener().accept(Phase.COUNT);
     Violations violations = findViolations(RowSelection.MINORITY_OR_DISPERSED);
@@ -135,11 +143,17 @@ public final class RepairPass {
     try (var classCounter = new ReservingCounter(counter, exchange.getMemory())) {
       new ProtectedConflicts(table, classCounter, exchange).checkRepairExists();
     }
+    List<String> markerBreaches =
+        latestColumns.isEmpty() || options.maxRewriteShare() >= 1
+            ? List.of()
+            : new UnlistedMarkers(table, counter, exchange).findBreach(latestColumns, violations);
     DecisionEngine.Result result = repairViolations(violations);
     context.phaseListener().accept(Phase.STAGE);
     var collectedResult = new AtomicReference<RepairResult>();
     counter.recheckTable(() -> {
-      collectedResult.set(collectResult(result, earlyBreaches, suspectedRules));
+      collectedResult.set(
+          collectResult(
+              result, earlyBreaches.isEmpty() ? markerBreaches : earlyBreaches, suspectedRules));
       resultListener.accept(collectedResult.get());
       context.phaseListener().accept(Phase.RECHECK);
     });
@@ -191,6 +205,13 @@ public final class RepairPass {
     }
     context.phaseListener().accept(Phase.CLASSES);
     if (!violations.isTableConsistent()) {
+      ValueDomains.sampleColumns(
+          table,
+          exchange,
+          context.rules().rules().stream()
+              .filter(rule -> violations.groupCountsByRule()[rule.index()] > 0)
+              .map(Rule::dependent)
+              .toList());
       try (var classCounter = new ReservingCounter(counter, exchange.getMemory())) {
         new MergeRepair(table, classCounter, exchange).repairTable();
       }

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +56,8 @@ public final class Corruptions {
               // A capital after the start of a word in lower case, or the reverse.
               + "|(?<=\\p{Ll})\\p{Lu}|(?<=\\p{Lu})\\p{Lu}(?=\\p{Ll})|[\\p{Ll}&&[^\u00df]](?=\\p{Lu})"
               + "|(?<=\\p{Lu})\\p{Lu}(?=\\p{Lu}\\p{Ll})"
+              // A sharp s that follows no vowel.
+              + "|(?<![aeiouy\u00e4\u00f6\u00fcAEIOUY\u00c4\u00d6\u00dc])\u00df(?=\\p{L})"
               // A no-break space after the first letter of a name.
               + "|(?<=\\b\\p{Lu})\\u00a0(?=\\p{Ll})"
               // A letter of another script in a Latin word, except for the prefix micro.
@@ -163,15 +166,44 @@ public final class Corruptions {
    * also holds in reverse, so only a misplaced character shows which of the two is the copy.
    */
   private static boolean isTranscoded(String text, String source) {
-    if (!hasOwnMisplacedCharacter(text, source) || hasOwnMisplacedCharacter(source, text)) {
+    return hasOwnMisplacedCharacter(text, source)
+        && !hasOwnMisplacedCharacter(source, text)
+        && hasTranscoding(source, decoded -> matchesDecoding(text, decoded));
+  }
+
+  /**
+   * Whether one value is the other, written in one legacy charset and read in another, as Espańa is
+   * España. Unless {@link #isMisdecoded} holds, nothing shows which is the copy.
+   */
+  public static boolean areTranscodings(Value first, Value second) {
+    if (isAscii(first) || isAscii(second) || first.equals(second)) {
       return false;
     }
+    String text = first.toString();
+    String source = second.toString();
+    return text.length() == source.length()
+        && CharMatcher.ascii().retainFrom(text).equals(CharMatcher.ascii().retainFrom(source))
+        && hasTranscoding(source, text::equals);
+  }
+
+  /**
+   * Whether software has made {@code copy} from {@code original}.
+   *
+   * @param isFixedWidthCode whether a value has the one width of its column
+   */
+  public static boolean isCorrupted(Value copy, Value original, Predicate<Value> isFixedWidthCode) {
+    return (isParsedAsNumber(copy, original) && isFixedWidthCode.test(original))
+        || isRoundedBySpreadsheet(copy, original)
+        || isMisdecoded(copy, original);
+  }
+
+  private static boolean hasTranscoding(String source, Predicate<String> condition) {
     return LEGACY_CHARSETS.stream()
         .filter(charset -> charset.newEncoder().canEncode(source))
         .map(source::getBytes)
         .anyMatch(bytes ->
             LEGACY_CHARSETS.stream()
-                .anyMatch(charset -> matchesDecoding(text, new String(bytes, charset))));
+                .anyMatch(charset -> condition.test(new String(bytes, charset))));
   }
 
   private static boolean hasSubstitutes(String text, String source) {

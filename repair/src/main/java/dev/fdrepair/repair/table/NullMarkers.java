@@ -218,7 +218,8 @@ public final class NullMarkers {
     return value == null
         || isMissingValue(value)
         || domain.isMarker(value)
-        || domain.excludesValue(value);
+        || domain.excludesValue(value)
+        || domain.hasOtherType(value);
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

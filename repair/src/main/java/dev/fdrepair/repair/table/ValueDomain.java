@@ -3,6 +3,7 @@ package dev.fdrepair.repair.table;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.similarity.ValueFeature;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.Set;
@@ -27,8 +28,8 @@ public final class ValueDomain {
   /** A category is at most so many times rarer than the column's average one. */
   private static final int MAX_CATEGORY_RARITY = 4;
 
-  /** A column of text uses numbers as names if more of its further distinct values are one. */
-  private static final double MAX_STRAY_NUMBER_SHARE = 0.02;
+  /** A column uses a form, such as numbers among names, if more of its further values have it. */
+  private static final double MAX_STRAY_SHARE = 0.02;
 
   /** Numbers of at most this length are often labels: floors, units, sizes. */
   private static final int MAX_LABEL_LENGTH = 4;
@@ -51,6 +52,11 @@ public final class ValueDomain {
   /** The earliest or zero date of .NET, SQL Server and spreadsheets. */
   private static final Pattern ZERO_DATE =
       Pattern.compile("(?:0001-01-01|1753-01-01|1899-12-3[01]|1900-01-0[01])(?:[ T]00:00.*)?");
+
+  /** A date in a format that no code or phone number has, with any time. */
+  private static final Pattern DATE =
+      Pattern.compile(
+          "(?:[12]\\d{3}-[01]\\d-[0-3]\\d|[0-3]?\\d([/.])[0-3]?\\d\\1[12]\\d{3})(?:[ T]\\d\\d?:.*)?");
 
   private static final Pattern LABEL = Pattern.compile("[A-Z]{1," + MAX_LABEL_LENGTH + "}");
 
@@ -76,6 +82,12 @@ public final class ValueDomain {
   private final boolean hasWords;
   private final boolean hasLabelLength;
 
+  /** Whether at most one value is a date, and nearly all are none. */
+  private final boolean hasNoDates;
+
+  /** The number of words that nearly all values reach, if they also have a digit, or else 0. */
+  private final int minWordCount;
+
   /** Whether the values have one format, and are too long or too padded to be amounts. */
   private final boolean isCode;
 
@@ -85,6 +97,8 @@ public final class ValueDomain {
     hasDigits = false;
     hasWords = false;
     hasLabelLength = false;
+    hasNoDates = false;
+    minWordCount = 0;
     isCode = false;
     type = Type.UNKNOWN;
     categories = Set.of();
@@ -102,6 +116,8 @@ public final class ValueDomain {
     int alphanumericCount = 0;
     int untaggedCount = 0;
     int shortCount = 0;
+    int dateCount = 0;
+    var wordCounts = new IntArrayList(values.size());
     boolean hasLeadingZero = false;
     for (Value value : values) {
       if (NullMarkers.resemblesMarker(value)) {
@@ -118,6 +134,10 @@ public final class ValueDomain {
       shortCount += value.getLength() <= MAX_LABEL_LENGTH ? 1 : 0;
       hasLeadingZero |=
           valueDigitCount == value.getLength() && valueDigitCount > 1 && beginsWith(value, '0');
+      dateCount += isDate(value) ? 1 : 0;
+      if (valueDigitCount > 0) {
+        wordCounts.add(countWords(value));
+      }
       formats.add(hashFormat(value));
     }
     int count = formats.size();
@@ -129,7 +149,11 @@ public final class ValueDomain {
     hasAlphanumerics = isNearlyAll(alphanumericCount, count);
     hasNoTags = isNearlyAll(untaggedCount, count);
     hasLabelLength = isNearlyAll(shortCount, count);
-    hasWords = numberCount - 1 <= MAX_STRAY_NUMBER_SHARE * count;
+    hasWords = isStray(numberCount, count);
+    hasNoDates = isStray(dateCount, count) && isNearlyAll(count - dateCount, count);
+    wordCounts.sort(null);
+    minWordCount =
+        hasDigits ? wordCounts.getInt((int) ((1 - MIN_CONFORMING_SHARE) * wordCounts.size())) : 0;
     type =
         digitCount > 2 * letterCount && hasDigits
             ? Type.NUMERIC
@@ -175,6 +199,22 @@ public final class ValueDomain {
             && !categories.contains(value));
   }
 
+  /**
+   * Whether {@code value} is of another type than the column's values, so that it is no newer
+   * version of one: a date among phone numbers, or a text with neither the digit nor the number of
+   * words that nearly all streets have.
+   */
+  boolean hasOtherType(Value value) {
+    return ((hasNoDates && isDate(value))
+            || (minWordCount > 1 && countDigits(value) == 0 && countWords(value) < minWordCount))
+        && !categories.contains(value);
+  }
+
+  /** Whether {@code value} has the length and shape that nearly all values have. */
+  public boolean isFixedWidthCode(Value value) {
+    return hashFormat(value) == codeFormat;
+  }
+
   /** Whether {@code value} has a few capitals among short numbers, like the unit PH or size XL. */
   public boolean isLabel(Value value) {
     return hasLabelLength && matches(LABEL, value);
@@ -188,6 +228,31 @@ public final class ValueDomain {
   /** Whether {@code value} has no letter in a column of text. */
   public boolean lacksText(Value value) {
     return type == Type.TEXT && countLetters(value) == 0;
+  }
+
+  private static boolean isStray(int count, int totalCount) {
+    return count - 1 <= MAX_STRAY_SHARE * totalCount;
+  }
+
+  private static boolean isDate(Value value) {
+    byte[] bytes = value.getBytes();
+    return bytes.length >= MIN_LONG_CODE_LENGTH
+        && (bytes[4] == '-'
+            || bytes[1] == '/'
+            || bytes[2] == '/'
+            || bytes[1] == '.'
+            || bytes[2] == '.')
+        && matches(DATE, value);
+  }
+
+  private static int countWords(Value value) {
+    int count = 0;
+    byte previous = ' ';
+    for (byte character : value.getBytes()) {
+      count += previous == ' ' && character != ' ' ? 1 : 0;
+      previous = character;
+    }
+    return count;
   }
 
   private static boolean isNearlyAll(int count, int totalCount) {

@@ -2,7 +2,12 @@ package dev.fdrepair.storage.load;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
+import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -10,6 +15,7 @@ import java.time.Month;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +48,24 @@ final class DateReadings {
 
   private static final int MAX_WORD_COUNT = 5;
 
+  private static final Pattern UNIX_TIME = Pattern.compile("-?[1-9]\\d{2,18}(\\.\\d{1,9})?");
+  private static final List<ChronoUnit> UNIX_TIME_UNITS =
+      List.of(
+          ChronoUnit.DAYS,
+          ChronoUnit.SECONDS,
+          ChronoUnit.MILLIS,
+          ChronoUnit.MICROS,
+          ChronoUnit.NANOS);
+
+  /** The distance of a plausible Unix time from 1970. Any small number is a time of that year. */
+  private static final Range<BigDecimal> UNIX_TIME_NANOS =
+      Range.closed(
+          BigDecimal.valueOf(Duration.ofDays(365).toNanos()),
+          BigDecimal.valueOf(Duration.ofDays(130 * 365).toNanos()));
+
+  /** The offsets of time zones are multiples of this. */
+  private static final Duration ZONE_OFFSET_STEP = Duration.ofMinutes(30);
+
   private DateReadings() {}
 
   /**
@@ -49,6 +73,30 @@ final class DateReadings {
    * is UTC.
    */
   static Set<String> readDates(String text) {
+    return Sets.union(readCalendarDates(text), readUnixTimes(text));
+  }
+
+  /** Reads a number as a distance from 1970 in each unit, and as the midnight of any time zone. */
+  private static Set<String> readUnixTimes(String text) {
+    if (!UNIX_TIME.matcher(text).matches()) {
+      return Set.of();
+    }
+    Set<String> dates = new HashSet<>();
+    for (ChronoUnit unit : UNIX_TIME_UNITS) {
+      BigDecimal nanos =
+          new BigDecimal(text).multiply(BigDecimal.valueOf(unit.getDuration().toNanos()));
+      if (UNIX_TIME_NANOS.contains(nanos.abs())) {
+        Instant time = Instant.EPOCH.plusNanos(nanos.longValue());
+        dates.add(time.toString());
+        if (nanos.longValue() % ZONE_OFFSET_STEP.toNanos() == 0) {
+          dates.add(time.plus(1, ChronoUnit.HALF_DAYS).truncatedTo(ChronoUnit.DAYS).toString());
+        }
+      }
+    }
+    return dates;
+  }
+
+  private static Set<String> readCalendarDates(String text) {
     Matcher offset = ZONE_OFFSET.matcher(text);
     boolean hasOffset = offset.matches();
     List<String> tokens =
@@ -77,11 +125,12 @@ final class DateReadings {
     Set<String> forms = new HashSet<>();
     if (wordStarts.size() <= MAX_WORD_COUNT) {
       for (int monthStart : wordStarts) {
-        readDates(replaceWords(text, monthStart)).forEach(date -> forms.add(removeMonth(date)));
+        readCalendarDates(replaceWords(text, monthStart))
+            .forEach(date -> forms.add(removeMonth(date)));
       }
       String digits = replaceWords(text, -1);
       if (TOKEN.matcher(digits).results().count() > 1) {
-        forms.addAll(readDates(digits));
+        forms.addAll(readCalendarDates(digits));
       }
     }
     return forms;

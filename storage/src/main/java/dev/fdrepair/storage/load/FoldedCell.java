@@ -20,13 +20,14 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A key cell without the differences that an export or a spreadsheet introduces: letter case,
- * Unicode form, spaces, punctuation, leading zeros, and the notation of a number or a date.
- * Immutable.
+ * Unicode form, spaces, punctuation, leading zeros, the notation of a number or a date, and a
+ * literal's type. Immutable.
  */
 final class FoldedCell {
   private static final Pattern TOKEN = Pattern.compile("\\d+|[\\p{L}\\p{M}\\p{So}]+|[+#-]+$");
@@ -34,6 +35,11 @@ final class FoldedCell {
       Pattern.compile(
           "[+-]?(\\d{1,40}|\\d{1,3}(,\\d{3}){1,12})(\\.\\d{0,40}(e[+-]?\\d{1,3})?|e[+-]\\d{1,3})?");
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
+
+  /** A value as a programming language prints it, such as b'A7', Decimal('7') or np.int64(7). */
+  private static final Pattern LITERAL =
+      Pattern.compile("[a-z][\\w.]*+(?:\\(?['\"]([^'\"]++)['\"](?:.*\\))?|\\(([^()]++)\\))");
+
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher ZERO = CharMatcher.is('0');
   private static final CharMatcher SEPARATOR = CharMatcher.anyOf(".,");
@@ -60,9 +66,15 @@ final class FoldedCell {
   /** The forms in which a date in digits and one with words of an unknown language are equal. */
   private final Set<String> translatedDates = new HashSet<>();
 
+  /** The value within this cell, if it is a {@link #LITERAL}. */
+  private final @Nullable FoldedCell content;
+
   FoldedCell(String original) {
     this.original = original;
     text = normalizeText(restoreUtf8(original));
+    Matcher literal = LITERAL.matcher(text);
+    content =
+        literal.matches() ? new FoldedCell(literal.group(literal.group(1) != null ? 1 : 2)) : null;
     List<String> tokens = TOKEN.matcher(text).results().map(MatchResult::group).toList();
     List<String> trimmedTokens = tokens.stream().map(ZERO::trimLeadingFrom).toList();
     digitGroups = trimmedTokens.stream().filter(DIGIT::matchesAllOf).toList();
@@ -126,7 +138,17 @@ final class FoldedCell {
 
   /** Returns the texts of which two cells share one if they can be equal without rounding. */
   Set<String> getForms() {
-    return Sets.union(forms, translatedDates);
+    Set<String> ownForms = Sets.union(forms, translatedDates);
+    return content == null ? ownForms : Sets.union(ownForms, content.getForms());
+  }
+
+  /** Returns the value within a literal, or else this cell. */
+  FoldedCell getContent() {
+    return content == null ? this : content;
+  }
+
+  static boolean canEndLiteral(byte character) {
+    return character == '\'' || character == '"' || character == ')';
   }
 
   boolean canBeDateInWords() {
@@ -182,6 +204,11 @@ final class FoldedCell {
 
   /** Whether this cell can be {@code stored}, written differently. */
   boolean canEqual(FoldedCell stored) {
+    // Two literals are compared whole, because a(1) is not b(1).
+    if ((content == null) != (stored.content == null)
+        && getContent().canEqual(stored.getContent())) {
+      return true;
+    }
     if (number != null && stored.number != null) {
       return number.compareTo(stored.number) == 0
           || (stored.commaNumber != null && number.compareTo(stored.commaNumber) == 0)

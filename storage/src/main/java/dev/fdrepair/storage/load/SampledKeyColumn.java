@@ -2,6 +2,7 @@ package dev.fdrepair.storage.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.MathContext;
@@ -41,13 +42,15 @@ final class SampledKeyColumn {
         samplesByForm.computeIfAbsent(form, _ -> new BitSet()).set(sample);
       }
       characterHashes.add(cell.hashSignificantCharacters());
+      characterHashes.add(cell.getContent().hashSignificantCharacters());
       cell.findRounding().ifPresent(roundings::add);
     }
     counterPrefix = findCounterPrefix(texts);
     hasFixedFractionLength =
         cells.stream().mapToInt(FoldedCell::getFractionLength).distinct().count() == 1;
-    hasDate = cells.stream().anyMatch(FoldedCell::canBeDate);
-    hasTextDate = cells.stream().anyMatch(cell -> cell.canBeDate() && !cell.isNumber());
+    List<FoldedCell> contents = Lists.transform(cells, FoldedCell::getContent);
+    hasDate = contents.stream().anyMatch(FoldedCell::canBeDate);
+    hasTextDate = contents.stream().anyMatch(cell -> cell.canBeDate() && !cell.isNumber());
     hasDateInWords = cells.stream().anyMatch(FoldedCell::canBeDateInWords);
   }
 
@@ -105,6 +108,7 @@ final class SampledKeyColumn {
       isInteger &= isDigit(bytes[index]);
     }
     return !roundings.isEmpty()
+        || (length > 0 && FoldedCell.canEndLiteral(bytes[offset + length - 1]))
         || (isInteger ? hasTextDate : hasDate || (hasDateInWords && isDigit(bytes[offset])))
         || characterHashes.contains(FoldedCell.hashSignificantCharacters(bytes, offset, length));
   }

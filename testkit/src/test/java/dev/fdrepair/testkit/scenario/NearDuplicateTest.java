@@ -14,7 +14,6 @@ import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +76,20 @@ class NearDuplicateTest {
             "2026-01-31>20260131",
             "2026-01-31>46053",
             "46053>2026-01-31",
+            "2024-01-01>1704067200000",
+            "1704067200000>2024-01-01",
+            "2024-01-01>19723",
+            "2024-01-01>1704063600",
+            "1960-01-01>-315619200000",
+            "2024-01-01 00:00:01.5>1704067201.5",
+            "2024-01-01T00:00:01Z>1704067201000000",
+            "2024-01-01 00:00:01>1704067201000000000",
+            "A7>b'A7'",
+            "b'A7'>A7",
+            "7>np.int64(7)",
+            "7.5>Decimal('7.50')",
+            "5f1a>ObjectId(\"5f1a\")",
+            "2024-01-01>Timestamp('2024-01-01 00:00:00+0000', tz='UTC')",
             "2026-01-31>2026-W05-6",
             "2026-01-31>2026-01-31 00:00:00",
             "01/10/2024>1/10/2024",
@@ -103,18 +116,6 @@ class NearDuplicateTest {
           .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT)
           .hasMessageContainingAll("row 1", "'" + keys.get(0) + "'", "--allow-near-duplicates");
       assertThat(countRows(request.table())).isEqualTo(1);
-    }
-  }
-
-  @Test
-  void refusesEpochMillisecondsAndPythonByteLiterals() {
-    for (List<String> keys :
-        List.of(List.of("2024-01-01", "1704067200000"), List.of("A7", "b'A7'"))) {
-      LoadRequest request = createTable(List.of(List.of(keys.get(0), "old")));
-
-      ExpectedFailure.expectFailure(
-          "to raise a throwable",
-          () -> assertThatThrownBy(() -> loadRows(request, List.of(List.of(keys.get(1), "new")))));
     }
   }
 
@@ -146,6 +147,11 @@ class NearDuplicateTest {
             "2025-04>2025-Q4",
             "202510>EU-2025",
             "46053>20260131",
+            "2024-01-01>1704153600000",
+            "2024-01-01>1704067201",
+            "1970-01-01>7",
+            "A7>b'A8'",
+            "a(1)>b(1)",
             "12e4>120000",
             "PRO-12>DES-12",
             "2026-01-31 10:00>2026-01-31 10:01",

@@ -38,10 +38,8 @@ public final class LossyCopies {
    * source, because no error does the reverse.
    */
   public boolean isCorruptedCopy(int column, Value value, Value original) {
-    return (Corruptions.isParsedAsNumber(value, original)
-            && sample.getModel(column).isFixedWidthCode(original))
-        || Corruptions.isRoundedBySpreadsheet(value, original)
-        || Corruptions.isMisdecoded(value, original);
+    return Corruptions.isCorrupted(
+        value, original, code -> sample.getModel(column).isFixedWidthCode(code));
   }
 
   /**

@@ -5,35 +5,28 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.rules.RuleSet.PreferLatest;
 import dev.fdrepair.repair.table.ValueDomain;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/**
- * Samples the columns under {@code prefer latest} before the first count, which must already know
- * which of their values are missing.
- */
-public final class LatestValueDomains {
+/** Samples the columns whose missing values or codes a pass must know without an error model. */
+public final class ValueDomains {
   private static final int SAMPLE_SIZE = 1024;
 
   /** Only this prefix of a value is sampled, which bounds the message. */
   private static final int MAX_VALUE_LENGTH = 32;
 
-  private LatestValueDomains() {}
+  private ValueDomains() {}
 
-  /**
-   * Sets the {@link ValueDomain} of each such column, in two rounds if there is one. Collective.
-   */
-  public static void sampleColumns(WorkingTable table, Exchange exchange) {
+  /** Sets the {@link ValueDomain} of each of {@code columns}, in two rounds or none. Collective. */
+  public static void sampleColumns(WorkingTable table, Exchange exchange, List<Integer> columns) {
     Map<Integer, Multiset<Value>> cellsByColumn = new TreeMap<>();
-    table.getRuleSet().preferences().stream()
-        .filter(PreferLatest.class::isInstance)
-        .forEach(preference -> cellsByColumn.put(preference.column(), HashMultiset.create()));
+    columns.forEach(column -> cellsByColumn.put(column, HashMultiset.create()));
     if (cellsByColumn.isEmpty()) {
       return;
     }
