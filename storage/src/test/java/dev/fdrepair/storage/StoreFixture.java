@@ -58,6 +58,7 @@ public final class StoreFixture implements StoreHost {
   public final FakeScheduler scheduler = new FakeScheduler();
   public final List<String> corruptFiles = new ArrayList<>();
   final List<Consumer<TableStore>> compactionLog = new ArrayList<>();
+  Runnable compactionListener = () -> {};
   final Schema schema;
   public final TableFiles files;
   public final List<Integer> allColumns;
@@ -315,6 +316,7 @@ public final class StoreFixture implements StoreHost {
       long beginPosition, String baseFileName, List<String> fileNames) {
     store.finishCompaction(beginPosition, baseFileName);
     compactionLog.add(replica -> replica.finishCompaction(beginPosition, baseFileName));
+    compactionListener.run();
     return CompletableFuture.completedFuture(null);
   }
 }

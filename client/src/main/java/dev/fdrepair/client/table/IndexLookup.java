@@ -2,10 +2,10 @@ package dev.fdrepair.client.table;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.table.proto.LookupRequest;
 import dev.fdrepair.client.table.proto.LookupResponse;
 import dev.fdrepair.client.table.proto.LookupResponse.ShardRows;
@@ -17,6 +17,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -112,36 +113,56 @@ record IndexLookup(
         });
   }
 
-  /** Yields the rows by ascending shard, without the shards that cannot serve the lookup. */
+  /** Yields the rows by ascending shard, without the shards whose indexes do not suffice. */
   private CompletableFuture<List<ShardRows>> fetchRows(List<Integer> shards) {
-    ScanRequest.Builder shardScan =
+    ScanRequest shardScan =
         ScanRequest.newBuilder()
             .setView(table.createSelector())
             .addAllColumns(projection.columns())
             .setFilter(scan.filter().toMessage(table.schema()))
-            .setLimit(scan.limit());
-    LeaderRouter router = table.getRouter();
+            .setLimit(scan.limit())
+            .build();
+    return fetchGroups(
+            shardScan,
+            Multimaps.asMap(Multimaps.index(shards, table.getRouter()::getPresumedLeader)).values())
+        .thenApply(
+            rows -> rows.stream().sorted(Comparator.comparingInt(ShardRows::getShard)).toList());
+  }
+
+  /**
+   * Sends one request for each of {@code shardGroups}, to the leader of its first shard. A shard
+   * that this node has not read gets a request of its own, which follows a change of its leader.
+   */
+  private CompletableFuture<List<ShardRows>> fetchGroups(
+      ScanRequest shardScan, Collection<List<Integer>> shardGroups) {
     List<CompletableFuture<LookupResponse>> responses = new ArrayList<>();
-    for (List<Integer> nodeShards :
-        Multimaps.asMap(Multimaps.index(shards, router::getPresumedLeader)).values()) {
+    for (List<Integer> shards : shardGroups) {
       LookupRequest request =
           LookupRequest.newBuilder()
-              .setScan(shardScan.setShard(nodeShards.getFirst()))
-              .addAllOtherShards(nodeShards.subList(1, nodeShards.size()))
+              .setScan(shardScan.toBuilder().setShard(shards.getFirst()))
+              .addAllOtherShards(shards.subList(1, shards.size()))
               .build();
       responses.add(
-          router.callLeader(
-              nodeShards.getFirst(), RowMethods.LOOK_UP_ROWS, request, table.getPageTimeout()));
+          table
+              .getRouter()
+              .callLeader(
+                  shards.getFirst(), RowMethods.LOOK_UP_ROWS, request, table.getPageTimeout()));
     }
     return Futures.collectResults(responses)
-        .thenApply(results -> {
+        .thenCompose(results -> {
           table
               .client()
               .recordGlobalIndexes(table.getTableId(), results.getFirst().getGlobalIndexesList());
-          return results.stream()
-              .flatMap(result -> result.getShardsList().stream())
-              .sorted(Comparator.comparingInt(ShardRows::getShard))
-              .toList();
+          List<ShardRows> rows = new ArrayList<>();
+          List<List<Integer>> unreadShards = new ArrayList<>();
+          for (LookupResponse result : results) {
+            rows.addAll(result.getShardsList());
+            unreadShards.addAll(Lists.partition(result.getUnreadShardsList(), 1));
+          }
+          return unreadShards.isEmpty()
+              ? CompletableFuture.completedFuture(rows)
+              : fetchGroups(shardScan, unreadShards)
+                  .thenApply(otherRows -> ImmutableList.copyOf(Iterables.concat(rows, otherRows)));
         });
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -21,22 +22,27 @@ public final class IndexUpdater {
   }
 
   /**
-   * Returns {@code input} with further fsynced index files. It indexes about one full segment per
-   * two cores, so that a compaction does not wait long.
+   * Returns {@code input} with further fsynced index files. It indexes every segment among {@code
+   * newFileNames}, because those may replace indexed rows.
    *
+   * @param indexesOldSegments whether it also indexes about one other full segment per two cores,
+   *     which does not delay a compaction long
    * @param newFileNames receives the name of each file written, even if the update fails
    */
   public static List<TableSegment> updateIndexes(
       TableFiles files,
       List<TableSegment> input,
       List<Integer> columns,
+      boolean indexesOldSegments,
       List<String> newFileNames) {
-    int taskCount = Math.max(1, files.getScheduler().getParallelism() / 2);
+    int taskCount = indexesOldSegments ? Math.max(1, files.getScheduler().getParallelism() / 2) : 0;
+    Set<String> newNames = Set.copyOf(newFileNames);
     long fullRowCount = files.getLimits().loadSegments().maxRowCount();
     List<TableSegment> unindexed = new ArrayList<>();
     long rowCount = 0;
     for (TableSegment segment : input) {
-      if (rowCount < taskCount * fullRowCount && !segment.findUnindexedColumns(columns).isEmpty()) {
+      if ((rowCount < taskCount * fullRowCount || newNames.contains(segment.base().getFileName()))
+          && !segment.findUnindexedColumns(columns).isEmpty()) {
         rowCount += segment.getRowCount();
         unindexed.add(segment);
       }

@@ -121,10 +121,9 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       try (var _ = startSpan("record")) {
         changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);
       }
-      segments = compacted.segments();
-      if (updatesIndexes) {
-        segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
-      }
+      segments =
+          IndexUpdater.updateIndexes(
+              files, compacted.segments(), indexedColumns, updatesIndexes, newFileNames);
     }
     SegmentList base = SegmentList.writeBase(files, segments, compacted.tombstones(), changes);
     newFileNames.add(base.fileName());

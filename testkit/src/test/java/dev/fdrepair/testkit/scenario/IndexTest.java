@@ -21,6 +21,8 @@ import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexTest {
   /** Each of the two shards gets a segment that is large enough for an index file. */
@@ -106,6 +108,27 @@ class IndexTest {
           .allMatch(rows ->
               rows.size() == 30
                   && rows.stream().map(row -> row.getText("version")).distinct().count() == 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lookupFollowsEveryShardWhoseLeaderHasChanged(int restartedNode) {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadRows(
+          List.of("id", "phone"),
+          IntStream.range(0, 30).mapToObj(row -> List.of("id" + row, "phone")).toList());
+      Table table = fixture.client.openTable(TABLE);
+      Scan scan = Scan.ALL.withFilter(Filter.equalTo("phone", "phone"));
+      assertThat(table.tryIndexLookup(scan).orElseThrow()).hasSize(30);
+
+      fixture.cluster.getProcess(restartedNode).kill();
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+      assertThat(table.tryIndexLookup(scan).orElseThrow()).hasSize(30);
+
+      fixture.cluster.startNode(restartedNode);
+      fixture.simulation.runFor(Duration.ofSeconds(60));
+      assertThat(table.tryIndexLookup(scan).orElseThrow()).hasSize(30);
     }
   }
 

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntFunction;
 
 /** Serves scans that an index reduces to a few rows, in one response and without a cursor. */
@@ -42,11 +44,16 @@ public final class LookupService {
     ScanRequest scan = request.getScan();
     List<CompletableFuture<Optional<ShardRows>>> results = new ArrayList<>();
     results.add(readShard(scan.getShard(), scan, memory));
+    Set<Integer> unreadShards = new ConcurrentSkipListSet<>();
+    Iterables.addAll(unreadShards, Iterables.skip(request.getOtherShardsList(), MAX_SHARD_COUNT));
     for (int shard : Iterables.limit(request.getOtherShardsList(), MAX_SHARD_COUNT)) {
       results.add(
           CompletableFuture.completedFuture(shard)
               .thenCompose(_ -> readShard(shard, scan, memory))
-              .exceptionally(_ -> Optional.empty()));
+              .exceptionally(_ -> {
+                unreadShards.add(shard);
+                return Optional.empty();
+              }));
     }
     return Futures.collectResults(results)
         .thenApply(shards ->
@@ -58,6 +65,7 @@ public final class LookupService {
                         .map(table -> table.participant().getRetained().getGlobalIndexes())
                         .orElse(List.of()))
                 .addAllShards(shards.stream().flatMap(Optional::stream).toList())
+                .addAllUnreadShards(unreadShards)
                 .build());
   }
 
