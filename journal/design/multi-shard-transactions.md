@@ -55,6 +55,22 @@ subquery now takes one cut of all shards.
 
 The price is one round of requests to all shards before each scan, also one with `LIMIT 1`.
 
+## One cut for a statement
+
+Each table had a cut of its own, and a cut ignored writes of one shard. So a join saw a transaction in one table only, and a self-join saw two values of one cell.
+
+| Option | Result |
+|---|---|
+| Add a table to the cut when the planner reaches it | A subquery has run by then, and the earlier tables may have had another transaction since |
+| A cut of the whole shard, with all of its tables | Needs no list of tables, but a join of two small tables would copy the memtable of a large one |
+| Repeatable cuts for every join, retained by the followers too | A write that is in flight when the cut opens lacks the flag, so the followers would often retain the wrong rows |
+| **Describe the statement to list its reads; one search for all tables; repeatable only where a table can be read twice** | Chosen. A join of distinct tables still survives a change of leader |
+
+A repeatable cut is keyed by the position of the table's latest write, and its reader releases it. With leases alone, 256 short statements would have evicted the cut of a long one.
+
+Two further cases came from reading the code. A pinned version that has ended is frozen, while the other table goes on, so the shard reports whether a transaction has followed
+it, and the statement pins again. And a read of one key ran beside the Raft executor, so a write could come between its choice of the live rows and their read.
+
 ## Checks
 
 `TransactionWorkload` has a run of its own in the simulator, so the seeds of the other workloads keep their schedules. Its checker finds four
@@ -66,4 +82,4 @@ outcome, and the others were refused. Separate simulator tests take a backup and
 
 - A transaction has at most 10,000 changes. More would need several parts per shard, prepared parts in files instead of the checkpoint's manifest,
   and a timeout that grows with the size.
-- Different tables have different cuts.
+

@@ -69,6 +69,15 @@ class PsycopgTest(unittest.TestCase):
         cursor.executemany("INSERT INTO notes VALUES (%s, %s)", rows[:2])
         self.assertEqual(self.select_notes("batch-1", "batch-2"), ["a", "b"])
 
+    def test_batch_keeps_earlier_rows_with_atomic_batches_off(self) -> None:
+        self.connection.autocommit = True
+        cursor = self.connection.cursor()
+        cursor.execute("SET fdrepair.atomic_batches = off")
+        rows = [("single-1", "a"), ("single-2", "b"), ("single-1", "c")]
+        with self.assertRaises(errors.UniqueViolation):
+            cursor.executemany("INSERT INTO notes VALUES (%s, %s)", rows)
+        self.assertEqual(self.select_notes("single-1", "single-2"), ["a", "b"])
+
     def test_results_of_every_size_arrive_over_tls(self) -> None:
         """Hangs if the server sends TLS records of more than 8 KiB."""
         self.assertTrue(self.connection.pgconn.ssl_in_use)

@@ -38,7 +38,12 @@ public record ChangeCursor(ChangePositions positions) {
   static ChangeCursor fetchCursor(TableContext table) {
     List<Integer> shards = IntStream.range(0, table.partitioner().getShardCount()).boxed().toList();
     List<CutState> cut =
-        table.awaitPage(table.getCuts().fetchCut(table, table.createSelector().build(), shards));
+        table
+            .awaitPage(
+                CutSearch.fetchCut(
+                    List.of(
+                        new CutSearch.Target(table, table.createSelector().build(), shards, 0))))
+            .getFirst();
     return new ChangeCursor(
         ChangePositions.newBuilder()
             .setTableId(table.getTableId())

@@ -8,10 +8,12 @@ final class Lease {
   private final Scheduler scheduler;
   private final Duration interval;
   private final Runnable renewal;
+  private final Runnable release;
   private Scheduler.Timer timer = () -> {};
   private boolean closed;
 
-  private Lease(Scheduler scheduler, Duration interval, Runnable renewal) {
+  private Lease(Scheduler scheduler, Duration interval, Runnable renewal, Runnable release) {
+    this.release = release;
     this.scheduler = scheduler;
     this.interval = interval;
     this.renewal = renewal;
@@ -19,14 +21,25 @@ final class Lease {
 
   /** If {@code renewal} fails and the view is released, the next read reports VERSION_EXPIRED. */
   static Lease start(Scheduler scheduler, Duration interval, Runnable renewal) {
-    var lease = new Lease(scheduler, interval, renewal);
+    return start(scheduler, interval, renewal, () -> {});
+  }
+
+  /** {@code release} runs once, when the lease is closed. */
+  static Lease start(Scheduler scheduler, Duration interval, Runnable renewal, Runnable release) {
+    var lease = new Lease(scheduler, interval, renewal, release);
     lease.scheduleRenewal();
     return lease;
   }
 
-  synchronized void close() {
-    closed = true;
-    timer.cancel();
+  void close() {
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      closed = true;
+      timer.cancel();
+    }
+    release.run();
   }
 
   private synchronized void scheduleRenewal() {

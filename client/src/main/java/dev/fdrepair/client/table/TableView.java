@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
@@ -90,19 +91,29 @@ public final class TableView implements AutoCloseable {
         || selector.getTransactionPositionsCount() > 0) {
       return CompletableFuture.completedFuture(withoutLease());
     }
-    return table
-        .getCuts()
-        .fetchCut(table, selector, shards)
-        .thenApply(states -> {
-          ViewSelector.Builder cut = selector.toBuilder();
-          Streams.forEachPair(
-              shards.stream(),
-              states.stream(),
-              (shard, state) -> cut.putTransactionPositions(shard, state.getTransactionPosition()));
-          ViewSelector cutSelector = cut.build();
-          return new TableView(
-              table, cutSelector, TransactionCuts.startLease(table, cutSelector), isShardScanned);
+    var target = new CutSearch.Target(table, selector, shards, 0);
+    return CutSearch.fetchCut(List.of(target))
+        .thenApply(states -> adoptCut(target, states.getFirst()));
+  }
+
+  /** Returns the view of the cut in which the shards of {@code target} have {@code states}. */
+  TableView adoptCut(CutSearch.Target target, List<CutState> states) {
+    ViewSelector.Builder cut = selector.toBuilder();
+    Streams.forEachPair(
+        target.shards().stream(),
+        states.stream(),
+        (shard, state) -> {
+          cut.putTransactionPositions(shard, state.getTransactionPosition());
+          if (target.readerId() != 0) {
+            cut.putWritePositions(shard, state.getWritePosition());
+          }
         });
+    ViewSelector cutSelector = cut.build();
+    return new TableView(
+        table,
+        cutSelector,
+        TransactionCuts.startLease(table, cutSelector, target.readerId()),
+        isShardScanned);
   }
 
   /** The account of the result belongs to the calling thread. */
@@ -287,7 +298,7 @@ public final class TableView implements AutoCloseable {
     return new TableView(table, selector, null, isShardScanned);
   }
 
-  private List<Integer> listShards(Filter filter) {
+  List<Integer> listShards(Filter filter) {
     return ShardPruner.selectShards(table.schema(), table.partitioner(), filter).stream()
         .filter(isShardScanned::test)
         .toList();

@@ -119,7 +119,12 @@ class DisasterProcedureTest {
     destroyNodes(3, 4);
 
     assertThat(runNextCommand(2).stdout()).contains("AT RISK", "Nothing was changed");
-    assertThat(runNextCommand(0).stderr()).contains("omits the unavailable shards");
+    JsonNode plan = runCommand(2, "cluster recover --json").parseJson();
+    CommandResult partialExport = runCommand(0, fillPlaceholders(commands.remove()) + " --json");
+    assertThat(partialExport.stderr()).contains("omits the unavailable shards");
+    assertThat(partialExport.parseJson().get("skipped_shards"))
+        .isNotEmpty()
+        .isEqualTo(plan.get("shards_at_risk"));
     assertThat(runNextCommand(0).stdout()).contains("AT RISK", "all shards have a leader");
     runCommand(0, "load contacts DIR/rows.csv --update-only");
     replaceNodes(3, 4);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,75 @@ class QueriesProcessTest {
                 sql.selectRows(
                     "SELECT count(*) FROM equals WHERE n = (SELECT n FROM equals WHERE id = 0)"))
             .containsExactly("8");
+      }
+      writer.get();
+    }
+  }
+
+  @Test
+  void statementThatReadsTwoTablesSeesWholeTransactions() throws Exception {
+    for (String table : List.of("debits", "credits")) {
+      sql.execute("CREATE TABLE " + table + " (id text PRIMARY KEY, n text)");
+      sql.execute("INSERT INTO " + table + " VALUES (1, 0)");
+    }
+
+    assertTrueDuringWrites(
+        "UPDATE debits SET n = %1$d WHERE id = 1; UPDATE credits SET n = %1$d WHERE id = 1",
+        "SELECT d.n = c.n FROM debits d, credits c",
+        "SELECT count(*) = 1 FROM debits WHERE n = (SELECT n FROM credits WHERE id = 1)",
+        "SELECT (SELECT max(n) FROM debits) = (SELECT max(n) FROM credits)");
+  }
+
+  @Test
+  void readsOfOneStatementAgreeOnWritesOfOneShard() throws Exception {
+    sql.execute("CREATE TABLE counters (id text PRIMARY KEY, n text)");
+    sql.execute("INSERT INTO counters VALUES (1, 0)");
+
+    assertTrueDuringWrites(
+        "UPDATE counters SET n = %d WHERE id = 1",
+        "SELECT a.n = b.n FROM counters a, counters b WHERE a.id = 1 AND b.id = 1",
+        "SELECT count(*) = 1 FROM counters WHERE n = (SELECT max(n) FROM counters)",
+        "WITH RECURSIVE r (i, n) AS (SELECT 0, NULL::text UNION ALL SELECT i + 1, c.n FROM r, counters c WHERE i < 3)"
+            + " SELECT count(DISTINCT n) = 1 FROM r");
+  }
+
+  @Test
+  void pinnedVersionIsJoinedOnlyUntilItLacksATransaction() throws Exception {
+    CLUSTER.createDirtyTable("pinned_left");
+    CLUSTER.createDirtyTable("pinned_right");
+    String join =
+        "SELECT l.city, r.city FROM pinned_left l JOIN pinned_right r USING (id) WHERE id = '3'";
+    sql.execute("SET fdrepair.pin_version = on");
+    sql.connection().setAutoCommit(false);
+    assertThat(sql.selectRows(join)).containsExactly("Bostn,Bostn");
+
+    CLUSTER.repairTable("pinned_left");
+    assertThat(sql.selectRows(join)).containsExactly("Bostn,Bostn");
+
+    other.execute(
+        "UPDATE pinned_left SET city = 'Salem' WHERE id = 3; UPDATE pinned_right SET city = 'Salem' WHERE id = 3");
+    sql.assertFailure("40001", join);
+  }
+
+  /** Repeats {@code queries} while another session runs {@code writeFormat} with rising numbers. */
+  private void assertTrueDuringWrites(String writeFormat, String... queries) throws Exception {
+    var isFinished = new AtomicBoolean();
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          thread.submit(() -> {
+            for (int index = 1; !isFinished.get(); index++) {
+              other.execute(writeFormat.formatted(index));
+            }
+            return null;
+          });
+      try {
+        for (int round = 0; round < 20; round++) {
+          for (String query : queries) {
+            assertThat(sql.selectRows(query)).as(query).containsExactly("t");
+          }
+        }
+      } finally {
+        isFinished.set(true);
       }
       writer.get();
     }

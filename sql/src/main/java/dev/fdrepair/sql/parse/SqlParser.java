@@ -9,9 +9,9 @@ import dev.fdrepair.sql.copy.CopyFormat;
 import dev.fdrepair.sql.plan.StandaloneFilter;
 import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.session.ParsedStatement;
-import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.statement.CopyFromStatement;
+import dev.fdrepair.sql.statement.CopyToStatement;
 import dev.fdrepair.sql.statement.SchemaStatements;
 import dev.fdrepair.sql.statement.SelectStatement;
 import dev.fdrepair.sql.statement.SessionStatements;
@@ -97,7 +97,7 @@ public final class SqlParser {
     if (format.header() == CopyFormat.Header.MATCH) {
       throw SqlException.ofUnsupported("HEADER MATCH in COPY TO");
     }
-    return (session, arguments) -> new Result.CopyOut(query.execute(session, arguments), format);
+    return new CopyToStatement(query, format);
   }
 
   private static Statement parseDeclare(TokenReader reader, QueryParser queries) {

@@ -37,6 +37,7 @@ record CommonTableBinder(Planner planner, QueryTree.CommonTable table, Scope def
     if (!table.query().equals(QueryTree.of(union))) {
       throw SqlException.ofUnsupported("WITH, ORDER BY or LIMIT in a recursive query");
     }
+    planner.recordRepeatedPlan();
     var queries = new QueryBinder(planner);
     var items = new FromBinder(planner);
     Block first = queries.bindTypedQuery(union.left(), scope);

@@ -47,6 +47,8 @@ public final class Planner implements AutoCloseable {
   private int sourceCount;
   private int stepCount;
   private int queryDepth;
+  private boolean hasSubplan;
+  private boolean mayRepeatScans;
   private long totalValueLength;
 
   /** A planner that {@code isDescribing} reads no row and calls no function. */
@@ -96,6 +98,24 @@ public final class Planner implements AutoCloseable {
     List<Term> terms = new ExpressionBinder(this, Scope.createRoot()).bindAll(values);
     terms.replaceAll(term -> casts.cast(term, SqlType.TEXT));
     return isDescribing ? Collections.nCopies(terms.size(), null) : evaluateTerms(terms);
+  }
+
+  /**
+   * Returns a relation for each scan that has been bound, and twice if the scan may be repeated.
+   */
+  public List<Relation> listReads() {
+    return scans.stream()
+        .flatMap(scan -> Collections.nCopies(mayRepeatScans ? 2 : 1, scan.getRelation()).stream())
+        .toList();
+  }
+
+  /**
+   * Notes a subquery or a recursion, whose scans can run several times, and before the binding
+   * ends.
+   */
+  void recordRepeatedPlan() {
+    hasSubplan = true;
+    mayRepeatScans = true;
   }
 
   /** Returns the types that binding has given to the untyped parameters, by index. */
@@ -205,6 +225,7 @@ public final class Planner implements AutoCloseable {
 
   /** Returns the SQL that the session's node runs for {@code block}. */
   String translate(Block block) {
+    hasSubplan = true;
     return divideBlock(block).toSql();
   }
 
@@ -252,11 +273,11 @@ public final class Planner implements AutoCloseable {
   }
 
   /**
-   * A statement with several scans reads each table in one version. So does a subquery, after which
+   * A statement with several scans reads all tables in one cut. So does a subplan, after which
    * further scans may be bound.
    */
   private void retainVersions() {
-    if (scans.size() > 1 || queryDepth > 0) {
+    if (scans.size() > 1 || hasSubplan) {
       scans.forEach(scan -> scan.getRelation().retainVersion());
     }
   }

@@ -26,6 +26,7 @@ final class SubqueryBinder {
 
   SubqueryBinder(Planner planner, Scope scope, QueryTree query) {
     Scope boundary = scope.createChild();
+    planner.recordRepeatedPlan();
     this.planner = planner;
     this.block = new QueryBinder(planner).bindTypedQuery(query, boundary);
     this.isCorrelated = boundary.isCorrelated();

@@ -29,7 +29,9 @@ public interface Relation {
     return Optional.empty();
   }
 
-  /** Makes all further reads, however late, see the present version and pending writes. */
+  /**
+   * Makes all further reads, however late, see the statement's cut and the present pending writes.
+   */
   default void retainVersion() {}
 
   /** Ends the statement's reads. */

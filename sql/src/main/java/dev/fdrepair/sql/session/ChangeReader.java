@@ -18,20 +18,22 @@ import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads {@code fdrepair.changes(table, cursor)} for one statement, without pending writes. */
-final class ChangeReader implements Relation {
-  private final Transaction transaction;
+final class ChangeReader implements Relation, StatementCut.Reader {
+  private final Session session;
   private final OpenTable table;
   private final Columns columns;
   private final @Nullable String cursorText;
   private @Nullable TableView view;
+  private @Nullable StatementCut statementCut;
 
   /** {@code cursorText} is null in a statement that is only described. */
   ChangeReader(Session session, String tableName, @Nullable String cursorText) {
-    this.transaction = session.getTransaction();
+    this.session = session;
     this.table = openCurrentTable(session, tableName);
     this.columns =
         Columns.ofView(
@@ -84,7 +86,15 @@ final class ChangeReader implements Relation {
 
   @Override
   public void retainVersion() {
-    var _ = getView();
+    if (statementCut == null) {
+      statementCut = session.acquireCut();
+      view = statementCut.getView(table);
+    }
+  }
+
+  @Override
+  public Optional<OpenTable> findCutTable() {
+    return Optional.of(table);
   }
 
   @Override
@@ -92,17 +102,21 @@ final class ChangeReader implements Relation {
     if (view != null) {
       view.close();
     }
+    if (statementCut != null) {
+      statementCut.removeUser();
+      statementCut = null;
+    }
   }
 
   private TableView getView() {
     if (view == null) {
-      view = transaction.openView(table);
-      if (table.table().hasAddedColumns()) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "columns were added to \"%s\" during the transaction",
-            table.getName());
-      }
+      view = session.getTransaction().openView(table);
+    }
+    if (table.table().hasAddedColumns()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "columns were added to \"%s\" during the transaction",
+          table.getName());
     }
     return view;
   }

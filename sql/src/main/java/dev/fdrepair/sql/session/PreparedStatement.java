@@ -78,6 +78,11 @@ public final class PreparedStatement {
       query.handleLostRows(session);
     }
 
+    @Override
+    public void bindReads(Session session, Planner planner) {
+      query.bindReads(session, planner);
+    }
+
     void deferDescription() {
       isDescriptionDeferred = true;
     }

@@ -29,9 +29,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One authenticated connection. Its client has the node's privileges, so every statement that
@@ -85,6 +87,10 @@ public final class Session implements AutoCloseable {
   /** The tables that the running statement has opened. */
   private final List<OpenTable> statementTables = new ArrayList<>();
 
+  /** Lists the reads of the running statement. */
+  private Supplier<List<Relation>> readLister = List::of;
+
+  private @Nullable StatementCut statementCut;
   private int processId;
 
   public Session(
@@ -228,7 +234,23 @@ public final class Session implements AutoCloseable {
   }
 
   public Relation openReader(OpenTable table) {
-    return new TableReader(transaction, table, () -> checkCachedColumns(table));
+    return new TableReader(transaction, table, () -> checkCachedColumns(table), this::acquireCut);
+  }
+
+  /** Returns the running statement's cut, with the caller as a further user. */
+  StatementCut acquireCut() {
+    if (statementCut == null) {
+      statementCut = StatementCut.open(transaction, readLister.get());
+    }
+    statementCut.addUser();
+    return statementCut;
+  }
+
+  private void releaseCut() {
+    if (statementCut != null) {
+      statementCut.removeUser();
+      statementCut = null;
+    }
   }
 
   /** Has the statement repeated if its read has shown that the cached table lacks a column. */
@@ -258,6 +280,7 @@ public final class Session implements AutoCloseable {
         transaction.commitStatement();
         return result;
       } catch (WriteConflictException | FdRepairException failure) {
+        releaseCut();
         transaction.discardStatement();
         boolean isConflict =
             !(failure instanceof FdRepairException cause)
@@ -283,7 +306,10 @@ public final class Session implements AutoCloseable {
 
   /** Returns a new set of those of {@code keys} whose rows exist for the transaction. */
   public Set<Key> findExistingKeys(OpenTable table, List<Key> keys) {
-    return new TableWriter(transaction, table).findExistingKeys(keys);
+    return new TableWriter(transaction, table)
+        .findExistingKeys(
+            keys,
+            Optional.ofNullable(statementCut).flatMap(cut -> cut.findView(table)).orElse(null));
   }
 
   /** Makes {@code changes} in the transaction, and returns the number whose conditions held. */
@@ -388,9 +414,25 @@ public final class Session implements AutoCloseable {
     if (transaction.estimateHeapBytes() > 0 && !statement.isAllowedInFailedTransaction()) {
       memory.admitTransactionGrowth();
     }
-    Result result = retryIfTableIsStale(() -> statement.execute(this, arguments));
+    Result result = retryIfTableIsStale(() -> attemptStatement(statement, arguments));
     statementTables.forEach(transaction::addUsedTable);
     return result;
+  }
+
+  /** A subquery can run before the later tables are bound, so only a description has them all. */
+  private Result attemptStatement(Statement statement, List<Datum> arguments) {
+    readLister =
+        () -> {
+          var planner = new Planner(new StatementContext(this), arguments, true);
+          statement.bindReads(this, planner);
+          return planner.listReads();
+        };
+    try {
+      return statement.execute(this, arguments);
+    } finally {
+      readLister = List::of;
+      releaseCut();
+    }
   }
 
   private void closePortals() {

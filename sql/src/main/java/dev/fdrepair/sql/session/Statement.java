@@ -19,6 +19,11 @@ public interface Statement {
     return List.of();
   }
 
+  /** Like {@link #describeResult}, for a description that no client receives. */
+  default void bindReads(Session session, Planner planner) {
+    var _ = describeResult(session, planner);
+  }
+
   default boolean isAllowedInFailedTransaction() {
     return false;
   }

@@ -27,23 +27,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one version of a table for one statement, with the transaction's pending writes. */
-final class TableReader implements Relation {
+final class TableReader implements Relation, StatementCut.Reader {
   private final Transaction transaction;
   private final OpenTable table;
   private final Runnable columnCheck;
+  private final Supplier<StatementCut> cutAcquirer;
+  private @Nullable StatementCut statementCut;
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
   private final List<TableView> cuts = new ArrayList<>();
   private @Nullable TableView wholeCut;
-  private boolean isRetained;
   private boolean isSplit;
 
   /** {@code columnCheck} runs after each read that can reveal added columns. */
-  TableReader(Transaction transaction, OpenTable table, Runnable columnCheck) {
+  TableReader(
+      Transaction transaction,
+      OpenTable table,
+      Runnable columnCheck,
+      Supplier<StatementCut> cutAcquirer) {
+    this.cutAcquirer = cutAcquirer;
     this.columnCheck = columnCheck;
     this.transaction = transaction;
     this.table = table;
@@ -114,7 +121,7 @@ final class TableReader implements Relation {
       throw SqlException.ofUnsupported(
           "fdrepair.in_split beside another one, or after a write to its table");
     }
-    var split = new TableReader(transaction, table, columnCheck);
+    var split = new TableReader(transaction, table, columnCheck, cutAcquirer);
     split.view = TableSplit.parseToken(token).openView(table);
     split.isSplit = true;
     transaction.getVersions().recordRead(table, split.view);
@@ -123,11 +130,18 @@ final class TableReader implements Relation {
 
   @Override
   public void retainVersion() {
-    if (!isRetained) {
-      var _ = getView();
+    if (statementCut == null && !isSplit) {
+      statementCut = cutAcquirer.get();
+      view = statementCut.getView(table);
+      wholeCut = view;
       changesByKey = ImmutableListMultimap.copyOf(changesByKey);
-      isRetained = true;
+      columnCheck.run();
     }
+  }
+
+  @Override
+  public Optional<OpenTable> findCutTable() {
+    return isSplit ? Optional.empty() : Optional.of(table);
   }
 
   @Override
@@ -135,6 +149,10 @@ final class TableReader implements Relation {
     cuts.forEach(TableView::close);
     if (view != null) {
       view.close();
+    }
+    if (statementCut != null) {
+      statementCut.removeUser();
+      statementCut = null;
     }
   }
 
@@ -154,10 +172,8 @@ final class TableReader implements Relation {
     if (wholeCut != null) {
       return wholeCut;
     }
-    // The statement's other reads of the table may need any shard.
-    Filter cutFilter = isRetained ? Filter.ALL : filter;
-    cuts.add(getView().openCut(cutFilter));
-    if (getView().selectShards(cutFilter).equals(getView().selectShards(Filter.ALL))) {
+    cuts.add(getView().openCut(filter));
+    if (getView().selectShards(filter).equals(getView().selectShards(Filter.ALL))) {
       wholeCut = cuts.getLast();
     }
     return cuts.getLast();
@@ -260,7 +276,7 @@ final class TableReader implements Relation {
     Map<Key, Row> rows =
         keys.size() == 1 && allowsLiveRead()
             ? table.fetchRow(keys.getFirst(), columns)
-            : (isRetained ? openCut(Filter.ALL) : getView()).getAll(keys, columns);
+            : getView().getAll(keys, columns);
     columnCheck.run();
     return rows;
   }

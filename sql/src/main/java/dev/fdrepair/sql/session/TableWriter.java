@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the row changes of one statement. Each method returns the number that applied. */
 record TableWriter(Transaction transaction, OpenTable table) {
@@ -63,9 +64,12 @@ record TableWriter(Transaction transaction, OpenTable table) {
     return appliedCount;
   }
 
-  /** Returns those of {@code keys} whose rows exist after the pending writes. */
-  Set<Key> findExistingKeys(List<Key> keys) {
-    Map<Key, Row> storedRows = fetchRows(keys);
+  /**
+   * Returns those of {@code keys} whose rows exist after the pending writes. {@code cut} is the
+   * statement's, if it has one.
+   */
+  Set<Key> findExistingKeys(List<Key> keys, @Nullable TableView cut) {
+    Map<Key, Row> storedRows = cut == null ? fetchRows(keys) : cut.getAll(keys);
     return keys.stream()
         .filter(
             key -> transaction.getWrites().applyChanges(table, key, storedRows.get(key)) != null)

@@ -69,6 +69,10 @@ public final class RowMethods {
   public static final Method<PositionRequest, Empty> RENEW_CUT =
       Method.of("rows.renewCut", Role.READER, PositionRequest.parser(), Empty.parser());
 
+  /** Releases the repeatable cut of the request's reader. */
+  public static final Method<PositionRequest, Empty> CLOSE_CUT =
+      Method.of("rows.closeCut", Role.READER, PositionRequest.parser(), Empty.parser());
+
   /** How long a replica retains a cut after a request for it. */
   public static final Duration CUT_LEASE_DURATION = Duration.ofSeconds(10);
 

@@ -89,6 +89,12 @@ public final class ScanService {
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
     dispatcher.register(
+        RowMethods.CLOSE_CUT,
+        request -> {
+          replicas.apply(request.getShard()).closeCut(request);
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+    dispatcher.register(
         RowMethods.CLOSE_SCAN,
         token -> {
           removeCursor(token.getCursorId());

@@ -25,6 +25,7 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.WriteCommand;
+import dev.fdrepair.server.shard.state.RetainedCuts.CutKey;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.file.ReadScope;
@@ -170,7 +171,10 @@ public final class ShardReplica {
   public <T> CompletableFuture<T> readRows(
       ViewSelector view, List<ByteString> keys, Function<ShardTable, T> reader) {
     var read = new Read<>(view, keys, reader);
-    return keys.size() == 1 ? startConcurrentRead(read) : startRead(read);
+    // A write must not come between the choice of a cut's rows and their read.
+    return keys.size() == 1 && findCutKey(view).isEmpty()
+        ? startConcurrentRead(read)
+        : startRead(read);
   }
 
   /** Like {@link #readTable}, for the live table. */
@@ -276,24 +280,48 @@ public final class ShardReplica {
               table.participant().isPaused()
                   ? table.participant().getLatest().getPreparePosition()
                   : stateMachine.getAppliedPosition();
+          RetainedCuts cuts = stateMachine.getCuts();
           long transactionPosition = getTransactionPosition(tableId);
-          stateMachine.getCuts().renewCut(tableId, transactionPosition);
+          long writePosition = cuts.getWritePosition(tableId);
+          boolean isRepeatable = request.getReaderId() != 0;
+          if (isRepeatable) {
+            cuts.releaseCuts(tableId, request.getReaderId());
+          }
+          cuts.renewCut(
+              new CutKey(tableId, isRepeatable ? writePosition : transactionPosition, isRepeatable),
+              request.getReaderId());
           return CutState.newBuilder()
               .setPosition(position)
               .setTransactionPosition(transactionPosition)
+              .setWritePosition(writePosition)
+              .setMissesTransaction(missesTransaction(table, request.getView()))
               .build();
         });
+  }
+
+  /** See {@link CutState#getMissesTransaction}. The children of a split cannot be asked. */
+  private boolean missesTransaction(ShardTable table, ViewSelector view) {
+    long tableId = view.getTableId();
+    return !table.isLive(view)
+        && (table.participant().hasOtherShardCount(view.getShardCount())
+            || !getTransactions().listParts(tableId).isEmpty()
+            || (getTransactionPosition(tableId) != 0
+                && stateMachine.getCuts().getTransactionVersion(tableId) > view.getVersion()));
   }
 
   /** Ends the request's hold, or else extends the lease of its view's cut. */
   public void renewCut(PositionRequest request) {
     long tableId = request.getView().getTableId();
     holds.removeHold(new TransactionHolds.Hold(tableId, request.getHoldId(), true));
-    findCutPosition(request.getView())
-        .ifPresent(transactionPosition -> {
-          stateMachine.getCuts().renewCut(tableId, transactionPosition);
-          stateMachine.getCuts().pinCut(tableId, transactionPosition);
+    findCutKey(request.getView())
+        .ifPresent(key -> {
+          stateMachine.getCuts().renewCut(key, request.getReaderId());
+          stateMachine.getCuts().pinCut(key);
         });
+  }
+
+  public void closeCut(PositionRequest request) {
+    stateMachine.getCuts().releaseCuts(request.getView().getTableId(), request.getReaderId());
   }
 
   /** Returns the position of the table's latest transaction, or 0. A reader calls it. */
@@ -302,18 +330,27 @@ public final class ShardReplica {
   }
 
   /**
-   * Returns the rows of the view's cut, or nothing if its version has had no transaction since
-   * then. A reader calls it.
+   * Returns the rows of the view's cut, or nothing if its version still has them. A reader calls
+   * it.
    */
   public Optional<RetainedCuts.Rows> findCutRows(ViewSelector view) {
-    return findCutPosition(view)
-        .filter(position -> position != getTransactionPosition(view.getTableId()))
-        .map(position -> stateMachine.getCuts().getRows(view.getTableId(), position))
+    RetainedCuts cuts = stateMachine.getCuts();
+    return findCutKey(view)
+        .filter(key ->
+            key.isRepeatable()
+                ? key.position() < cuts.getWritePosition(key.tableId())
+                : key.position() != getTransactionPosition(key.tableId()))
+        .map(cuts::getRows)
         .filter(rows -> rows.version() == view.getVersion());
   }
 
-  private Optional<Long> findCutPosition(ViewSelector view) {
-    return Optional.ofNullable(view.getTransactionPositionsMap().get(group.getId().value()));
+  private Optional<CutKey> findCutKey(ViewSelector view) {
+    int shard = group.getId().value();
+    boolean isRepeatable = view.containsWritePositions(shard);
+    return Optional.ofNullable(
+            (isRepeatable ? view.getWritePositionsMap() : view.getTransactionPositionsMap())
+                .get(shard))
+        .map(position -> new CutKey(view.getTableId(), position, isRepeatable));
   }
 
   /** Validates, replicates and executes a write. */
@@ -481,7 +518,7 @@ public final class ShardReplica {
     long tableId = read.view().getTableId();
     if (transactions.isEmpty()
         || !table.isLive(read.view())
-        || findCutPosition(read.view()).isPresent()) {
+        || findCutKey(read.view()).isPresent()) {
       return List.of();
     }
     List<ByteString> keys = read.keys();

@@ -3,6 +3,7 @@ package dev.fdrepair.server.shard.state;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
@@ -136,7 +137,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     }
 
     try {
-      captureCuts(command);
+      captureCuts(position, command);
       CommandResult result = state.applyCommand(position, command);
       observeState();
       return result;
@@ -163,7 +164,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public void restore(Checkpoint checkpoint) {
-    cuts.removeAllCuts();
+    cuts.resetToPosition(checkpoint.position());
     state.close();
     appliedPosition = checkpoint.position();
     durableCheckpoint = checkpoint;
@@ -233,16 +234,26 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     return memtableMemory.getAvailableBytes() == 0;
   }
 
-  private void captureCuts(ShardCommand command) {
+  private void captureCuts(long position, ShardCommand command) {
     ShardTransactions transactions = state.getTransactions();
     for (long tableId : transactions.listCommittedTables(command)) {
       long transactionPosition = transactions.getAppliedPosition(tableId);
       if (command.getRetainsCut()) {
-        cuts.renewCut(tableId, transactionPosition);
+        cuts.renewCut(
+            new RetainedCuts.CutKey(tableId, transactionPosition, /* isRepeatable= */ false), 0);
       }
       state
           .findTable(tableId)
-          .ifPresent(table -> cuts.captureRows(tableId, transactionPosition, table));
+          .ifPresent(table -> {
+            cuts.recordTransaction(tableId, transactionPosition, table);
+            cuts.recordWrite(tableId, position, table);
+          });
+    }
+    WriteRequest write = command.getWrite().getRequest();
+    if (command.hasWrite() && !write.hasPrepare() && !write.hasCommit()) {
+      state
+          .findTable(write.getTableId())
+          .ifPresent(table -> cuts.recordWrite(write.getTableId(), position, table));
     }
   }
 
