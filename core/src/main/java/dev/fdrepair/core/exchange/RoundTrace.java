@@ -33,7 +33,15 @@ public final class RoundTrace {
     /** Direct requests. */
     CALLS,
     /** Rows whose search has started here. */
-    ROWS
+    ROWS,
+    /** Rows that a count has selected here. */
+    SELECTED_ROWS,
+    /** Keys that are looked up in rounds. */
+    KEYS,
+    /** Broadcast keys that are probed here. */
+    PROBES,
+    /** Nanoseconds of those probes. */
+    PROBE_TIME
   }
 
   /** Cumulative counts of the job's sockets. */
@@ -53,6 +61,8 @@ public final class RoundTrace {
   private Traffic spanStartTraffic = new Traffic(0, 0, 0);
   private String phase = "";
   private String step = "";
+  private long longestTaskMillis;
+  private boolean hasSite;
   private int roundCount;
   private int workerCount = 1;
 
@@ -99,13 +109,19 @@ public final class RoundTrace {
     }
   }
 
-  /** Records the methods through which the calling worker enters the next round. */
-  public void recordSite() {
-    String site = Trace.IS_ENABLED ? describeCallers() : "";
-    synchronized (this) {
-      if (span != null && !site.isEmpty()) {
-        span.setField("site", site);
-      }
+  /** Reports a parallel task. The span names the longest one, if it takes a millisecond. */
+  public synchronized void recordTask(long nanos, Supplier<String> name) {
+    if (span != null && nanos / 1_000_000 > longestTaskMillis) {
+      longestTaskMillis = nanos / 1_000_000;
+      span.setField("longest_task", name.get() + "@" + longestTaskMillis);
+    }
+  }
+
+  /** Records the methods through which the first worker enters the next round. */
+  public synchronized void recordSite() {
+    if (span != null && !hasSite) {
+      hasSite = true;
+      span.setField("site", describeCallers());
     }
   }
 
@@ -128,8 +144,8 @@ public final class RoundTrace {
       span.setField(
           Ascii.toLowerCase(counter.name()),
           switch (counter) {
-            case LOOKUP_WAIT, TASK_WAIT -> count / workerCount / 1_000_000;
-            case CALLS, ROWS -> count;
+            case LOOKUP_WAIT, TASK_WAIT, PROBE_TIME -> count / workerCount / 1_000_000;
+            case CALLS, ROWS, SELECTED_ROWS, KEYS, PROBES -> count;
           });
     }
     if (!offsetsByStep.isEmpty()) {
@@ -147,6 +163,8 @@ public final class RoundTrace {
     span = current.spanFactory.get();
     spanStartMillis = current.scheduler.getCurrentTimeMillis();
     spanStartTraffic = traffic;
+    longestTaskMillis = 0;
+    hasSite = false;
     counts.clear();
     offsetsByStep.clear();
   }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 record SearchRunner(EngineContext context) {
   private static final int SEARCHES_PER_TASK = 8;
 
+  /** On a large cluster a call carries about one key, so rounds are cheaper much sooner. */
+  private static final int SPARSE_CALL_DIVISOR = 8;
+
   /** Lets other workers look up groups here, until the next round. */
   void serveLookups() {
     context.counter().serveLookups();
@@ -111,8 +114,9 @@ record SearchRunner(EngineContext context) {
   }
 
   private void lookUpDirectly(List<Group> groups) {
-    int callCount = Math.min(groups.size(), context.exchange().getWorkerCount());
-    if (callCount <= context.parameters().get(Parameter.MAX_DIRECT_CALL_COUNT)) {
+    double maxCallCount = context.parameters().get(Parameter.MAX_DIRECT_CALL_COUNT);
+    if (context.exchange().getWorkerCount() <= maxCallCount
+        || groups.size() <= maxCallCount / SPARSE_CALL_DIVISOR) {
       List<@Nullable GroupSummary> summaries =
           context.counter().lookUpGroupsDirectly(Lists.transform(groups, Group::getKey));
       for (int i = 0; i < groups.size(); i++) {

@@ -118,6 +118,10 @@ final class VotingIteration implements AutoCloseable {
     boolean hasNewChange = false;
     for (int batch = 0; batch < rows.getBatchCount(); batch++) {
       ViolationSet violations = loadBatch(batch);
+      context
+          .exchange()
+          .getTrace()
+          .addCount(RoundTrace.Counter.SELECTED_ROWS, violations.getRows().size());
       supports.addBatch(violations);
       samples.addBatch(violations);
       OverruledEdits.addConflictingEdits(violations, editFilter);

@@ -49,19 +49,12 @@ final class ChunkSender {
     fillWindow();
   }
 
-  /** Sends a message of one chunk reliably, unless its receiver confirms that it has arrived. */
-  void sendIfMissing(Delivery delivery) {
-    if (mailbox.isClosed()) {
-      return;
-    }
-    ExchangeChunk header = delivery.chunk().toBuilder().clearData().build();
-    Futures.onCompletion(
-        transport.call(delivery.nodeId(), ExchangeService.IS_MISSING, header, CALL_TIMEOUT),
-        (isMissing, failure) -> {
-          if (failure != null || isMissing.getValue()) {
-            sendReliably(delivery);
-          }
-        });
+  /**
+   * Asks the node for its message with the tag of {@code header}. The request can be lost. Unlike a
+   * one-way message, a call that fails makes the transport look for a relay.
+   */
+  void sendRepeatRequest(Delivery header) {
+    var _ = transport.call(header.nodeId(), ExchangeService.REPEAT, header.chunk(), CALL_TIMEOUT);
   }
 
   /** Sends the chunk once, ahead of the queue, and yields its acknowledgement. */

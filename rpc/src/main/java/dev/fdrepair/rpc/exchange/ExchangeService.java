@@ -1,7 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.PeerRequests;
@@ -33,9 +33,9 @@ public final class ExchangeService {
               ExchangeAcknowledgement.parser())
           .withTrafficClass(TrafficClass.PASS);
 
-  /** Whether the receiver still needs the message of a chunk, whose data is omitted. */
-  static final Method<ExchangeChunk, BoolValue> IS_MISSING =
-      Method.of("exchange.isMissing", Role.NODE, ExchangeChunk.parser(), BoolValue.parser())
+  /** The sender of a chunk without data awaits the receiver's message with the same tag. */
+  static final Method<ExchangeChunk, Empty> REPEAT =
+      Method.of("exchange.repeat", Role.NODE, ExchangeChunk.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.PASS);
 
   static final Method<PeerRequest, BytesValue> REQUEST =
@@ -53,6 +53,7 @@ public final class ExchangeService {
   private final Transport transport;
   private final PayloadCodec codec;
   private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
+  private final Map<Long, MessageSender> senders = new ConcurrentHashMap<>();
 
   /** {@code compresses} is worthwhile unless all workers share a machine. */
   public ExchangeService(
@@ -67,13 +68,7 @@ public final class ExchangeService {
     this.transport = transport;
     dispatcher.register(DELIVER, this::deliverChunk);
     dispatcher.register(REQUEST, this::answerRequest);
-    dispatcher.register(
-        IS_MISSING,
-        chunk ->
-            CompletableFuture.completedFuture(
-                BoolValue.of(
-                    getMailbox(chunk.getExchangeId())
-                        .isMissing(chunk.getTag(), chunk.getSenderIndex()))));
+    dispatcher.register(REPEAT, this::repeatMessage);
   }
 
   /**
@@ -97,26 +92,29 @@ public final class ExchangeService {
     Mailbox mailbox = getMailbox(exchangeId);
     mailbox.markOpened();
     var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
-    var chunks = new ChunkSender(scheduler, transport, mailbox);
+    var sender = new MessageSender(workers, new ChunkSender(scheduler, transport, mailbox));
+    senders.put(exchangeId, sender);
+    mailbox.addCloseListener(_ -> senders.remove(exchangeId));
     var exchange =
         new NetworkExchange(
-            this,
-            scheduler,
-            transport,
-            workers,
-            new MessageSender(scheduler, workers, chunks),
-            mailbox,
-            codec,
-            trace,
-            speedsByNode);
+            this, scheduler, transport, workers, sender, mailbox, codec, trace, speedsByNode);
     exchange.connectReceivers();
     exchange.scheduleSenderPings();
+    exchange.scheduleRepeatRequests();
     return exchange;
   }
 
   private CompletableFuture<ExchangeAcknowledgement> deliverChunk(ExchangeChunk chunk) {
     getMailbox(chunk.getExchangeId()).addChunk(chunk);
     return CompletableFuture.completedFuture(ExchangeAcknowledgement.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> repeatMessage(ExchangeChunk request) {
+    MessageSender sender = senders.get(request.getExchangeId());
+    if (sender != null) {
+      sender.repeatMessage(request.getSenderIndex(), request.getTag());
+    }
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   private CompletableFuture<BytesValue> answerRequest(PeerRequest request) {

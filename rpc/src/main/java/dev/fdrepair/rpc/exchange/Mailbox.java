@@ -9,6 +9,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +43,7 @@ final class Mailbox {
   /** Only the worker's task writes it. */
   private volatile long waitNanos;
 
-  private record MessageId(int tag, int senderIndex) {}
+  record MessageId(int tag, int senderIndex) {}
 
   /** {@code memory} is the worker's account, which is revoked when the mailbox closes. */
   Mailbox(Scheduler scheduler, MemoryAccount memory) {
@@ -99,8 +100,16 @@ final class Mailbox {
     return getMessage(tag, senderIndex).content;
   }
 
-  synchronized boolean isMissing(int tag, int senderIndex) {
-    return closeReason == null && tag >= minimumTag && !receiveMessage(tag, senderIndex).isDone();
+  /** Returns the expected messages of which nothing has arrived since before the previous call. */
+  synchronized List<MessageId> listOverdueMessages() {
+    List<MessageId> overdueIds = new ArrayList<>();
+    messages.forEach((id, message) -> {
+      if (message.isOverdue && message.receivedOffsets.isEmpty()) {
+        overdueIds.add(id);
+      }
+      message.isOverdue = true;
+    });
+    return overdueIds;
   }
 
   /** Returns the sender index of each message that is expected but incomplete. */
@@ -211,6 +220,9 @@ final class Mailbox {
 
     /** Guarded by the mailbox. */
     long reservedBytes;
+
+    /** Guarded by the mailbox. */
+    boolean isOverdue;
 
     private long receivedBytes;
     private boolean isComplete;

@@ -1,20 +1,18 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one worker's messages reliably. Methods are thread-safe and do not block.
  *
  * <p>An acknowledgement costs as much as a small message, so such a message is first sent without
- * one. The end of the next round proves that it has arrived. If that takes too long, the sender
- * asks the receiver, and repeats a missing message with acknowledgements, like the chunks of a
+ * one, and retained until the end of the next round proves that it has arrived. A receiver that
+ * waits for it too long requests it again, and gets it with acknowledgements, like the chunks of a
  * large one.
  */
 final class MessageSender {
@@ -26,25 +24,19 @@ final class MessageSender {
    */
   private static final int MAX_ONE_WAY_BYTES_PER_ROUND = 4 << 20;
 
-  /** An unconfirmed message is checked after between one and two of these intervals. */
-  private static final Duration REPEAT_INTERVAL = Duration.ofMillis(400);
-
   /** Precedes every round, so the receiver discards the message. */
   private static final int CONNECT_TAG = -1;
 
-  private final Scheduler scheduler;
   private final WorkerGroup workers;
   private final ChunkSender chunks;
 
-  /** The unconfirmed one-way messages of the current interval and of the one before it. */
-  private List<ChunkSender.Delivery> recentMessages = new ArrayList<>();
+  /** The unconfirmed one-way messages, by tag and receiver index. */
+  private final Table<Integer, Integer, ChunkSender.Delivery> retainedMessages =
+      HashBasedTable.create();
 
-  private List<ChunkSender.Delivery> olderMessages = new ArrayList<>();
-  private boolean isRepeatScheduled;
   private int roundOneWayBytes;
 
-  MessageSender(Scheduler scheduler, WorkerGroup workers, ChunkSender chunks) {
-    this.scheduler = scheduler;
+  MessageSender(WorkerGroup workers, ChunkSender chunks) {
     this.workers = workers;
     this.chunks = chunks;
   }
@@ -57,7 +49,7 @@ final class MessageSender {
     if (reserveOneWayBytes(message.length)) {
       ChunkSender.Delivery delivery = createDelivery(receiverIndex, tag, message, 0);
       chunks.sendOneWay(delivery);
-      retainUntilConfirmed(delivery);
+      retainMessage(receiverIndex, delivery);
       return;
     }
     for (int offset = 0; offset < message.length; offset += CHUNK_BYTES) {
@@ -69,10 +61,21 @@ final class MessageSender {
    * Records, at the end of a round, that all messages with a tag below {@code tag} have arrived.
    */
   synchronized void confirmMessagesBefore(int tag) {
-    Predicate<ChunkSender.Delivery> isConfirmed = delivery -> delivery.chunk().getTag() < tag;
     roundOneWayBytes = 0;
-    recentMessages.removeIf(isConfirmed);
-    olderMessages.removeIf(isConfirmed);
+    retainedMessages.rowKeySet().removeIf(retainedTag -> retainedTag < tag);
+  }
+
+  /** Asks a worker to repeat its message with {@code tag}, if it has sent that one-way. */
+  void requestMessage(int senderIndex, int tag) {
+    chunks.sendRepeatRequest(createDelivery(senderIndex, tag, new byte[0], 0));
+  }
+
+  /** Answers the {@link #requestMessage} of a worker. */
+  void repeatMessage(int receiverIndex, int tag) {
+    ChunkSender.Delivery delivery = takeMessage(receiverIndex, tag);
+    if (delivery != null) {
+      chunks.sendReliably(delivery);
+    }
   }
 
   /** Opens the connection to a worker by sending it an empty message once. */
@@ -108,27 +111,11 @@ final class MessageSender {
     return true;
   }
 
-  private synchronized void retainUntilConfirmed(ChunkSender.Delivery delivery) {
-    recentMessages.add(delivery);
-    scheduleRepeat();
+  private synchronized void retainMessage(int receiverIndex, ChunkSender.Delivery delivery) {
+    retainedMessages.put(delivery.chunk().getTag(), receiverIndex, delivery);
   }
 
-  private synchronized void scheduleRepeat() {
-    if (!isRepeatScheduled) {
-      isRepeatScheduled = true;
-      scheduler.schedule(REPEAT_INTERVAL, () -> endInterval().forEach(chunks::sendIfMissing));
-    }
-  }
-
-  /** Removes and returns the messages that have been unconfirmed for a whole interval. */
-  private synchronized List<ChunkSender.Delivery> endInterval() {
-    List<ChunkSender.Delivery> overdueMessages = olderMessages;
-    olderMessages = recentMessages;
-    recentMessages = new ArrayList<>();
-    isRepeatScheduled = false;
-    if (!olderMessages.isEmpty()) {
-      scheduleRepeat();
-    }
-    return overdueMessages;
+  private synchronized ChunkSender.@Nullable Delivery takeMessage(int receiverIndex, int tag) {
+    return retainedMessages.remove(tag, receiverIndex);
   }
 }

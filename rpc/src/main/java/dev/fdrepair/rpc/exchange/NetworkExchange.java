@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BinaryOperator;
@@ -39,6 +41,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private static final int MAX_BUNDLED_BYTES = 16 << 10;
 
   private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
+
+  /** A missing message is requested again after between one and two of these intervals. */
+  private static final Duration REPEAT_INTERVAL = Duration.ofMillis(400);
 
   private static final byte[] NO_BYTES = {};
 
@@ -270,6 +275,20 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
         });
   }
 
+  /** Requests overdue messages, which may have been lost, until the exchange closes. */
+  void scheduleRepeatRequests() {
+    scheduler.schedule(
+        REPEAT_INTERVAL,
+        () -> {
+          mailbox
+              .listOverdueMessages()
+              .forEach(id -> sender.requestMessage(id.senderIndex(), id.tag()));
+          if (!mailbox.isClosed()) {
+            scheduleRepeatRequests();
+          }
+        });
+  }
+
   static boolean needsDirectMessages(long roundBytes, int workerCount) {
     return roundBytes / workerCount > MAX_BUNDLED_BYTES;
   }
@@ -380,15 +399,20 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       @Nullable ByteString[] hubPayloads, @Nullable ByteString[] slots) {
     var incoming = new ByteString[slots.length];
     incoming[getWorkerIndex()] = ByteString.EMPTY;
-    // The most distant worker sends last, so this order blocks least often.
-    for (int distance = slots.length - 1; distance > 0; distance--) {
+    Map<Integer, CompletableFuture<byte[]>> directMessages = new HashMap<>();
+    for (int distance = 1; distance < slots.length; distance++) {
       int peer = workers.getPeerIndex(-distance);
       ByteString payload = hubPayloads[peer] != null ? hubPayloads[peer] : slots[distance];
-      incoming[peer] =
-          payload != null
-              ? payload
-              : UnsafeByteOperations.unsafeWrap(mailbox.awaitMessage(roundTag, peer));
+      if (payload == null) {
+        directMessages.put(peer, mailbox.receiveMessage(roundTag, peer));
+      } else {
+        incoming[peer] = payload;
+      }
     }
+    mailbox.awaitUnlessClosed(
+        CompletableFuture.allOf(directMessages.values().toArray(CompletableFuture<?>[]::new)));
+    directMessages.forEach(
+        (peer, message) -> incoming[peer] = UnsafeByteOperations.unsafeWrap(message.resultNow()));
     return incoming;
   }
 

@@ -113,10 +113,7 @@ class LossyExchangeTest {
       simulation.runFor(Duration.ofSeconds(10));
 
       assertThat(workers).isCompleted();
-      assertThat(methods)
-          .contains("exchange.isMissing")
-          .filteredOn("exchange.deliver"::equals)
-          .hasSize(4);
+      assertThat(methods).containsOnly("exchange.deliver").hasSize(4);
     }
   }
 

@@ -1,7 +1,11 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import dev.fdrepair.repair.count.Grouping;
+
 /** A {@link LookupEndpoint} that takes part in the rounds, and keeps its counts current. */
 interface LookupCounter extends LookupEndpoint {
+  Grouping getGrouping();
+
   /** Sends the rewrites since {@code oldVersion} to the owners of the groups that they affect. */
   void sendRewrites(int oldVersion);
 

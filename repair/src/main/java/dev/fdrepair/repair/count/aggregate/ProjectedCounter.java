@@ -50,7 +50,8 @@ final class ProjectedCounter implements LookupCounter {
         && listCellColumns(sourceGrouping).containsAll(columns);
   }
 
-  Grouping getGrouping() {
+  @Override
+  public Grouping getGrouping() {
     return channel.getGrouping();
   }
 

@@ -102,6 +102,11 @@ final class RoutedCounter implements LookupCounter {
   }
 
   @Override
+  public Grouping getGrouping() {
+    return channel.getGrouping();
+  }
+
+  @Override
   public Channel getChannel() {
     return channel.getChannel();
   }
