@@ -343,7 +343,7 @@ public final class Node implements AutoCloseable {
           case RESTORE -> new RestoreStager(controller);
           case SPLIT -> new SplitStager(environment.scheduler(), participants);
           case CREATE, DROP, APPLY, BACKUP, RECOVER -> Stager.NOTHING;
-          case LOAD -> new LoadStager(controller);
+          case LOAD -> new LoadStager(environment.scheduler(), controller);
           case REPAIR -> repairStager;
           case UNDO -> reviewStager;
           case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->

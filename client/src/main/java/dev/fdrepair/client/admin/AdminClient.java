@@ -182,6 +182,17 @@ public final class AdminClient {
   }
 
   /**
+ * Like {@link #beginLoad(String)}, but the load may share the lock and the commit of other such
+ * loads, whose {@code loadId} differs or is empty. It can then be {@linkplain
+ * LoadOperation#isExcluded excluded} through no fault of its own.
+ */
+public LoadOperation beginSharedLoad(String table, String loadId) {
+return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, createLoadRequest(table)
+            .setTableId(calls.fetchTableId(table))
+            .setRequiredVersion(calls.expectedTable().version()).setSharesCommit(true).setLoadId(loadId).build());
+}
+
+  /**
    * Appends {@code columns}, which are NULL in all rows, without rewriting the table. Throws
    * INVALID_INPUT if the table has one of the names, in any letter case. Handles that were opened
    * earlier do not have the columns.

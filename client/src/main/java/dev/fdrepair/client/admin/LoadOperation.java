@@ -1,5 +1,6 @@
 package dev.fdrepair.client.admin;
 
+import dev.fdrepair.client.admin.proto.LoadMembership;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
@@ -33,13 +34,15 @@ public final class LoadOperation implements AutoCloseable {
   private final LoadHandle handle;
   private final OperationId id;
   private final TableDescriptor table;
+private final LoadMembership membership;
   private volatile boolean isOpen = true;
 
-  private LoadOperation(AdminCalls calls, OperationId id, long token, TableDescriptor table) {
+  private LoadOperation(AdminCalls calls, OperationId id, long token, OperationStatus status) {
     this.handle = LoadHandle.newBuilder().setOperationId(id.getId()).setLoadToken(token).build();
     this.calls = calls;
     this.id = id;
-    this.table = table;
+    this.table = status.getTable();
+this.membership = status.getMembership();
   }
 
   static LoadOperation begin(
@@ -49,10 +52,13 @@ public final class LoadOperation implements AutoCloseable {
     OperationStatus status =
         calls.pollUntil(
             AdminMethods.AWAIT_LOAD_BEGIN, id, polled -> polled.getBegun() || polled.hasDecision());
-    if (status.hasDecision()) {
+    if (status.getIsExcluded()) {
+return begin(calls, method, request.toBuilder().setRequestId(calls.createRequestId()).build());
+}
+if (status.hasDecision()) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }
-    var load = new LoadOperation(calls, id, token, status.getTable());
+    var load = new LoadOperation(calls, id, token, status);
     load.scheduleRenewal();
     return load;
   }
@@ -63,10 +69,24 @@ public final class LoadOperation implements AutoCloseable {
 
   /** Returns the secret that the shards require for staging. */
   public long getLoadToken() {
-    return handle.getLoadToken();
+    return handle.getLoadToken() ^ membership.getMaskedToken();
   }
 
-  /** Returns the table as it was when the load began. Its version is 0 if the load creates it. */
+/** Returns the default instance unless the load has joined another one. */
+public LoadMembership getMembership() {
+return membership;
+}
+
+/** Ends the load, and returns whether it was aborted only because it had joined other loads. */
+public boolean isExcluded() {
+if (membership.getFirstOperationId() == 0) {
+return false;
+}
+close();
+return calls.pollUntil(AdminMethods.AWAIT_OPERATION, id, OperationStatus::hasDecision).getIsExcluded();
+}
+
+  /** Returns the table as it will be directly before the commit. Its version is 0 if the load creates it. */
   public TableDescriptor getTable() {
     return table;
   }

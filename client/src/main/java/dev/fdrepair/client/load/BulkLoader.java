@@ -1,5 +1,8 @@
 package dev.fdrepair.client.load;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import dev.fdrepair.client.admin.proto.LoadMembership;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminClient;
@@ -44,7 +47,10 @@ public final class BulkLoader {
 
   private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(30);
 
-  private final ControllerClient controller;
+  /** The failures of a load that the commit of other loads may have excluded. */
+private static final Set<ErrorCode> EXCLUSION_CODES = Set.of(ErrorCode.ABORTED, ErrorCode.FENCED, ErrorCode.UNAVAILABLE);
+
+private final ControllerClient controller;
   private final AdminClient admin;
   private final NodeCalls calls;
   private final ExpectedTable expectedTable;
@@ -141,23 +147,44 @@ public final class BulkLoader {
           }
         }
       }
-      try (LoadOperation operation =
-          tableId != 0
-              ? lockTable(request.table(), tableId, addedColumns)
-              : admin.beginFirstLoad(
-                  request.table(), request.createSchema(layout.getColumnNames()))) {
-        TableDescriptor table = operation.getTable();
-        // The lock keeps the history as it is until the commit.
-        LoadHistory history = readHistory(table, request);
-        LoadPlan.Builder plan = createPlan(shardMap, request, layout, table, history, lease);
-        plan.getIdBuilder()
-            .setOperationId(operation.getOperationId())
-            .setLoadToken(operation.getLoadToken());
-        return LoadResult.findRepeated(table, history)
-            .orElseGet(
-                () -> runLoad(operation, plan.build(), history.getLastNumber() + 1, stager, lease));
+      Consumer<List<RejectedRow>> singleRejectListener = callOnce(rejectListener);
+      while (true) {
+        try (LoadOperation operation =
+            tableId != 0
+                ? lockTable(request, tableId, addedColumns, stager.canShareCommit())
+                : admin.beginFirstLoad(request.table(), request.createSchema(layout.getColumnNames()))) {
+          try {
+            TableDescriptor table = operation.getTable();
+            // The lock keeps the history as it is until the commit.
+            LoadHistory history = readHistory(table, request);
+            LoadMembership membership = operation.getMembership();
+            LoadPlan.Builder plan = createPlan(shardMap, request, layout, table, history, lease);
+            plan.getIdBuilder()
+                .setOperationId(operation.getOperationId())
+                .setLoadToken(operation.getLoadToken())
+                .setFirstOperationId(membership.getFirstOperationId())
+                .setPreviousOperationId(membership.getPreviousOperationId());
+            int number = history.getLastNumber() + membership.getPrecedingCount() + 1;
+            return LoadResult.findRepeated(table, history)
+                .orElseGet(() -> runLoad(operation, plan.build(), number, stager, lease, singleRejectListener));
+          } catch (FdRepairException failure) {
+            if (!EXCLUSION_CODES.contains(failure.getCode()) || !operation.isExcluded()) {
+              throw failure;
+            }
+            stager.discardStagings();
+          }
+        }
       }
     }
+  }
+
+  private static <T> Consumer<T> callOnce(Consumer<T> listener) {
+    var isCalled = new AtomicBoolean();
+    return value -> {
+      if (!isCalled.getAndSet(true)) {
+        listener.accept(value);
+      }
+    };
   }
 
   private Trace.Span startSpan(UploadLease lease, String phase) {
@@ -171,14 +198,15 @@ public final class BulkLoader {
   }
 
   /** Waits behind any number of other loads. */
-  private LoadOperation lockTable(String table, long tableId, List<String> addedColumns) {
+  private LoadOperation lockTable(LoadRequest request, long tableId, List<String> addedColumns, boolean sharesCommit) {
+String table = request.table();
     AdminClient tableAdmin =
         admin.withExpectedTable(new ExpectedTable(tableId, expectedTable.version()));
     long version = 0;
     long commitNanos = calls.scheduler().getNanoTime();
     while (true) {
       try {
-        return tableAdmin.beginLoad(table, addedColumns);
+        return sharesCommit ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId()) : tableAdmin.beginLoad(table, addedColumns);
       } catch (FdRepairException failure) {
         if (failure.getCode() != ErrorCode.TABLE_LOCKED) {
           throw failure;
@@ -195,8 +223,7 @@ public final class BulkLoader {
   }
 
   private LoadResult runLoad(
-      LoadOperation operation, LoadPlan plan, int number, ShardStager stager, UploadLease lease) {
-    TableDescriptor table = operation.getTable();
+      LoadOperation operation, LoadPlan plan, int number, ShardStager stager, UploadLease lease, Consumer<List<RejectedRow>> listener) { TableDescriptor table = operation.getTable();
     InputLayout layout = stager.getLayout();
     Collection<FinishShardResponse> shards;
     try (var _ = startSpan(lease, "stage")) {
@@ -208,7 +235,7 @@ public final class BulkLoader {
     List<ColumnChange> changes = ColumnChange.sumChanges(shards, plan, layout);
     ColumnChange.checkShares(changes, plan);
     List<RejectedRow> rejectedRows = stager.listRejectedRows();
-    rejectListener.accept(rejectedRows);
+    listener.accept(rejectedRows);
     LoadCounts counts =
         sumCounts(
             shards.stream().map(FinishShardResponse::getCounts).toList(), rejectedRows.size());
@@ -221,7 +248,7 @@ public final class BulkLoader {
       var _ =
           calls
               .scheduler()
-              .await(controller.pinVersion(table.getName(), ControllerClient.DEFAULT_TIMEOUT));
+              .await(controller.renewPin(table.getTableId(), table.getVersion()));
     }
     TableDescriptor committedTable =
         operation.commit(

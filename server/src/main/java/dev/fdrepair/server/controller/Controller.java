@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.server.controller.proto.OperationRecord;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -174,7 +175,7 @@ public final class Controller {
         .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
         .setTimeMillis(scheduler.getCurrentTimeMillis());
     if (command.hasDecide()) {
-      command.getDecideBuilder().setLogicalTime(clock.getTime());
+      command.getDecideBuilder().setLogicalTime(reserveTimes(command.getDecide().getOperationId()));
       PassRecordLimits limits =
           CatalogLimits.isRetainedHistoryFull(getLocalCatalog(), growthLimits)
               ? PassRecordLimits.REDUCED
@@ -195,7 +196,17 @@ public final class Controller {
         .thenApply(ControllerStateMachine.Result::getCatalogOrThrow);
   }
 
-  /** Returns the command with which the log of a promoted replica continues. */
+  /** Returns the logical time of a decision. The members of a load take the following ones. */
+private long reserveTimes(long operationId) {
+long time = clock.getTime();
+OperationRecord operation = getLocalCatalog().state().getOperationsMap().get(operationId);
+if (operation != null && operation.getMemberOperationIdsCount() > 0) {
+clock.observeTime(time + operation.getMemberOperationIdsCount());
+}
+return time;
+}
+
+/** Returns the command with which the log of a promoted replica continues. */
   public ByteString encodePromotionCommand(ShardMapChanges newestMap) {
     return CatalogCommand.newBuilder()
         .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
@@ -214,9 +225,8 @@ public final class Controller {
     }
     LockWaiters waiters = current.getLockWaiters();
     return awaitCatalog(
-            catalog ->
-                !catalog.isLocked(table)
-                    && waiters.tryBeginProposal(table, catalog.state().getPosition()),
+            catalog -> catalog.isLocked(table) ? LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent()
+                    : waiters.tryBeginProposal(table, catalog.state().getPosition()),
             LONG_POLL_TIMEOUT)
         .thenCompose(_ -> executeCommand(command))
         .whenComplete((_, _) -> waiters.endProposal(table));

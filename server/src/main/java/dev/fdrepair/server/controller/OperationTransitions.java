@@ -102,14 +102,17 @@ final class OperationTransitions {
         .setAttempt(operation.getAttempt())
         .setLogicalTime(command.getLogicalTime())
         .setTimeMillis(catalog.state().getTimeMillis());
-    return applyDecisionToTable(catalog, decided.build(), command)
-        .withOperation(decided.clearLoad().build());
+    if (operation.getFirstOperationId() != 0 && command.getOutcome() == Outcome.ABORTED) {
+return LoadGroups.abortMember(catalog, decided.clearLoad().setIsExcluded(command.getIsExclusion()).build());
+}
+return LoadGroups.decideMembers(applyDecisionToTable(catalog, decided.build(), command)
+        .withOperation(decided.clearLoad().build()), operation.getId());
   }
 
   static Catalog closeOperation(Catalog catalog, CloseOperation command) {
     OperationRecord operation = catalog.getOperation(command.getOperationId());
     Catalog closed =
-        catalog.withOperation(
+        (operation.hasClosePosition() ? catalog : LoadGroups.closeMembers(catalog, operation)).withOperation(
             operation.toBuilder().setClosePosition(catalog.state().getPosition()).build());
     Optional<TableRecord> lockedTable =
         catalog

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import java.util.Optional;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
@@ -55,7 +56,11 @@ final class TableTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
-    TableRecord table =
+    OperationRecord.Builder load = createOperation(OperationKind.LOAD, request.getRequestId())
+                .setLoadToken(request.getLoadToken()).setSharesCommit(LoadGroups.sharesCommit(request)).setLoadId(request.getLoadId());
+Optional<OperationRecord> first = LoadGroups.findGroup(catalog, request);
+if (first.isPresent()) { return LoadGroups.addMember(catalog, first.get(), load); }
+TableRecord table =
         request.hasSchema()
             ? findOrCreateTable(
                 catalog,
@@ -67,9 +72,7 @@ final class TableTransitions {
     Catalog opened =
         OperationTransitions.openOperation(
             catalog,
-            checkVersion(table, request.getRequiredVersion()),
-            createOperation(OperationKind.LOAD, request.getRequestId())
-                .setLoadToken(request.getLoadToken()));
+            checkVersion(table, request.getRequiredVersion()), load);
     if (request.getAddedColumnsCount() == 0) {
       return opened;
     }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.storage.load.StagingBase;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.PartSender;
@@ -74,7 +75,7 @@ final class LoadAttempt {
    * Starts the scan unless it has started, and polls it. A retry repeats a scan that has failed.
    */
   synchronized CompletableFuture<NearDuplicateResponse> findNearDuplicates(
-      NearDuplicateRequest request, TableStore store) {
+      NearDuplicateRequest request, StagingBase base) {
     CompletableFuture<NearDuplicateResponse> scan =
         scans.computeIfAbsent(
             request,
@@ -83,7 +84,7 @@ final class LoadAttempt {
                     .getScheduler()
                     .startBackgroundTask(
                         "load-near-duplicates",
-                        () -> LoadMessages.findNearDuplicates(request, store)));
+                        () -> LoadMessages.findNearDuplicates(request, base)));
     if (scan.isCompletedExceptionally()) {
       scans.remove(request);
     }

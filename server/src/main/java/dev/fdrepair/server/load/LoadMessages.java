@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.storage.load.StagingBase;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.load.proto.DuplicateKey;
@@ -93,7 +94,7 @@ final class LoadMessages {
   }
 
   /** Scans {@code store}, so it belongs in a task. */
-  static NearDuplicateResponse findNearDuplicates(NearDuplicateRequest request, TableStore store) {
+  static NearDuplicateResponse findNearDuplicates(NearDuplicateRequest request, StagingBase base) {
     Map<Integer, List<Long>> hashesByColumn = new TreeMap<>();
     request
         .getColumnsList()
@@ -101,14 +102,14 @@ final class LoadMessages {
     var scan =
         new NearDuplicateScan(
             Lists.partition(
-                request.getKeyCellsList(), store.getFiles().getSchema().keyColumns().size()),
+                request.getKeyCellsList(), base.store().getFiles().getSchema().keyColumns().size()),
             hashesByColumn);
     NearDuplicateResponse.Builder response = NearDuplicateResponse.newBuilder().setDone(true);
     long operationId = request.getId().getOperationId();
     for (NearDuplicateScan.Match match :
         request.getMaxStride() == 0
-            ? scan.findMatches(store, operationId)
-            : scan.screenRows(store, operationId, request.getMaxStride())) {
+            ? scan.findMatches(base, operationId)
+            : scan.screenRows(base, operationId, request.getMaxStride())) {
       NearDuplicateResponse.Match.Builder message =
           response
               .addMatchesBuilder()

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.storage.load.StagingBase;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -110,11 +111,8 @@ public final class LoadService {
 
   private CompletableFuture<NearDuplicateResponse> findNearDuplicates(
       NearDuplicateRequest request) {
-    return context
-        .shards()
-        .getLocalShard(request.getShard())
-        .getStoreForLoad(request.getId())
-        .thenCompose(store -> joinAnyAttempt(request.getId()).findNearDuplicates(request, store));
+    return awaitStagingBase(request.getShard(), request.getId())
+        .thenCompose(base -> base.isPresent() ? joinAnyAttempt(request.getId()).findNearDuplicates(request, base.get()) : CompletableFuture.completedFuture(NearDuplicateResponse.getDefaultInstance()));
   }
 
   /** Returns whichever attempt of the load this node has. A new leader of a shard may have none. */
@@ -170,12 +168,13 @@ public final class LoadService {
     ShardLoad load = getShardLoad(request.getId(), request.getShard());
     return request.getId().getOperationId() == 0
         ? load.finishUpload(request)
-        : context
-            .shards()
-            .getLocalShard(request.getShard())
-            .getStoreForLoad(request.getId())
-            .thenCompose(_ -> load.stageRows(request));
+        : awaitStagingBase(request.getShard(), request.getId())
+            .thenCompose(base -> base.isPresent() ? load.stageRows(request, base.get().precedingOperationIds()) : CompletableFuture.completedFuture(FinishShardResponse.getDefaultInstance()));
   }
+
+private CompletableFuture<Optional<StagingBase>> awaitStagingBase(int shard, AttemptId id) {
+return context.shards().getLocalShard(shard).awaitStagingBase(context.getScheduler(), id, LongPoll.MAX_WAIT);
+}
 
   /** Returns the attempt {@code id}, which replaces any earlier attempt of its upload. */
   private synchronized LoadAttempt joinAttempt(AttemptId id) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.storage.load.StagingBase;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
@@ -182,7 +183,7 @@ final class ShardLoad {
   }
 
   /** Starts to stage the rows unless that has started, and polls it. The load holds the lock. */
-  CompletableFuture<FinishShardResponse> stageRows(FinishShardRequest request) {
+  CompletableFuture<FinishShardResponse> stageRows(FinishShardRequest request, List<Long> precedingOperationIds) {
     startLastSegment(request);
     if (isStaging.compareAndSet(false, true)) {
       useWriterAfter(
@@ -191,14 +192,13 @@ final class ShardLoad {
             Trace.Span span = startSpan("stage");
             Futures.onCompletion(outcome, (_, _) -> span.close());
 
-            if (workers.dependsOnStoredRows() && store.getVersion() != openedVersion) {
+            if (workers.dependsOnStoredRows() && (store.getVersion() != openedVersion || !precedingOperationIds.isEmpty())) {
               throw new FdRepairException(
                   ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
             }
             FeedSettings settings = plan.getSettings();
             LoadEffect effect =
-                openWriter.computeEffect(
-                    store,
+                openWriter.computeEffect(new StagingBase(store, precedingOperationIds),
                     plan.getSampleSize(),
                     settings.getDryRun() || settings.hasMaxChangeShare());
             FinishShardResponse.Builder response =
@@ -245,7 +245,7 @@ final class ShardLoad {
     Futures.onCompletion(
         shard.getFiles().replicate(List.copyOf(unstagedFiles)),
         // Staging reports a failure of the replication.
-        (_, _) -> uploadResult.complete(createProgress().setIsUploaded(true).build()));
+        (_, _) -> uploadResult.complete(createProgress().setIsUploaded(true).setDependsOnStoredRows(workers.dependsOnStoredRows()).build()));
   }
 
   private CompletableFuture<FinishShardResponse> pollResult(

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.client.admin.MemberTokens;
+import dev.fdrepair.client.admin.proto.LoadMembership;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
@@ -23,7 +25,7 @@ import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Serves the requests that create, load and drop tables. */
 public final class OperationService {
@@ -58,10 +60,9 @@ public final class OperationService {
     dispatcher.register(AdminMethods.ABORT_LOAD, this::abortLoad);
     dispatcher.register(
         AdminMethods.AWAIT_LOAD_BEGIN,
-        id ->
-            pollOperation(id, operation -> operation.getAttempt() > 0 || operation.hasDecision()));
+        id -> pollOperation(id, (catalog, operation) -> operation.hasDecision() || hasBegun(catalog, operation)));
     dispatcher.register(
-        AdminMethods.AWAIT_OPERATION, id -> pollOperation(id, OperationRecord::hasClosePosition));
+        AdminMethods.AWAIT_OPERATION, id -> pollOperation(id, (_, operation) -> operation.hasClosePosition()));
   }
 
   private CompletableFuture<OperationId> createTable(CreateTableRequest request) {
@@ -79,6 +80,7 @@ public final class OperationService {
   }
 
   private CompletableFuture<OperationId> beginLoad(BeginLoadRequest request) {
+LoadRequest.checkLoadId(request.getLoadId());
     return openOperation(
         request.getTable(),
         request.getRequestId(),
@@ -138,9 +140,9 @@ public final class OperationService {
   }
 
   private CompletableFuture<OperationStatus> pollOperation(
-      OperationId id, Predicate<OperationRecord> condition) {
+      OperationId id, BiPredicate<Catalog, OperationRecord> condition) {
     return controller
-        .pollCatalog(catalog -> condition.test(catalog.getOperation(id.getId())))
+        .pollCatalog(catalog -> condition.test(catalog, catalog.getOperation(id.getId())))
         .thenApply(catalog -> describeOperation(catalog, catalog.getOperation(id.getId())));
   }
 
@@ -149,7 +151,7 @@ public final class OperationService {
         OperationStatus.newBuilder()
             .setOperationId(operation.getId())
             .setTable(operation.getTable())
-            .setBegun(operation.getAttempt() > 0)
+            .setBegun(hasBegun(catalog, operation)).setIsExcluded(operation.getIsExcluded())
             .setAbortReason(operation.getAbortReason());
     if (!operation.getTable().hasSchema()) {
       catalog
@@ -160,7 +162,22 @@ public final class OperationService {
     }
     if (operation.hasDecision()) {
       status.setDecision(operation.getDecision());
-    }
+    } else if (operation.getFirstOperationId() != 0) {
+status.setMembership(describeMembership(catalog.getOperation(operation.getFirstOperationId()), operation));
+}
     return status.build();
   }
+
+private static boolean hasBegun(Catalog catalog, OperationRecord operation) {
+return operation.getFirstOperationId() == 0 ? operation.getAttempt() > 0
+: operation.hasDecision() || catalog.getOperation(operation.getFirstOperationId()).getAttempt() > 0;
+}
+
+private static LoadMembership describeMembership(OperationRecord first, OperationRecord member) {
+int index = first.getMemberOperationIdsList().indexOf(member.getId());
+long previousId = index == 0 ? first.getId() : first.getMemberOperationIds(index - 1);
+long token = MemberTokens.deriveToken(first.getLoadToken(), member.getId(), previousId);
+return LoadMembership.newBuilder().setFirstOperationId(first.getId()).setPreviousOperationId(previousId)
+.setPrecedingCount(index + 1).setMaskedToken(token ^ member.getLoadToken()).build();
+}
 }

@@ -1,5 +1,11 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.client.admin.MemberTokens;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import java.util.ArrayList;
+import dev.fdrepair.storage.load.StagingBase;
+import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -52,23 +58,75 @@ public final class LocalShard {
     return replica.readLiveTable(tableId, ShardTable::store);
   }
 
-  /** Like {@link #getTableStore}, if {@code load} has the id and the token of the latest load. */
+  /** Like {@link #getTableStore}, if {@code load} has the id and the token of an open load. */
   public CompletableFuture<TableStore> getStoreForLoad(AttemptId load) {
-    return replica.readLiveTable(
-        load.getTableId(),
-        table -> {
-          OperationAttempt latest = table.participant().getLatest().getOperation();
-          if (latest.getOperationId() != load.getOperationId()
-              || latest.getKind() != OperationKind.LOAD) {
-            throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
+    return replica.readLiveTable(load.getTableId(), table -> {
+      checkLoad(table.participant().getLatest(), load);
+      return table.store();
+    });
+  }
+
+  /**
+   * Like {@link #getStoreForLoad}, once the loads that commit before {@code load} have staged. It
+   * yields nothing if that takes longer than {@code timeout}.
+   */
+  public CompletableFuture<Optional<StagingBase>> awaitStagingBase(Scheduler scheduler, AttemptId load, Duration timeout) {
+    var result = new CompletableFuture<Optional<StagingBase>>();
+    Scheduler.Timer timer = scheduler.schedule(timeout, () -> result.complete(Optional.empty()));
+    Futures.onCompletion(result, (_, _) -> timer.cancel());
+    Futures.onCompletion(
+        replica.readLiveTable(load.getTableId(), table -> {
+          watchStagings(table, load, result);
+          return true;
+        }),
+        (_, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
           }
-          if (latest.getLoadToken() != load.getLoadToken()) {
-            throw new FdRepairException(
-                ErrorCode.PERMISSION_DENIED,
-                "operation " + load.getOperationId() + " is the load of another client");
-          }
-          return table.store();
         });
+    return result;
+  }
+
+  /** Runs on the Raft executor. */
+  private static void watchStagings(ShardTable table, AttemptId load, CompletableFuture<Optional<StagingBase>> result) {
+    OperationProgress latest = table.participant().getLatest();
+    checkLoad(latest, load);
+    List<Long> stagedIds = new ArrayList<>();
+    if (latest.hasStagedFile()) {
+      stagedIds.add(latest.getOperation().getOperationId());
+      stagedIds.addAll(latest.getStagedMemberIdsList());
+    }
+    int precedingCount = stagedIds.indexOf(load.getPreviousOperationId()) + 1;
+    if (precedingCount > 0 || load.getFirstOperationId() == 0) {
+      result.complete(Optional.of(new StagingBase(table.store(), stagedIds.subList(0, precedingCount))));
+    } else if (!result.isDone()) {
+      Futures.onCompletion(
+          table.participant().getNextStep().thenRun(() -> watchStagings(table, load, result)),
+          (_, failure) -> {
+            if (failure != null) {
+              result.completeExceptionally(failure);
+            }
+          });
+    }
+  }
+
+  private static void checkLoad(OperationProgress latest, AttemptId load) {
+    OperationAttempt operation = latest.getOperation();
+    boolean isMember = load.getFirstOperationId() != 0;
+    if (operation.getOperationId() != (isMember ? load.getFirstOperationId() : load.getOperationId())
+        || operation.getKind() != OperationKind.LOAD
+        || (isMember && latest.getPhase() == OperationProgress.Phase.FINISHED)) {
+      throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
+    }
+    long expectedToken =
+        isMember
+            ? MemberTokens.deriveToken(operation.getLoadToken(), load.getOperationId(), load.getPreviousOperationId())
+            : operation.getLoadToken();
+    if (load.getLoadToken() != expectedToken) {
+      throw new FdRepairException(
+          ErrorCode.PERMISSION_DENIED,
+          "operation " + load.getOperationId() + " is the load of another client");
+    }
   }
 
   /** Yields the shard's rows in {@code view}. */
@@ -134,8 +192,12 @@ public final class LocalShard {
             .setOperationId(id.getOperationId())
             .setLoadToken(id.getLoadToken())
             .setKind(OperationKind.LOAD);
-    return stageFile(
-        operation.build(), StagedFile.newBuilder().setName(load.fileName()), load.files());
+    StagedFile.Builder file = StagedFile.newBuilder().setName(load.fileName());
+if (id.getFirstOperationId() != 0) {
+operation.setOperationId(id.getFirstOperationId());
+file.setMemberOperationId(id.getOperationId());
+}
+return stageFile(operation.build(), file, load.files());
   }
 
   /** Computes and stages the patch that reverts the source of {@code undo} at the undo's marker. */

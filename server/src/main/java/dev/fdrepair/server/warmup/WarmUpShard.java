@@ -1,5 +1,6 @@
 package dev.fdrepair.server.warmup;
 
+import dev.fdrepair.storage.load.StagingBase;
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Schema;
@@ -129,7 +130,7 @@ final class WarmUpShard implements AutoCloseable {
           writer.flushSegment();
         }
       }
-      var _ = writer.computeEffect(store, SAMPLE_SIZE, /* comparesCells= */ false);
+      var _ = writer.computeEffect(new StagingBase(store), SAMPLE_SIZE, /* comparesCells= */ false);
       store.stageLoad(++position, writer.finish().fileName());
     }
     commitOperation();

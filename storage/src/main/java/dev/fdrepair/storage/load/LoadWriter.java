@@ -1,5 +1,8 @@
 package dev.fdrepair.storage.load;
 
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.merge.LayerStack;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -180,17 +183,21 @@ public final class LoadWriter implements AutoCloseable {
   }
 
   /**
-   * Returns what the load would do to the current rows of {@code store}, or throws INVALID_INPUT if
+   * Returns what the load would do to the rows of {@code base}, or throws INVALID_INPUT if
    * an if-newer cell cannot be ordered. No row can be added afterwards.
    *
    * @param sampleSize the number of inserted rows to sample
    * @param comparesCells whether to count the changed cells, which reads all updated rows
    */
-  public LoadEffect computeEffect(TableStore store, int sampleSize, boolean comparesCells) {
+  public LoadEffect computeEffect(StagingBase base, int sampleSize, boolean comparesCells) {
     flushSegment();
     List<Integer> ifNewerColumns = options.ifNewerColumn().stream().boxed().toList();
-    return store.readRows(() -> {
-      List<TaggedSegment> segments = combineRows(key -> store.getRow(key, ifNewerColumns));
+    return base.store().readRows(() -> {
+LayerStack layers = base.copyLayers();
+      List<TaggedSegment> segments = combineRows(key -> {
+MergedRow row = layers.findRow(PrimaryKey.of(key));
+return row == null ? null : row.getValues(ifNewerColumns);
+});
       var columns = new BitSet();
       options.columns().forEach(columns::set);
       var load =
@@ -203,13 +210,13 @@ public final class LoadWriter implements AutoCloseable {
               FormatVersion.STORAGE_FILE.getCurrent());
       var sampler = new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
       return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
-          .countEffect(store.openLive().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
+          .countEffect(base.openSnapshot().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
           .withSample(
               sampler.readRows(),
               sampleSize == 0
                   ? List.of()
                   : NearDuplicateScan.listKeyFormats(
-                      keyCellIndexes.length, store.copyLiveLayers(), load.rows()));
+                      keyCellIndexes.length, layers, load.rows()));
     });
   }
 

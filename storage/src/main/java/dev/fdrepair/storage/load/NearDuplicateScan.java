@@ -128,22 +128,24 @@ public final class NearDuplicateScan {
   }
 
   /**
-   * Scans the live rows of {@code store}. A row whose key the staged load of {@code operationId}
+   * Scans the rows of {@code base}. A row whose key the staged load of {@code operationId}
    * has is no near duplicate.
    */
-  public List<Match> findMatches(TableStore store, long operationId) {
+  public List<Match> findMatches(StagingBase base, long operationId) {
+TableStore store = base.store();
     return store.readRows(() ->
-        scanSegments(store.openLive().getSegments(), store.getStagedLoad(operationId).rows(), 1));
+        scanSegments(base.openSnapshot().getSegments(), store.getStagedLoad(operationId).rows(), 1));
   }
 
   /**
    * Like {@link #findMatches}, for at least one of every {@code maxStride} rows. It merges no
    * earlier load, so its matches only tell whether there may be a near duplicate.
    */
-  public List<Match> screenRows(TableStore store, long operationId, int maxStride) {
+  public List<Match> screenRows(StagingBase base, long operationId, int maxStride) {
+TableStore store = base.store();
     isScreening = true;
     return store.readRows(() -> {
-      List<TableSegment> segments = store.openLive().listCandidateSegments();
+      List<TableSegment> segments = base.openSnapshot().listCandidateSegments();
       long rowCount = segments.stream().mapToLong(TableSegment::getLiveRowCount).sum();
       int stride = Math.clamp(rowCount / MIN_SCANNED_ROW_COUNT, 1, maxStride);
       return scanSegments(segments, store.getStagedLoad(operationId).rows(), stride).stream()

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.merge;
 
+import dev.fdrepair.storage.load.StagingBase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.Value;
@@ -212,7 +213,7 @@ class LayerSweepTest {
           writer.addRow(cells, offsets, lengths, id);
         }
       }
-      LoadEffect effect = writer.computeEffect(fixture.store, 0, /* comparesCells= */ true);
+      LoadEffect effect = writer.computeEffect(new StagingBase(fixture.store), 0, /* comparesCells= */ true);
       fixture.commitLoad(writer.finish());
       return effect;
     }

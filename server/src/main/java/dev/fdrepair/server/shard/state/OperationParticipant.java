@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * FINISHED          --begin---> OPEN       for a higher operation id
- * OPEN              --stage---> OPEN       replaces the staged file
+ * OPEN              --stage---> OPEN       replaces the staged file, or that of a load's member
  * OPEN              --prepare-> PREPARED   a pass or an undo needs the patch of the same attempt
  * PREPARED          --stage---> PREPARED   only the patch of a later attempt
  * OPEN or PREPARED  --finish--> FINISHED
@@ -51,6 +51,7 @@ public final class OperationParticipant {
   private volatile OperationProgress latest;
 
   private CompletableFuture<Boolean> pauseEnd = new CompletableFuture<>();
+private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
 
   OperationParticipant(TableStore store, OperationProgress latest, StoredRetention retention) {
     this.store = store;
@@ -158,7 +159,20 @@ public final class OperationParticipant {
         && startTimeMillis == retained.getStartTimeMillis(view, latest.getOperation());
   }
 
-  CommandResult applyStep(OperationCommand command, long position) {
+  /** Completes when the next step has been applied, unless the table is replaced before. */
+public CompletableFuture<?> getNextStep() {
+return nextStep;
+}
+
+CommandResult applyStep(OperationCommand command, long position) {
+CommandResult result = executeStep(command, position);
+CompletableFuture<Boolean> appliedStep = nextStep;
+nextStep = new CompletableFuture<>();
+appliedStep.complete(true);
+return result;
+}
+
+private CommandResult executeStep(OperationCommand command, long position) {
     OperationAttempt operation = command.getOperation();
     if (!command.hasFinish() && isFenced(operation)) {
       return reject(ErrorCode.FENCED, operation, "has finished or has a later attempt");
@@ -253,7 +267,10 @@ public final class OperationParticipant {
         if (isPrepared) {
           return reject(ErrorCode.FENCED, operation, "is already prepared");
         }
-        store.stageLoad(operation.getOperationId(), file.getName());
+        if (file.getMemberOperationId() != 0) {
+return stageMember(file);
+}
+store.stageLoad(operation.getOperationId(), file.getName());
       }
       case PATCH -> {
         boolean isFromLostNode =
@@ -273,7 +290,16 @@ public final class OperationParticipant {
     return CommandResult.ACCEPTED;
   }
 
-  private CommandResult stageSplit(OperationAttempt operation, SplitCut split, long position) {
+  private CommandResult stageMember(StagedFile file) {
+long memberId = file.getMemberOperationId();
+store.stageLoad(memberId, file.getName());
+if (!latest.getStagedMemberIdsList().contains(memberId)) {
+latest = latest.toBuilder().addStagedMemberIds(memberId).build();
+}
+return CommandResult.ACCEPTED;
+}
+
+private CommandResult stageSplit(OperationAttempt operation, SplitCut split, long position) {
     if (!replacesStore(operation)) {
       return reject(ErrorCode.INVALID_INPUT, operation, "is not a split");
     }
@@ -364,8 +390,9 @@ public final class OperationParticipant {
     if (startsVersion) {
       retained.recordStartTime(operation, decision, hasOwnPatch(operation));
     }
+finishMembers(operation, decision, position);
     OperationProgress.Builder finished =
-        latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED).clearSplit();
+        latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED).clearSplit().clearStagedMemberIds();
     if (isCommitted && replacesStore(operation)) {
       finished.setShardCount(operation.getNewShardCount());
     }
@@ -378,7 +405,18 @@ public final class OperationParticipant {
     endPause();
   }
 
-  private long getLatestId() {
+  /** The members of a committed load take the versions, positions and times that follow its own. */
+private void finishMembers(OperationAttempt first, OperationDecision decision, long position) {
+List<Long> committedIds = decision.getMemberOperationIdsList();
+for (int number = 1; number <= committedIds.size(); number++) {
+long version = decision.getTableVersion() + number;
+store.commitOperation(committedIds.get(number - 1), version, position + number, decision.getLogicalTime() + number);
+retained.recordStartTime(first, decision.toBuilder().setTableVersion(version).build(), /* hasSnapshot= */ false);
+}
+latest.getStagedMemberIdsList().stream().filter(id -> !committedIds.contains(id)).forEach(store::discardOperation);
+}
+
+private long getLatestId() {
     return latest.getOperation().getOperationId();
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
+import dev.fdrepair.client.controller.proto.OperationDecision;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
@@ -62,7 +63,7 @@ final class ShardState implements AutoCloseable {
 
   /**
    * Added to each Raft position, so that the shard's positions follow those in the histories of a
-   * restored or split table.
+   * restored or split table, and so that each load of a shared commit has a position.
    */
   private long positionOffset;
 
@@ -101,12 +102,13 @@ final class ShardState implements AutoCloseable {
   CommandResult applyCommand(long raftPosition, ShardCommand command) {
     long position = toShardPosition(raftPosition);
     FormatVersion.SHARD_STATE.checkReadable(command.getFormatVersion(), "a shard's log entry");
-    latestTime =
+    OperationDecision decision = command.getOperation().getFinish().getDecision();
+latestTime =
         Longs.max(
             latestTime,
             command.getWrite().getTimeMillis(),
             command.getTransaction().getFinish().getCommitTime(),
-            command.getOperation().getFinish().getDecision().getLogicalTime());
+            decision.getLogicalTime() + decision.getMemberOperationIdsCount());
     ClusterVersion version =
         FormatVersion.SHARD_STATE.findClusterVersion(command.getFormatVersion());
     // The leader can learn of a finalized upgrade first, and a checkpoint must have the version of
@@ -292,6 +294,7 @@ final class ShardState implements AutoCloseable {
       adoptSchema(tableId, table, Schemas.fromMessage(command.getBegin()));
     }
     if (wasOpen && !(result instanceof Rejected)) {
+positionOffset += command.getFinish().getDecision().getMemberOperationIdsCount();
       if (command.hasRestore() && table.store().getVersion() == 0) {
         restoreTable(tableId, table, command.getRestore(), position);
       } else if (command.getOperation().getKind() == OperationKind.BACKUP
