@@ -182,15 +182,21 @@ public final class AdminClient {
   }
 
   /**
- * Like {@link #beginLoad(String)}, but the load may share the lock and the commit of other such
- * loads, whose {@code loadId} differs or is empty. It can then be {@linkplain
- * LoadOperation#isExcluded excluded} through no fault of its own.
- */
-public LoadOperation beginSharedLoad(String table, String loadId) {
-return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, createLoadRequest(table)
+   * Like {@link #beginLoad(String)}, but the load may share the lock and the commit of other such
+   * loads, whose {@code loadId} differs or is empty. It can then be {@linkplain
+   * LoadOperation#isExcluded excluded} through no fault of its own.
+   */
+  public LoadOperation beginSharedLoad(String table, String loadId) {
+    return LoadOperation.begin(
+        calls,
+        AdminMethods.BEGIN_LOAD,
+        createLoadRequest(table)
             .setTableId(calls.fetchTableId(table))
-            .setRequiredVersion(calls.expectedTable().version()).setSharesCommit(true).setLoadId(loadId).build());
-}
+            .setRequiredVersion(calls.expectedTable().version())
+            .setSharesCommit(true)
+            .setLoadId(loadId)
+            .build());
+  }
 
   /**
    * Appends {@code columns}, which are NULL in all rows, without rewriting the table. Throws

@@ -1,10 +1,10 @@
 package dev.fdrepair.client.admin;
 
-import dev.fdrepair.client.admin.proto.LoadMembership;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.LoadHandle;
+import dev.fdrepair.client.admin.proto.LoadMembership;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -34,7 +34,7 @@ public final class LoadOperation implements AutoCloseable {
   private final LoadHandle handle;
   private final OperationId id;
   private final TableDescriptor table;
-private final LoadMembership membership;
+  private final LoadMembership membership;
   private volatile boolean isOpen = true;
 
   private LoadOperation(AdminCalls calls, OperationId id, long token, OperationStatus status) {
@@ -42,7 +42,7 @@ private final LoadMembership membership;
     this.calls = calls;
     this.id = id;
     this.table = status.getTable();
-this.membership = status.getMembership();
+    this.membership = status.getMembership();
   }
 
   static LoadOperation begin(
@@ -53,9 +53,10 @@ this.membership = status.getMembership();
         calls.pollUntil(
             AdminMethods.AWAIT_LOAD_BEGIN, id, polled -> polled.getBegun() || polled.hasDecision());
     if (status.getIsExcluded()) {
-return begin(calls, method, request.toBuilder().setRequestId(calls.createRequestId()).build());
-}
-if (status.hasDecision()) {
+      return begin(
+          calls, method, request.toBuilder().setRequestId(calls.createRequestId()).build());
+    }
+    if (status.hasDecision()) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }
     var load = new LoadOperation(calls, id, token, status);
@@ -72,21 +73,26 @@ if (status.hasDecision()) {
     return handle.getLoadToken() ^ membership.getMaskedToken();
   }
 
-/** Returns the default instance unless the load has joined another one. */
-public LoadMembership getMembership() {
-return membership;
-}
+  /** Returns the default instance unless the load has joined another one. */
+  public LoadMembership getMembership() {
+    return membership;
+  }
 
-/** Ends the load, and returns whether it was aborted only because it had joined other loads. */
-public boolean isExcluded() {
-if (membership.getFirstOperationId() == 0) {
-return false;
-}
-close();
-return calls.pollUntil(AdminMethods.AWAIT_OPERATION, id, OperationStatus::hasDecision).getIsExcluded();
-}
+  /** Ends the load, and returns whether it was aborted only because it had joined other loads. */
+  public boolean isExcluded() {
+    if (membership.getFirstOperationId() == 0) {
+      return false;
+    }
+    close();
+    return calls
+        .pollUntil(AdminMethods.AWAIT_OPERATION, id, OperationStatus::hasDecision)
+        .getIsExcluded();
+  }
 
-  /** Returns the table as it will be directly before the commit. Its version is 0 if the load creates it. */
+  /**
+   * Returns the table as it will be directly before the commit. Its version is 0 if the load
+   * creates it.
+   */
   public TableDescriptor getTable() {
     return table;
   }

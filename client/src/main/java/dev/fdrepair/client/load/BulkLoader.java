@@ -1,13 +1,11 @@
 package dev.fdrepair.client.load;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Set;
-import dev.fdrepair.client.admin.proto.LoadMembership;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.LoadOperation;
+import dev.fdrepair.client.admin.proto.LoadMembership;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.ShardMap;
@@ -29,7 +27,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -48,9 +48,10 @@ public final class BulkLoader {
   private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(30);
 
   /** The failures of a load that the commit of other loads may have excluded. */
-private static final Set<ErrorCode> EXCLUSION_CODES = Set.of(ErrorCode.ABORTED, ErrorCode.FENCED, ErrorCode.UNAVAILABLE);
+  private static final Set<ErrorCode> EXCLUSION_CODES =
+      Set.of(ErrorCode.ABORTED, ErrorCode.FENCED, ErrorCode.UNAVAILABLE);
 
-private final ControllerClient controller;
+  private final ControllerClient controller;
   private final AdminClient admin;
   private final NodeCalls calls;
   private final ExpectedTable expectedTable;
@@ -152,7 +153,8 @@ private final ControllerClient controller;
         try (LoadOperation operation =
             tableId != 0
                 ? lockTable(request, tableId, addedColumns, stager.canShareCommit())
-                : admin.beginFirstLoad(request.table(), request.createSchema(layout.getColumnNames()))) {
+                : admin.beginFirstLoad(
+                    request.table(), request.createSchema(layout.getColumnNames()))) {
           try {
             TableDescriptor table = operation.getTable();
             // The lock keeps the history as it is until the commit.
@@ -166,7 +168,8 @@ private final ControllerClient controller;
                 .setPreviousOperationId(membership.getPreviousOperationId());
             int number = history.getLastNumber() + membership.getPrecedingCount() + 1;
             return LoadResult.findRepeated(table, history)
-                .orElseGet(() -> runLoad(operation, plan.build(), number, stager, lease, singleRejectListener));
+                .orElseGet(() ->
+                    runLoad(operation, plan.build(), number, stager, lease, singleRejectListener));
           } catch (FdRepairException failure) {
             if (!EXCLUSION_CODES.contains(failure.getCode()) || !operation.isExcluded()) {
               throw failure;
@@ -198,15 +201,18 @@ private final ControllerClient controller;
   }
 
   /** Waits behind any number of other loads. */
-  private LoadOperation lockTable(LoadRequest request, long tableId, List<String> addedColumns, boolean sharesCommit) {
-String table = request.table();
+  private LoadOperation lockTable(
+      LoadRequest request, long tableId, List<String> addedColumns, boolean sharesCommit) {
+    String table = request.table();
     AdminClient tableAdmin =
         admin.withExpectedTable(new ExpectedTable(tableId, expectedTable.version()));
     long version = 0;
     long commitNanos = calls.scheduler().getNanoTime();
     while (true) {
       try {
-        return sharesCommit ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId()) : tableAdmin.beginLoad(table, addedColumns);
+        return sharesCommit
+            ? tableAdmin.beginSharedLoad(table, request.settings().getLoadId())
+            : tableAdmin.beginLoad(table, addedColumns);
       } catch (FdRepairException failure) {
         if (failure.getCode() != ErrorCode.TABLE_LOCKED) {
           throw failure;
@@ -223,7 +229,13 @@ String table = request.table();
   }
 
   private LoadResult runLoad(
-      LoadOperation operation, LoadPlan plan, int number, ShardStager stager, UploadLease lease, Consumer<List<RejectedRow>> listener) { TableDescriptor table = operation.getTable();
+      LoadOperation operation,
+      LoadPlan plan,
+      int number,
+      ShardStager stager,
+      UploadLease lease,
+      Consumer<List<RejectedRow>> listener) {
+    TableDescriptor table = operation.getTable();
     InputLayout layout = stager.getLayout();
     Collection<FinishShardResponse> shards;
     try (var _ = startSpan(lease, "stage")) {
@@ -245,10 +257,7 @@ String table = request.table();
     }
     boolean needsRecount = table.getVersion() > 0 && plan.hasIfNewerColumn();
     if (needsRecount) {
-      var _ =
-          calls
-              .scheduler()
-              .await(controller.renewPin(table.getTableId(), table.getVersion()));
+      var _ = calls.scheduler().await(controller.renewPin(table.getTableId(), table.getVersion()));
     }
     TableDescriptor committedTable =
         operation.commit(

@@ -23,9 +23,10 @@ record ClientInput(NodeCalls calls, RowSource source) implements LoadInput {
   @Override
   public SentRows sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
-    var sender = new PartSender(calls, plan, plan.getShardCount(), nodeByShard);
+    var sender = new PartSender(calls, new BlockBatcher(calls, () -> false), plan, nodeByShard);
     long[] rowCounts =
         sender.sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
+    var _ = calls.scheduler().await(sender.getCompletion());
     var _ = source.finishReading();
     return new SentRows(
         shard -> FinishShardRequest.newBuilder().setExpectedRowCount(rowCounts[shard]),

@@ -2,6 +2,8 @@ package dev.fdrepair.client.load;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import dev.fdrepair.client.load.proto.AppendBatchRequest;
+import dev.fdrepair.client.load.proto.AppendBatchResponse;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
@@ -33,6 +35,13 @@ public final class LoadMethods {
   public static final Method<OpenShardRequest, OpenShardResponse> OPEN_SHARD =
       Method.of(
           "load.open_shard", Role.WRITER, OpenShardRequest.parser(), OpenShardResponse.parser());
+  public static final Method<AppendBatchRequest, AppendBatchResponse> APPEND_BATCH =
+      Method.of(
+              "load.append_batch",
+              Role.WRITER,
+              AppendBatchRequest.parser(),
+              AppendBatchResponse.parser())
+          .withTrafficClass(TrafficClass.BULK);
   public static final Method<AppendBlockRequest, Empty> APPEND_BLOCK =
       Method.of("load.append_block", Role.WRITER, AppendBlockRequest.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.BULK);

@@ -1,6 +1,5 @@
 package dev.fdrepair.client.load;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.client.load.proto.BadRow;
@@ -9,17 +8,19 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,11 @@ public final class PartSender {
   private static final int BUFFER_BYTES = 32 << 20;
   private static final int MAX_BLOCK_BYTES = 256 << 10;
   private static final int MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
-  private static final int MAX_BURST_BYTES = 512 << 10;
+
   private static final int PROGRESS_ROW_COUNT = 4096;
 
   private final NodeCalls calls;
+  private final BlockBatcher batcher;
   private final LoadPlan plan;
   private final BadRowCollector badRows;
   private final RowPartitioner partitioner;
@@ -45,11 +47,14 @@ public final class PartSender {
   private final int blockBytes;
   private final ConcurrentSkipListMap<Integer, RuntimeException> failuresBySplit =
       new ConcurrentSkipListMap<>();
+  private final Queue<CompletableFuture<Empty>> batchedBlocks = new ConcurrentLinkedQueue<>();
   private volatile boolean isCancelled;
 
   /** {@code nodeByShard} has the shards to load, and the node that takes each one's rows. */
   public PartSender(
-      NodeCalls calls, LoadPlan plan, int shardCount, Map<Integer, Integer> nodeByShard) {
+      NodeCalls calls, BlockBatcher batcher, LoadPlan plan, Map<Integer, Integer> nodeByShard) {
+    int shardCount = plan.getShardCount();
+    this.batcher = batcher;
     this.calls = calls;
     this.plan = plan;
     this.badRows = new BadRowCollector(plan.getMaxBadRowCount());
@@ -59,9 +64,10 @@ public final class PartSender {
   }
 
   /**
-   * Blocks until every row is acknowledged, and returns the number of rows of each shard. A failure
-   * stops only the later splits, so it is the first one of the source. The caller then checks
-   * {@link #listBadRows}: after too many of them, no further row is sent.
+   * Blocks until every row is read, and returns the number of rows of each shard. A failure stops
+   * only the later splits, so it is the first one of the source. The caller then checks {@link
+   * #listBadRows}: after too many of them, no further row is sent. The last rows are still on their
+   * way until {@link #getCompletion}.
    *
    * @param memory limits the number of splits that are read at the same time
    * @param progressListener receives, on any thread, the number of rows read since its last call
@@ -92,6 +98,12 @@ public final class PartSender {
     return rowCounts;
   }
 
+  /** Completes once the rows of a finished {@link #sendRows} are acknowledged. */
+  public CompletableFuture<?> getCompletion() {
+    return Futures.collectResults(
+        badRows.isOverLimit() ? List.<CompletableFuture<Empty>>of() : List.copyOf(batchedBlocks));
+  }
+
   /** Returns the first bad rows in order, which are all unless they exceed the plan's limit. */
   public List<BadRow> listBadRows() {
     return badRows.listRows();
@@ -102,14 +114,13 @@ public final class PartSender {
     isCancelled = true;
   }
 
-  private CompletableFuture<Empty> appendBlock(int nodeId, AppendBlockRequest request) {
-    return calls
-        .callNode(nodeId, LoadMethods.APPEND_BLOCK, request, NodeCalls.SHARD_RETRY_TIMEOUT)
-        .exceptionally(cause -> {
-          NodeCalls.requireRetryable(cause);
-          nodeByShard.remove(request.getShard());
-          return Empty.getDefaultInstance();
-        });
+  private CompletableFuture<Empty> skipShardOnFailure(
+      int shard, CompletableFuture<Empty> acknowledgement) {
+    return acknowledgement.exceptionally(cause -> {
+      NodeCalls.requireRetryable(cause);
+      nodeByShard.remove(shard);
+      return Empty.getDefaultInstance();
+    });
   }
 
   private record SentBlock(CompletableFuture<Empty> acknowledgement, int size) {}
@@ -209,44 +220,50 @@ public final class PartSender {
       rowCounts[shard]++;
     }
 
-    /**
-     * Sent at once, these blocks would queue in the network in front of client requests. Any
-     * acknowledgement admits the next block, so a slow shard delays no other, and the senders start
-     * at different shards.
-     */
+    /** The senders start at different shards. */
     private void sendOpenBlocks() {
       int firstShard = Math.floorMod(Hashes.combineHashes(part, split), openBlocks.length);
-      List<SentBlock> burst = new ArrayList<>();
+      List<BlockBatcher.Block> blocks = new ArrayList<>();
       for (int i = 0; i < openBlocks.length; i++) {
-        while (burst.stream().mapToLong(SentBlock::size).sum() >= MAX_BURST_BYTES) {
-          CompletableFuture<?>[] acknowledgements =
-              burst.stream().map(SentBlock::acknowledgement).toArray(CompletableFuture<?>[]::new);
-          calls.scheduler().await(CompletableFuture.anyOf(acknowledgements));
-          burst.removeIf(block -> block.acknowledgement().isDone());
+        int shard = (firstShard + i) % openBlocks.length;
+        RowBlock block = openBlocks[shard];
+        Integer nodeId = nodeByShard.get(shard);
+        if (block != null && nodeId != null) {
+          var acknowledgement = new CompletableFuture<Empty>();
+          blocks.add(
+              new BlockBatcher.Block(
+                  nodeId, createRequest(shard, block.trimBuffer()), acknowledgement));
+          batchedBlocks.add(skipShardOnFailure(shard, acknowledgement));
+          openBlocks[shard] = null;
         }
-        sendBlock((firstShard + i) % openBlocks.length).ifPresent(burst::add);
       }
+      batcher.addBlocks(blocks);
+      batchedBlocks.removeIf(block -> block.state() == Future.State.SUCCESS);
     }
 
-    private Optional<SentBlock> sendBlock(int shard) {
+    private void sendBlock(int shard) {
       RowBlock block = openBlocks[shard];
       Integer nodeId = nodeByShard.get(shard);
       if (block == null || nodeId == null) {
-        return Optional.empty();
+        return;
       }
-      ByteString rows = block.toByteString();
-      var request =
-          AppendBlockRequest.newBuilder()
-              .setId(plan.getId())
-              .setShard(shard)
-              .setBlockId(block.getBlockId())
-              .setRows(rows);
-      var sentBlock = new SentBlock(appendBlock(nodeId, request.build()), rows.size());
+      AppendBlockRequest request = createRequest(shard, block);
+      CompletableFuture<Empty> acknowledgement =
+          calls.callNode(nodeId, LoadMethods.APPEND_BLOCK, request, NodeCalls.SHARD_RETRY_TIMEOUT);
+      sentBlocks.add(
+          new SentBlock(skipShardOnFailure(shard, acknowledgement), request.getRows().size()));
       openBlocks[shard] = null;
-      sentBlocks.add(sentBlock);
-      unacknowledgedBytes += rows.size();
+      unacknowledgedBytes += request.getRows().size();
       awaitAcknowledgements(MAX_UNACKNOWLEDGED_BYTES);
-      return Optional.of(sentBlock);
+    }
+
+    private AppendBlockRequest createRequest(int shard, RowBlock block) {
+      return AppendBlockRequest.newBuilder()
+          .setId(plan.getId())
+          .setShard(shard)
+          .setBlockId(block.getBlockId())
+          .setRows(block.toByteString())
+          .build();
     }
 
     private void awaitAcknowledgements(int maxUnacknowledgedBytes) {

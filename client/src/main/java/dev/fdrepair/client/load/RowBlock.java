@@ -88,6 +88,12 @@ public final class RowBlock {
     size += output.getTotalBytesWritten();
   }
 
+  /** Frees the spare capacity of a complete block, and returns the block. */
+  RowBlock trimBuffer() {
+    bytes = Arrays.copyOf(bytes, size);
+    return this;
+  }
+
   ByteString toByteString() {
     return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
   }

@@ -39,8 +39,8 @@ final class ShardStager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardStager.class);
   private static final int MAX_ATTEMPTS = 8;
 
-/** A shard counts this many rows in about a second, for which the loads of a group wait. */
-private static final int MAX_SHARED_ROW_COUNT = 1 << 19;
+  /** A shard counts this many rows in about a second, for which the loads of a group wait. */
+  private static final int MAX_SHARED_ROW_COUNT = 1 << 19;
 
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
 
@@ -107,25 +107,34 @@ private static final int MAX_SHARED_ROW_COUNT = 1 << 19;
         .forEach((shard, response) -> {
           if (response.hasIsUploaded()) {
             uploads.put(
-                shard, new Upload(requireNonNull(nodeByShard.get(shard)), response.getRowCount(), response.getDependsOnStoredRows())); }
+                shard,
+                new Upload(
+                    requireNonNull(nodeByShard.get(shard)),
+                    response.getRowCount(),
+                    response.getDependsOnStoredRows()));
+          }
         });
     return true;
   }
 
   /** Whether the uploaded rows can be staged quickly, and on top of any other loads. */
-boolean canShareCommit() {
-return !uploads.isEmpty() && uploads.size() == uploadedPlan.getShardCount() && !uploadedPlan.getSettings().getDryRun()
-&& uploads.values().stream().allMatch(upload -> upload.rowCount() <= MAX_SHARED_ROW_COUNT && !upload.dependsOnStoredRows());
-}
+  boolean canShareCommit() {
+    return !uploads.isEmpty()
+        && uploads.size() == uploadedPlan.getShardCount()
+        && !uploadedPlan.getSettings().getDryRun()
+        && uploads.values().stream()
+            .allMatch(upload ->
+                upload.rowCount() <= MAX_SHARED_ROW_COUNT && !upload.dependsOnStoredRows());
+  }
 
-/** Forgets what an aborted operation has staged, so that the next one reads the input again. */
-void discardStagings() {
-uploads.clear();
-stagedShards.clear();
-stagings.clear();
-}
+  /** Forgets what an aborted operation has staged, so that the next one reads the input again. */
+  void discardStagings() {
+    uploads.clear();
+    stagedShards.clear();
+    stagings.clear();
+  }
 
-/** Returns the final response of each shard. {@code plan} has the operation that is open. */
+  /** Returns the final response of each shard. {@code plan} has the operation that is open. */
   Collection<FinishShardResponse> stageAllShards(LoadPlan plan) {
     // The table's columns, settings or shards may have changed before the lock.
     if (plan.toBuilder().clearId().build().equals(uploadedPlan)) {

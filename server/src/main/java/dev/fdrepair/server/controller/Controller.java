@@ -1,6 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.server.controller.proto.OperationRecord;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -12,6 +11,7 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.GrowthLimits;
+import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.StateMachine;
@@ -197,16 +197,16 @@ public final class Controller {
   }
 
   /** Returns the logical time of a decision. The members of a load take the following ones. */
-private long reserveTimes(long operationId) {
-long time = clock.getTime();
-OperationRecord operation = getLocalCatalog().state().getOperationsMap().get(operationId);
-if (operation != null && operation.getMemberOperationIdsCount() > 0) {
-clock.observeTime(time + operation.getMemberOperationIdsCount());
-}
-return time;
-}
+  private long reserveTimes(long operationId) {
+    long time = clock.getTime();
+    OperationRecord operation = getLocalCatalog().state().getOperationsMap().get(operationId);
+    if (operation != null && operation.getMemberOperationIdsCount() > 0) {
+      clock.observeTime(time + operation.getMemberOperationIdsCount());
+    }
+    return time;
+  }
 
-/** Returns the command with which the log of a promoted replica continues. */
+  /** Returns the command with which the log of a promoted replica continues. */
   public ByteString encodePromotionCommand(ShardMapChanges newestMap) {
     return CatalogCommand.newBuilder()
         .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
@@ -225,7 +225,9 @@ return time;
     }
     LockWaiters waiters = current.getLockWaiters();
     return awaitCatalog(
-            catalog -> catalog.isLocked(table) ? LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent()
+            catalog ->
+                catalog.isLocked(table)
+                    ? LoadGroups.findGroup(catalog, command.getBeginLoad()).isPresent()
                     : waiters.tryBeginProposal(table, catalog.state().getPosition()),
             LONG_POLL_TIMEOUT)
         .thenCompose(_ -> executeCommand(command))

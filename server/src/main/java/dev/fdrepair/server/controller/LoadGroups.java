@@ -1,10 +1,10 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
-import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import java.util.List;
 import java.util.Optional;
 
@@ -34,7 +34,8 @@ public final class LoadGroups {
         .filter(first -> first.getSharesCommit() && !first.getCommitRequested())
         .filter(first -> first.getMemberOperationIdsCount() < MAX_MEMBER_COUNT)
         .filter(first -> canFollow(first, request))
-        .filter(first -> listMembers(catalog, first).stream().allMatch(member -> canFollow(member, request)));
+        .filter(first ->
+            listMembers(catalog, first).stream().allMatch(member -> canFollow(member, request)));
   }
 
   /** Returns the members of the open operation {@code first}, in the order of their versions. */
@@ -66,7 +67,8 @@ public final class LoadGroups {
         .setStartTimeMillis(first.getStartTimeMillis())
         .setTable(
             first.getTable().toBuilder()
-                .setVersion(first.getTable().getVersion() + first.getMemberOperationIdsCount() + 1));
+                .setVersion(
+                    first.getTable().getVersion() + first.getMemberOperationIdsCount() + 1));
     return catalog
         .withOperation(first.toBuilder().addMemberOperationIds(memberId).build())
         .withOperation(member.build());
@@ -76,8 +78,11 @@ public final class LoadGroups {
   static Catalog abortMember(Catalog catalog, OperationRecord member) {
     Catalog result = catalog.withOperation(member);
     return catalog.getOperation(member.getFirstOperationId()).getMemberOperationIdsList().stream()
-.filter(id -> id > member.getId()).findFirst()
-.map(nextId -> OperationTransitions.decideOperation(result, createExclusion(nextId).build())).orElse(result);
+        .filter(id -> id > member.getId())
+        .findFirst()
+        .map(
+            nextId -> OperationTransitions.decideOperation(result, createExclusion(nextId).build()))
+        .orElse(result);
   }
 
   /** Decides the members of {@code firstId}, directly after its own decision. */

@@ -103,17 +103,21 @@ final class OperationTransitions {
         .setLogicalTime(command.getLogicalTime())
         .setTimeMillis(catalog.state().getTimeMillis());
     if (operation.getFirstOperationId() != 0 && command.getOutcome() == Outcome.ABORTED) {
-return LoadGroups.abortMember(catalog, decided.clearLoad().setIsExcluded(command.getIsExclusion()).build());
-}
-return LoadGroups.decideMembers(applyDecisionToTable(catalog, decided.build(), command)
-        .withOperation(decided.clearLoad().build()), operation.getId());
+      return LoadGroups.abortMember(
+          catalog, decided.clearLoad().setIsExcluded(command.getIsExclusion()).build());
+    }
+    return LoadGroups.decideMembers(
+        applyDecisionToTable(catalog, decided.build(), command)
+            .withOperation(decided.clearLoad().build()),
+        operation.getId());
   }
 
   static Catalog closeOperation(Catalog catalog, CloseOperation command) {
     OperationRecord operation = catalog.getOperation(command.getOperationId());
     Catalog closed =
-        (operation.hasClosePosition() ? catalog : LoadGroups.closeMembers(catalog, operation)).withOperation(
-            operation.toBuilder().setClosePosition(catalog.state().getPosition()).build());
+        (operation.hasClosePosition() ? catalog : LoadGroups.closeMembers(catalog, operation))
+            .withOperation(
+                operation.toBuilder().setClosePosition(catalog.state().getPosition()).build());
     Optional<TableRecord> lockedTable =
         catalog
             .findTable(operation.getTable().getName())

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import java.util.Optional;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
@@ -24,6 +23,7 @@ import dev.fdrepair.server.controller.proto.RulesChange;
 import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,11 +56,16 @@ final class TableTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
-    OperationRecord.Builder load = createOperation(OperationKind.LOAD, request.getRequestId())
-                .setLoadToken(request.getLoadToken()).setSharesCommit(LoadGroups.sharesCommit(request)).setLoadId(request.getLoadId());
-Optional<OperationRecord> first = LoadGroups.findGroup(catalog, request);
-if (first.isPresent()) { return LoadGroups.addMember(catalog, first.get(), load); }
-TableRecord table =
+    OperationRecord.Builder load =
+        createOperation(OperationKind.LOAD, request.getRequestId())
+            .setLoadToken(request.getLoadToken())
+            .setSharesCommit(LoadGroups.sharesCommit(request))
+            .setLoadId(request.getLoadId());
+    Optional<OperationRecord> first = LoadGroups.findGroup(catalog, request);
+    if (first.isPresent()) {
+      return LoadGroups.addMember(catalog, first.get(), load);
+    }
+    TableRecord table =
         request.hasSchema()
             ? findOrCreateTable(
                 catalog,
@@ -71,8 +76,7 @@ TableRecord table =
             : catalog.getTable(request.getTable(), request.getTableId());
     Catalog opened =
         OperationTransitions.openOperation(
-            catalog,
-            checkVersion(table, request.getRequiredVersion()), load);
+            catalog, checkVersion(table, request.getRequiredVersion()), load);
     if (request.getAddedColumnsCount() == 0) {
       return opened;
     }

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.storage.load.StagingBase;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.PartSender;
@@ -11,7 +10,7 @@ import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.load.StagingBase;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -118,9 +117,7 @@ final class LoadAttempt {
     Map<Integer, Integer> nodeByShard = new HashMap<>();
     Streams.forEachPair(
         request.getShardsList().stream(), request.getNodeIdsList().stream(), nodeByShard::put);
-    var sender =
-        new PartSender(
-            context.calls(), request.getPlan(), request.getPlan().getShardCount(), nodeByShard);
+    var sender = new PartSender(context.calls(), context.batcher(), request.getPlan(), nodeByShard);
     Callable<SendPartResponse> task =
         context.createSourceTask(
             request.getSource(),
@@ -143,13 +140,14 @@ final class LoadAttempt {
                   .build();
             });
     boolean holdsLock = request.getPlan().getId().getOperationId() != 0;
-    return new RunningPart(
-        sender,
+    CompletableFuture<SendPartResponse> reading =
         holdsLock
             ? context.getScheduler().startBackgroundTask("load-source", task)
             : context
                 .sourceQueue()
-                .submitTask(request.getStartTimeMillis(), id.getUploadId(), task));
+                .submitTask(request.getStartTimeMillis(), id.getUploadId(), task);
+    return new RunningPart(
+        sender, reading.thenCompose(response -> sender.getCompletion().thenApply(_ -> response)));
   }
 
   private SendPartResponse.Builder createProgress() {

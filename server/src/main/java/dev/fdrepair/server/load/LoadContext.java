@@ -1,6 +1,7 @@
 package dev.fdrepair.server.load;
 
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.load.BlockBatcher;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
@@ -29,7 +30,8 @@ record LoadContext(
     ShardHost shards,
     MemoryBudget memory,
     AtomicInteger workerCount,
-    SourceQueue sourceQueue) {
+    SourceQueue sourceQueue,
+    BlockBatcher batcher) {
   Scheduler getScheduler() {
     return calls.scheduler();
   }

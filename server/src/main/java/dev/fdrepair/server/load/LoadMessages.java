@@ -1,6 +1,5 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.storage.load.StagingBase;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.load.proto.DuplicateKey;
@@ -11,12 +10,12 @@ import dev.fdrepair.client.load.proto.NearDuplicateRequest;
 import dev.fdrepair.client.load.proto.NearDuplicateResponse;
 import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.load.DuplicateKeyException;
 import dev.fdrepair.storage.load.LoadEffect;
 import dev.fdrepair.storage.load.NearDuplicateScan;
+import dev.fdrepair.storage.load.StagingBase;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

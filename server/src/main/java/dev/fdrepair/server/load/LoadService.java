@@ -1,14 +1,17 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.storage.load.StagingBase;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.load.BlockBatcher;
 import dev.fdrepair.client.load.InputLayout;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.SourceTag;
+import dev.fdrepair.client.load.proto.AppendBatchRequest;
+import dev.fdrepair.client.load.proto.AppendBatchResponse;
+import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
@@ -23,19 +26,23 @@ import dev.fdrepair.client.load.proto.UploadId;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
+import dev.fdrepair.storage.load.StagingBase;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Serves the requests of bulk loads. It keeps the latest attempt of each upload in memory, until
@@ -53,15 +60,18 @@ public final class LoadService {
       int nodeId,
       ControllerClient controller,
       ShardHost shards) {
+    var calls = new NodeCalls(environment.scheduler(), transport);
+    var sourceQueue = new SourceQueue(environment.scheduler());
     context =
         new LoadContext(
             nodeId,
-            new NodeCalls(environment.scheduler(), transport),
+            calls,
             controller,
             shards,
             environment.memory(),
             new AtomicInteger(),
-            new SourceQueue(environment.scheduler()));
+            sourceQueue,
+            new BlockBatcher(calls, sourceQueue::hasWaiters));
   }
 
   /** Whether some shard of this node is taking the rows of a load. */
@@ -80,9 +90,8 @@ public final class LoadService {
                     context.createSourceTask(
                         request.getSource(), source -> describeSource(source, request))));
     dispatcher.register(LoadMethods.OPEN_SHARD, this::openShard);
-    dispatcher.register(
-        LoadMethods.APPEND_BLOCK,
-        request -> getShardLoad(request.getId(), request.getShard()).appendBlock(request));
+    dispatcher.register(LoadMethods.APPEND_BLOCK, this::appendBlock);
+    dispatcher.register(LoadMethods.APPEND_BATCH, this::appendBatch);
     dispatcher.register(
         LoadMethods.SEND_PART, request -> joinAttempt(request.getPlan().getId()).sendPart(request));
     dispatcher.register(LoadMethods.FINISH_SHARD, this::finishShard);
@@ -95,6 +104,26 @@ public final class LoadService {
                 .recountEffect(request.getTableVersion()));
     dispatcher.register(LoadMethods.FIND_NEAR_DUPLICATES, this::findNearDuplicates);
     dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
+  }
+
+  private CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
+    return getShardLoad(request.getId(), request.getShard()).appendBlock(request);
+  }
+
+  private CompletableFuture<AppendBatchResponse> appendBatch(AppendBatchRequest request) {
+    List<CompletableFuture<Boolean>> refusals =
+        request.getBlocksList().stream()
+            .map(block ->
+                CompletableFuture.completedFuture(block)
+                    .thenCompose(this::appendBlock)
+                    .handle((_, failure) -> failure != null))
+            .toList();
+    return Futures.collectResults(refusals)
+        .thenApply(results ->
+            AppendBatchResponse.newBuilder()
+                .addAllRefusedIndexes(
+                    IntStream.range(0, results.size()).filter(results::get).boxed().toList())
+                .build());
   }
 
   private CompletableFuture<BoolValue> awaitCompaction(AwaitCompactionRequest request) {
@@ -112,7 +141,10 @@ public final class LoadService {
   private CompletableFuture<NearDuplicateResponse> findNearDuplicates(
       NearDuplicateRequest request) {
     return awaitStagingBase(request.getShard(), request.getId())
-        .thenCompose(base -> base.isPresent() ? joinAnyAttempt(request.getId()).findNearDuplicates(request, base.get()) : CompletableFuture.completedFuture(NearDuplicateResponse.getDefaultInstance()));
+        .thenCompose(base ->
+            base.isPresent()
+                ? joinAnyAttempt(request.getId()).findNearDuplicates(request, base.get())
+                : CompletableFuture.completedFuture(NearDuplicateResponse.getDefaultInstance()));
   }
 
   /** Returns whichever attempt of the load this node has. A new leader of a shard may have none. */
@@ -169,12 +201,18 @@ public final class LoadService {
     return request.getId().getOperationId() == 0
         ? load.finishUpload(request)
         : awaitStagingBase(request.getShard(), request.getId())
-            .thenCompose(base -> base.isPresent() ? load.stageRows(request, base.get().precedingOperationIds()) : CompletableFuture.completedFuture(FinishShardResponse.getDefaultInstance()));
+            .thenCompose(base ->
+                base.isPresent()
+                    ? load.stageRows(request, base.get().precedingOperationIds())
+                    : CompletableFuture.completedFuture(FinishShardResponse.getDefaultInstance()));
   }
 
-private CompletableFuture<Optional<StagingBase>> awaitStagingBase(int shard, AttemptId id) {
-return context.shards().getLocalShard(shard).awaitStagingBase(context.getScheduler(), id, LongPoll.MAX_WAIT);
-}
+  private CompletableFuture<Optional<StagingBase>> awaitStagingBase(int shard, AttemptId id) {
+    return context
+        .shards()
+        .getLocalShard(shard)
+        .awaitStagingBase(context.getScheduler(), id, LongPoll.MAX_WAIT);
+  }
 
   /** Returns the attempt {@code id}, which replaces any earlier attempt of its upload. */
   private synchronized LoadAttempt joinAttempt(AttemptId id) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.storage.load.StagingBase;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
@@ -30,6 +29,7 @@ import dev.fdrepair.storage.load.LoadEffect;
 import dev.fdrepair.storage.load.LoadRecounter;
 import dev.fdrepair.storage.load.LoadWriter;
 import dev.fdrepair.storage.load.StagedLoad;
+import dev.fdrepair.storage.load.StagingBase;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -53,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardLoad {
   /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
   private static final int QUEUE_POOL_DIVISOR = 16;
+
+  /** A queue within this part of the pool holds up no sender, who serves other shards too. */
+  private static final int SHORT_QUEUE_POOL_DIVISOR = 256;
 
   /** Counting this many rows takes about 50 ms. */
   private static final int MAX_FOREGROUND_ROW_COUNT = 1 << 15;
@@ -142,7 +145,7 @@ final class ShardLoad {
         context, request, store, firstWriter.createSibling(), memory, outcome::isDone);
   }
 
-  /** Completes once a worker has taken the block, which gives the sender backpressure. */
+  /** Behind a long queue, it completes once a worker has taken the block, as backpressure. */
   CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
     int size = request.getRows().size();
     long queuedBytes = queueMemory.getReservedBytes();
@@ -155,6 +158,10 @@ final class ShardLoad {
           ErrorCode.OVERLOADED, "the load queue of shard " + shardNumber + " is full");
     }
     var acknowledgement = new CompletableFuture<Empty>();
+    if (queuedBytes + size
+        <= context.memory().getLimitBytes(MemoryPool.LOADS) / SHORT_QUEUE_POOL_DIVISOR) {
+      acknowledgement.complete(Empty.getDefaultInstance());
+    }
     Consumer<RowSink> task =
         sink -> {
           acknowledgement.complete(Empty.getDefaultInstance());
@@ -183,7 +190,8 @@ final class ShardLoad {
   }
 
   /** Starts to stage the rows unless that has started, and polls it. The load holds the lock. */
-  CompletableFuture<FinishShardResponse> stageRows(FinishShardRequest request, List<Long> precedingOperationIds) {
+  CompletableFuture<FinishShardResponse> stageRows(
+      FinishShardRequest request, List<Long> precedingOperationIds) {
     startLastSegment(request);
     if (isStaging.compareAndSet(false, true)) {
       useWriterAfter(
@@ -192,13 +200,15 @@ final class ShardLoad {
             Trace.Span span = startSpan("stage");
             Futures.onCompletion(outcome, (_, _) -> span.close());
 
-            if (workers.dependsOnStoredRows() && (store.getVersion() != openedVersion || !precedingOperationIds.isEmpty())) {
+            if (workers.dependsOnStoredRows()
+                && (store.getVersion() != openedVersion || !precedingOperationIds.isEmpty())) {
               throw new FdRepairException(
                   ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
             }
             FeedSettings settings = plan.getSettings();
             LoadEffect effect =
-                openWriter.computeEffect(new StagingBase(store, precedingOperationIds),
+                openWriter.computeEffect(
+                    new StagingBase(store, precedingOperationIds),
                     plan.getSampleSize(),
                     settings.getDryRun() || settings.hasMaxChangeShare());
             FinishShardResponse.Builder response =
@@ -245,7 +255,12 @@ final class ShardLoad {
     Futures.onCompletion(
         shard.getFiles().replicate(List.copyOf(unstagedFiles)),
         // Staging reports a failure of the replication.
-        (_, _) -> uploadResult.complete(createProgress().setIsUploaded(true).setDependsOnStoredRows(workers.dependsOnStoredRows()).build()));
+        (_, _) ->
+            uploadResult.complete(
+                createProgress()
+                    .setIsUploaded(true)
+                    .setDependsOnStoredRows(workers.dependsOnStoredRows())
+                    .build()));
   }
 
   private CompletableFuture<FinishShardResponse> pollResult(

@@ -1,12 +1,12 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.server.controller.proto.CatalogCommand;
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.server.controller.LoadGroups;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.LoadGroups;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import java.time.Duration;
 import java.util.function.Predicate;
@@ -30,22 +30,35 @@ public record LoadStager(Scheduler scheduler, Controller controller) implements 
     } while (!operation.getCommitRequested());
     long deadlineNanos = scheduler.getNanoTime() + MAX_GROUP_WAIT.toNanos();
     for (long memberId : operation.getMemberOperationIdsList()) {
-      Duration timeout = scheduler.getNanoTime() - deadlineNanos < 0 ? LoadOperation.LEASE_DURATION : Duration.ZERO;
+      Duration timeout =
+          scheduler.getNanoTime() - deadlineNanos < 0
+              ? LoadOperation.LEASE_DURATION
+              : Duration.ZERO;
       if (!awaitCommitRequest(attempt, memberId, timeout).getCommitRequested()) {
         // Its client must find the exclusion when the prepared shards refuse its files.
-        attempt.cancellation().await(controller.executeCommand(CatalogCommand.newBuilder().setDecide(LoadGroups.createExclusion(memberId))));
+        attempt
+            .cancellation()
+            .await(
+                controller.executeCommand(
+                    CatalogCommand.newBuilder().setDecide(LoadGroups.createExclusion(memberId))));
         break;
       }
     }
     return Result.forCommit(PassStatistics.getDefaultInstance());
   }
 
-  private OperationRecord awaitCommitRequest(StagingAttempt attempt, long operationId, Duration timeout) {
-    Predicate<Catalog> hasEnded = catalog -> {
-      OperationRecord operation = catalog.getOperation(operationId);
-      return operation.getCommitRequested() || (operation.hasDecision() && operation.getFirstOperationId() != 0);
-    };
-    return attempt.cancellation().await(controller.awaitCatalog(hasEnded, timeout)).getOperation(operationId);
+  private OperationRecord awaitCommitRequest(
+      StagingAttempt attempt, long operationId, Duration timeout) {
+    Predicate<Catalog> hasEnded =
+        catalog -> {
+          OperationRecord operation = catalog.getOperation(operationId);
+          return operation.getCommitRequested()
+              || (operation.hasDecision() && operation.getFirstOperationId() != 0);
+        };
+    return attempt
+        .cancellation()
+        .await(controller.awaitCatalog(hasEnded, timeout))
+        .getOperation(operationId);
   }
 
   @Override

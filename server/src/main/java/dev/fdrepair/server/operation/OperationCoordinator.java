@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
-/** Runs a driver for every open operation while this node leads the controller. The driver of a load also serves the loads that join it. Thread-safe. */
+/**
+ * Runs a driver for every open operation while this node leads the controller. The driver of a load
+ * also serves the loads that join it. Thread-safe.
+ */
 public final class OperationCoordinator {
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
@@ -79,7 +82,10 @@ public final class OperationCoordinator {
 
   private void updateDrivers(
       Map<Long, OperationDriver> drivers, Catalog catalog, Leadership leadership) {
-    List<OperationRecord> openOperations = catalog.listOpenOperations().stream().filter(operation -> operation.getFirstOperationId() == 0).toList();
+    List<OperationRecord> openOperations =
+        catalog.listOpenOperations().stream()
+            .filter(operation -> operation.getFirstOperationId() == 0)
+            .toList();
     for (OperationRecord operation : openOperations) {
       OperationDriver driver =
           drivers.computeIfAbsent(

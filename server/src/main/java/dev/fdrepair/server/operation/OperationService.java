@@ -1,14 +1,14 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.client.admin.MemberTokens;
-import dev.fdrepair.client.admin.proto.LoadMembership;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.MemberTokens;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
 import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.LoadHandle;
+import dev.fdrepair.client.admin.proto.LoadMembership;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -60,9 +60,13 @@ public final class OperationService {
     dispatcher.register(AdminMethods.ABORT_LOAD, this::abortLoad);
     dispatcher.register(
         AdminMethods.AWAIT_LOAD_BEGIN,
-        id -> pollOperation(id, (catalog, operation) -> operation.hasDecision() || hasBegun(catalog, operation)));
+        id ->
+            pollOperation(
+                id,
+                (catalog, operation) -> operation.hasDecision() || hasBegun(catalog, operation)));
     dispatcher.register(
-        AdminMethods.AWAIT_OPERATION, id -> pollOperation(id, (_, operation) -> operation.hasClosePosition()));
+        AdminMethods.AWAIT_OPERATION,
+        id -> pollOperation(id, (_, operation) -> operation.hasClosePosition()));
   }
 
   private CompletableFuture<OperationId> createTable(CreateTableRequest request) {
@@ -80,7 +84,7 @@ public final class OperationService {
   }
 
   private CompletableFuture<OperationId> beginLoad(BeginLoadRequest request) {
-LoadRequest.checkLoadId(request.getLoadId());
+    LoadRequest.checkLoadId(request.getLoadId());
     return openOperation(
         request.getTable(),
         request.getRequestId(),
@@ -151,7 +155,8 @@ LoadRequest.checkLoadId(request.getLoadId());
         OperationStatus.newBuilder()
             .setOperationId(operation.getId())
             .setTable(operation.getTable())
-            .setBegun(hasBegun(catalog, operation)).setIsExcluded(operation.getIsExcluded())
+            .setBegun(hasBegun(catalog, operation))
+            .setIsExcluded(operation.getIsExcluded())
             .setAbortReason(operation.getAbortReason());
     if (!operation.getTable().hasSchema()) {
       catalog
@@ -163,21 +168,28 @@ LoadRequest.checkLoadId(request.getLoadId());
     if (operation.hasDecision()) {
       status.setDecision(operation.getDecision());
     } else if (operation.getFirstOperationId() != 0) {
-status.setMembership(describeMembership(catalog.getOperation(operation.getFirstOperationId()), operation));
-}
+      status.setMembership(
+          describeMembership(catalog.getOperation(operation.getFirstOperationId()), operation));
+    }
     return status.build();
   }
 
-private static boolean hasBegun(Catalog catalog, OperationRecord operation) {
-return operation.getFirstOperationId() == 0 ? operation.getAttempt() > 0
-: operation.hasDecision() || catalog.getOperation(operation.getFirstOperationId()).getAttempt() > 0;
-}
+  private static boolean hasBegun(Catalog catalog, OperationRecord operation) {
+    return operation.getFirstOperationId() == 0
+        ? operation.getAttempt() > 0
+        : operation.hasDecision()
+            || catalog.getOperation(operation.getFirstOperationId()).getAttempt() > 0;
+  }
 
-private static LoadMembership describeMembership(OperationRecord first, OperationRecord member) {
-int index = first.getMemberOperationIdsList().indexOf(member.getId());
-long previousId = index == 0 ? first.getId() : first.getMemberOperationIds(index - 1);
-long token = MemberTokens.deriveToken(first.getLoadToken(), member.getId(), previousId);
-return LoadMembership.newBuilder().setFirstOperationId(first.getId()).setPreviousOperationId(previousId)
-.setPrecedingCount(index + 1).setMaskedToken(token ^ member.getLoadToken()).build();
-}
+  private static LoadMembership describeMembership(OperationRecord first, OperationRecord member) {
+    int index = first.getMemberOperationIdsList().indexOf(member.getId());
+    long previousId = index == 0 ? first.getId() : first.getMemberOperationIds(index - 1);
+    long token = MemberTokens.deriveToken(first.getLoadToken(), member.getId(), previousId);
+    return LoadMembership.newBuilder()
+        .setFirstOperationId(first.getId())
+        .setPreviousOperationId(previousId)
+        .setPrecedingCount(index + 1)
+        .setMaskedToken(token ^ member.getLoadToken())
+        .build();
+  }
 }

@@ -1,29 +1,29 @@
 package dev.fdrepair.server.shard;
 
 import dev.fdrepair.client.admin.MemberTokens;
-import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
-import java.util.ArrayList;
-import dev.fdrepair.storage.load.StagingBase;
-import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.load.StagedLoad;
+import dev.fdrepair.storage.load.StagingBase;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.patch.PatchWriter;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -60,25 +60,30 @@ public final class LocalShard {
 
   /** Like {@link #getTableStore}, if {@code load} has the id and the token of an open load. */
   public CompletableFuture<TableStore> getStoreForLoad(AttemptId load) {
-    return replica.readLiveTable(load.getTableId(), table -> {
-      checkLoad(table.participant().getLatest(), load);
-      return table.store();
-    });
+    return replica.readLiveTable(
+        load.getTableId(),
+        table -> {
+          checkLoad(table.participant().getLatest(), load);
+          return table.store();
+        });
   }
 
   /**
    * Like {@link #getStoreForLoad}, once the loads that commit before {@code load} have staged. It
    * yields nothing if that takes longer than {@code timeout}.
    */
-  public CompletableFuture<Optional<StagingBase>> awaitStagingBase(Scheduler scheduler, AttemptId load, Duration timeout) {
+  public CompletableFuture<Optional<StagingBase>> awaitStagingBase(
+      Scheduler scheduler, AttemptId load, Duration timeout) {
     var result = new CompletableFuture<Optional<StagingBase>>();
     Scheduler.Timer timer = scheduler.schedule(timeout, () -> result.complete(Optional.empty()));
     Futures.onCompletion(result, (_, _) -> timer.cancel());
     Futures.onCompletion(
-        replica.readLiveTable(load.getTableId(), table -> {
-          watchStagings(table, load, result);
-          return true;
-        }),
+        replica.readLiveTable(
+            load.getTableId(),
+            table -> {
+              watchStagings(table, load, result);
+              return true;
+            }),
         (_, failure) -> {
           if (failure != null) {
             result.completeExceptionally(failure);
@@ -88,7 +93,8 @@ public final class LocalShard {
   }
 
   /** Runs on the Raft executor. */
-  private static void watchStagings(ShardTable table, AttemptId load, CompletableFuture<Optional<StagingBase>> result) {
+  private static void watchStagings(
+      ShardTable table, AttemptId load, CompletableFuture<Optional<StagingBase>> result) {
     OperationProgress latest = table.participant().getLatest();
     checkLoad(latest, load);
     List<Long> stagedIds = new ArrayList<>();
@@ -98,7 +104,8 @@ public final class LocalShard {
     }
     int precedingCount = stagedIds.indexOf(load.getPreviousOperationId()) + 1;
     if (precedingCount > 0 || load.getFirstOperationId() == 0) {
-      result.complete(Optional.of(new StagingBase(table.store(), stagedIds.subList(0, precedingCount))));
+      result.complete(
+          Optional.of(new StagingBase(table.store(), stagedIds.subList(0, precedingCount))));
     } else if (!result.isDone()) {
       Futures.onCompletion(
           table.participant().getNextStep().thenRun(() -> watchStagings(table, load, result)),
@@ -113,14 +120,16 @@ public final class LocalShard {
   private static void checkLoad(OperationProgress latest, AttemptId load) {
     OperationAttempt operation = latest.getOperation();
     boolean isMember = load.getFirstOperationId() != 0;
-    if (operation.getOperationId() != (isMember ? load.getFirstOperationId() : load.getOperationId())
+    if (operation.getOperationId()
+            != (isMember ? load.getFirstOperationId() : load.getOperationId())
         || operation.getKind() != OperationKind.LOAD
         || (isMember && latest.getPhase() == OperationProgress.Phase.FINISHED)) {
       throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
     }
     long expectedToken =
         isMember
-            ? MemberTokens.deriveToken(operation.getLoadToken(), load.getOperationId(), load.getPreviousOperationId())
+            ? MemberTokens.deriveToken(
+                operation.getLoadToken(), load.getOperationId(), load.getPreviousOperationId())
             : operation.getLoadToken();
     if (load.getLoadToken() != expectedToken) {
       throw new FdRepairException(
@@ -193,11 +202,11 @@ public final class LocalShard {
             .setLoadToken(id.getLoadToken())
             .setKind(OperationKind.LOAD);
     StagedFile.Builder file = StagedFile.newBuilder().setName(load.fileName());
-if (id.getFirstOperationId() != 0) {
-operation.setOperationId(id.getFirstOperationId());
-file.setMemberOperationId(id.getOperationId());
-}
-return stageFile(operation.build(), file, load.files());
+    if (id.getFirstOperationId() != 0) {
+      operation.setOperationId(id.getFirstOperationId());
+      file.setMemberOperationId(id.getOperationId());
+    }
+    return stageFile(operation.build(), file, load.files());
   }
 
   /** Computes and stages the patch that reverts the source of {@code undo} at the undo's marker. */

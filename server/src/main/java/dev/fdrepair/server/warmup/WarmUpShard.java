@@ -1,6 +1,5 @@
 package dev.fdrepair.server.warmup;
 
-import dev.fdrepair.storage.load.StagingBase;
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Schema;
@@ -28,6 +27,7 @@ import dev.fdrepair.storage.directory.StoreHost;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.load.LoadWriter;
+import dev.fdrepair.storage.load.StagingBase;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.workload.RowBuffer;
 import dev.fdrepair.workload.Workload;

@@ -1,8 +1,5 @@
 package dev.fdrepair.storage.load;
 
-import dev.fdrepair.storage.segment.PrimaryKey;
-import dev.fdrepair.storage.row.MergedRow;
-import dev.fdrepair.storage.merge.LayerStack;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -11,7 +8,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.base.RowActions;
@@ -23,7 +19,10 @@ import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.IfNewerCondition;
+import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -183,8 +182,8 @@ public final class LoadWriter implements AutoCloseable {
   }
 
   /**
-   * Returns what the load would do to the rows of {@code base}, or throws INVALID_INPUT if
-   * an if-newer cell cannot be ordered. No row can be added afterwards.
+   * Returns what the load would do to the rows of {@code base}, or throws INVALID_INPUT if an
+   * if-newer cell cannot be ordered. No row can be added afterwards.
    *
    * @param sampleSize the number of inserted rows to sample
    * @param comparesCells whether to count the changed cells, which reads all updated rows
@@ -192,32 +191,38 @@ public final class LoadWriter implements AutoCloseable {
   public LoadEffect computeEffect(StagingBase base, int sampleSize, boolean comparesCells) {
     flushSegment();
     List<Integer> ifNewerColumns = options.ifNewerColumn().stream().boxed().toList();
-    return base.store().readRows(() -> {
-LayerStack layers = base.copyLayers();
-      List<TaggedSegment> segments = combineRows(key -> {
-MergedRow row = layers.findRow(PrimaryKey.of(key));
-return row == null ? null : row.getValues(ifNewerColumns);
-});
-      var columns = new BitSet();
-      options.columns().forEach(columns::set);
-      var load =
-          new Load(
-              SegmentList.EMPTY.withSegments(Lists.transform(segments, TaggedSegment::rows)),
-              Lists.transform(segments, TaggedSegment::actions),
-              columns,
-              ifNewerColumns.stream().findFirst().map(column -> new IfNewerCondition(column, true)),
-              options.isUpdateOnly(),
-              FormatVersion.STORAGE_FILE.getCurrent());
-      var sampler = new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
-      return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
-          .countEffect(base.openSnapshot().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
-          .withSample(
-              sampler.readRows(),
-              sampleSize == 0
-                  ? List.of()
-                  : NearDuplicateScan.listKeyFormats(
-                      keyCellIndexes.length, layers, load.rows()));
-    });
+    return base.store()
+        .readRows(() -> {
+          LayerStack layers = base.copyLayers();
+          List<TaggedSegment> segments =
+              combineRows(key -> {
+                MergedRow row = layers.findRow(PrimaryKey.of(key));
+                return row == null ? null : row.getValues(ifNewerColumns);
+              });
+          var columns = new BitSet();
+          options.columns().forEach(columns::set);
+          var load =
+              new Load(
+                  SegmentList.EMPTY.withSegments(Lists.transform(segments, TaggedSegment::rows)),
+                  Lists.transform(segments, TaggedSegment::actions),
+                  columns,
+                  ifNewerColumns.stream()
+                      .findFirst()
+                      .map(column -> new IfNewerCondition(column, true)),
+                  options.isUpdateOnly(),
+                  FormatVersion.STORAGE_FILE.getCurrent());
+          var sampler =
+              new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
+          return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
+              .countEffect(
+                  base.openSnapshot().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
+              .withSample(
+                  sampler.readRows(),
+                  sampleSize == 0
+                      ? List.of()
+                      : NearDuplicateScan.listKeyFormats(
+                          keyCellIndexes.length, layers, load.rows()));
+        });
   }
 
   /**

@@ -128,13 +128,14 @@ public final class NearDuplicateScan {
   }
 
   /**
-   * Scans the rows of {@code base}. A row whose key the staged load of {@code operationId}
-   * has is no near duplicate.
+   * Scans the rows of {@code base}. A row whose key the staged load of {@code operationId} has is
+   * no near duplicate.
    */
   public List<Match> findMatches(StagingBase base, long operationId) {
-TableStore store = base.store();
+    TableStore store = base.store();
     return store.readRows(() ->
-        scanSegments(base.openSnapshot().getSegments(), store.getStagedLoad(operationId).rows(), 1));
+        scanSegments(
+            base.openSnapshot().getSegments(), store.getStagedLoad(operationId).rows(), 1));
   }
 
   /**
@@ -142,7 +143,7 @@ TableStore store = base.store();
    * earlier load, so its matches only tell whether there may be a near duplicate.
    */
   public List<Match> screenRows(StagingBase base, long operationId, int maxStride) {
-TableStore store = base.store();
+    TableStore store = base.store();
     isScreening = true;
     return store.readRows(() -> {
       List<TableSegment> segments = base.openSnapshot().listCandidateSegments();

@@ -1,14 +1,10 @@
 package dev.fdrepair.storage.load;
 
-import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.LayerStack;
-import dev.fdrepair.storage.row.MergedRow;
-import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows with which a load is compared before its commit: the live ones, with the staged loads of
@@ -38,5 +34,5 @@ public record StagingBase(TableStore store, List<Long> precedingOperationIds) {
               store.getStagedLoad(operationId).withCommit(new WriteStamp(position++, 0)));
     }
     return layers;
-}
+  }
 }

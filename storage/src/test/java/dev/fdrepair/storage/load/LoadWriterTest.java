@@ -94,11 +94,13 @@ class LoadWriterTest {
     try (var writer = new LoadWriter(fixture.files, createIfNewerOptions(), _ -> {})) {
       StoreFixture.addRow(writer, createRow("a", "loaded", "2026-01-01"), 0);
       StoreFixture.addRow(writer, createRow("b", "loaded", "2026-01-01"), 1);
-      assertThat(writer.computeEffect(new StagingBase(fixture.store), 0, false).skippedCount()).isEqualTo(1);
+      assertThat(writer.computeEffect(new StagingBase(fixture.store), 0, false).skippedCount())
+          .isEqualTo(1);
 
       fixture.putCell("a", 2, stored);
 
-      assertThatThrownBy(() -> writer.computeEffect(new StagingBase(fixture.store), 0, false).skippedCount())
+      assertThatThrownBy(
+              () -> writer.computeEffect(new StagingBase(fixture.store), 0, false).skippedCount())
           .hasMessageContaining("'" + stored + "' of the stored row with the key [a]");
       fixture.commitLoad(writer.finish());
     }

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.merge;
 
-import dev.fdrepair.storage.load.StagingBase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.Value;
@@ -13,6 +12,7 @@ import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.load.LoadEffect;
 import dev.fdrepair.storage.load.LoadWriter;
+import dev.fdrepair.storage.load.StagingBase;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
@@ -213,7 +213,8 @@ class LayerSweepTest {
           writer.addRow(cells, offsets, lengths, id);
         }
       }
-      LoadEffect effect = writer.computeEffect(new StagingBase(fixture.store), 0, /* comparesCells= */ true);
+      LoadEffect effect =
+          writer.computeEffect(new StagingBase(fixture.store), 0, /* comparesCells= */ true);
       fixture.commitLoad(writer.finish());
       return effect;
     }

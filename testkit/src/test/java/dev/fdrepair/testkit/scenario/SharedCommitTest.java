@@ -57,7 +57,11 @@ class SharedCommitTest {
       for (int feed = 0; feed < FEED_COUNT; feed++) {
         feeds.add(createRows(random, feed));
         results.add(
-            startLoad(fixture.client, REQUEST.withLoadId("" + feed), feeds.getLast(), feed == refusedFeed)
+            startLoad(
+                    fixture.client,
+                    REQUEST.withLoadId("" + feed),
+                    feeds.getLast(),
+                    feed == refusedFeed)
                 .handle((result, _) -> Optional.ofNullable(result)));
       }
       int node = random.nextInt(NODE_COUNT);
@@ -65,7 +69,8 @@ class SharedCommitTest {
           random.nextBoolean() ? "admin.commitLoad" : "admin.awaitLoadBegin",
           () ->
               fixture.simulation.schedule(
-                  Duration.ofMillis(random.nextInt(80)), fixture.cluster.getProcess(node)::losePower));
+                  Duration.ofMillis(random.nextInt(80)),
+                  fixture.cluster.getProcess(node)::losePower));
       fixture.simulation.runFor(Duration.ofSeconds(3));
       fixture.cluster.startNode(node);
       List<Optional<LoadResult>> outcomes = awaitAll(fixture, results);
@@ -74,7 +79,8 @@ class SharedCommitTest {
       List<LoadRecord> loads = fixture.admin.getLoadHistory(TABLE).getLoadsList();
       for (LoadRecord load : loads.subList(1, loads.size())) {
         int feed = Integer.parseInt(load.getLoadId());
-        assertThat(load.getCounts().getInserted()).isEqualTo(applyRows(feeds.get(feed), expectedRows));
+        assertThat(load.getCounts().getInserted())
+            .isEqualTo(applyRows(feeds.get(feed), expectedRows));
         assertThat(load.getTableVersion()).isEqualTo(load.getNumber());
         assertThat(outcomes.get(feed).map(LoadResult::number)).hasValue(load.getNumber());
       }
@@ -87,13 +93,25 @@ class SharedCommitTest {
   @Test
   void undoRevertsOneLoadOfASharedCommit() {
     try (ClusterFixture fixture = createFixture(1)) {
-      List<LoadResult> results = loadTogether(fixture, REQUEST, IntStream.range(0, 3).mapToObj(feed -> List.of(List.of("k", "v" + feed, "u"), List.of("own" + feed, "x", "u"))).toList());
-      int lastFeed = results.indexOf(results.stream().max(Comparator.comparing(LoadResult::number)).orElseThrow());
+      List<LoadResult> results =
+          loadTogether(
+              fixture,
+              REQUEST,
+              IntStream.range(0, 3)
+                  .mapToObj(feed ->
+                      List.of(List.of("k", "v" + feed, "u"), List.of("own" + feed, "x", "u")))
+                  .toList());
+      int lastFeed =
+          results.indexOf(
+              results.stream().max(Comparator.comparingInt(LoadResult::number)).orElseThrow());
       int middleFeed = results.stream().map(LoadResult::number).toList().indexOf(3);
 
       undoLoad(fixture, 3);
 
-      assertThat(readRows(fixture)).hasSize(3).containsEntry("k", "v" + lastFeed).doesNotContainKey("own" + middleFeed);
+      assertThat(readRows(fixture))
+          .hasSize(3)
+          .containsEntry("k", "v" + lastFeed)
+          .doesNotContainKey("own" + middleFeed);
     }
   }
 
@@ -102,7 +120,8 @@ class SharedCommitTest {
     try (ClusterFixture fixture = createFixture(1)) {
       List<List<String>> rows = List.of(List.of("new", "5", "u"));
 
-      List<LoadResult> results = loadTogether(fixture, REQUEST.withIfNewerColumn("value"), List.of(rows, rows, rows));
+      List<LoadResult> results =
+          loadTogether(fixture, REQUEST.withIfNewerColumn("value"), List.of(rows, rows, rows));
 
       assertThat(results).allMatch(LoadResult::isSkippedRowCountExact);
       assertThat(results).map(LoadResult::skippedRowCount).containsExactlyInAnyOrder(0L, 1L, 1L);
@@ -112,7 +131,11 @@ class SharedCommitTest {
   @Test
   void nearDuplicateOfAnEarlierLoadOfTheCommitIsRefused() {
     try (ClusterFixture fixture = createFixture(1)) {
-      assertThatThrownBy(() -> loadTogether(fixture, REQUEST, List.of(List.of(List.of("a7", "x", "u")), List.of(List.of("a7 ", "x", "u")))))
+      assertThatThrownBy(() ->
+              loadTogether(
+                  fixture,
+                  REQUEST,
+                  List.of(List.of(List.of("a7", "x", "u")), List.of(List.of("a7 ", "x", "u")))))
           .hasMessageContaining("near duplicates");
     }
   }
@@ -123,7 +146,8 @@ class SharedCommitTest {
       SimulatedProcess process = fixture.cluster.startClientProcess();
       CompletableFuture<LoadResult> laterLoad;
       try (LoadOperation first = fixture.admin.beginSharedLoad(TABLE, "")) {
-        LoadOperation member = fixture.cluster.connectClient(process).getAdminClient().beginSharedLoad(TABLE, "");
+        LoadOperation member =
+            fixture.cluster.connectClient(process).getAdminClient().beginSharedLoad(TABLE, "");
         assertThat(member.getMembership().getFirstOperationId()).isEqualTo(first.getOperationId());
         assertThat(member.getLoadToken()).isNotEqualTo(first.getLoadToken());
         process.kill();
@@ -133,7 +157,8 @@ class SharedCommitTest {
         assertThat(first.commit().getVersion()).isEqualTo(2);
       }
 
-      assertThat(awaitAll(fixture, List.of(laterLoad)).getFirst().table().getVersion()).isEqualTo(3);
+      assertThat(awaitAll(fixture, List.of(laterLoad)).getFirst().table().getVersion())
+          .isEqualTo(3);
       assertThat(readRows(fixture)).isEqualTo(Map.of("k", "later"));
     }
   }
@@ -165,29 +190,39 @@ class SharedCommitTest {
   }
 
   /** Holds the lock until all feeds are uploaded, and checks that they have one decision. */
-  private static List<LoadResult> loadTogether(ClusterFixture fixture, LoadRequest request, List<List<List<String>>> feeds) {
+  private static List<LoadResult> loadTogether(
+      ClusterFixture fixture, LoadRequest request, List<List<List<String>>> feeds) {
     List<CompletableFuture<LoadResult>> loads;
     try (var _ = fixture.admin.beginLoad(TABLE)) {
       loads = feeds.stream().map(rows -> startLoad(fixture.client, request, rows, false)).toList();
       fixture.simulation.runFor(Duration.ofMillis(500));
     }
     List<LoadResult> results = awaitAll(fixture, loads);
-    assertThat(fixture.admin.getLoadHistory(TABLE).getLoadsList().stream().skip(1).map(LoadRecord::getTimeMillis).distinct()).hasSize(1);
+    assertThat(
+            fixture.admin.getLoadHistory(TABLE).getLoadsList().stream()
+                .skip(1)
+                .map(LoadRecord::getTimeMillis)
+                .distinct())
+        .hasSize(1);
     return results;
   }
 
-  private static CompletableFuture<LoadResult> startLoad(FdRepairClient client, LoadRequest request, List<List<String>> rows, boolean isRefused) {
+  private static CompletableFuture<LoadResult> startLoad(
+      FdRepairClient client, LoadRequest request, List<List<String>> rows, boolean isRefused) {
     Scheduler scheduler = client.getEnvironment().scheduler();
     return scheduler.startTask(
         "feed",
         () ->
             client
                 .getLoader()
-                .withRejects(0, _ -> {
-                  if (isRefused) {
-                    throw new FdRepairException(ErrorCode.INVALID_INPUT, "refused after staging");
-                  }
-                })
+                .withRejects(
+                    0,
+                    _ -> {
+                      if (isRefused) {
+                        throw new FdRepairException(
+                            ErrorCode.INVALID_INPUT, "refused after staging");
+                      }
+                    })
                 .loadRows(request, new ListRowSource(COLUMNS, rows), _ -> {}));
   }
 

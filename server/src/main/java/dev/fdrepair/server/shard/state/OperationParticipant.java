@@ -51,7 +51,7 @@ public final class OperationParticipant {
   private volatile OperationProgress latest;
 
   private CompletableFuture<Boolean> pauseEnd = new CompletableFuture<>();
-private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
+  private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
 
   OperationParticipant(TableStore store, OperationProgress latest, StoredRetention retention) {
     this.store = store;
@@ -160,19 +160,19 @@ private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
   }
 
   /** Completes when the next step has been applied, unless the table is replaced before. */
-public CompletableFuture<?> getNextStep() {
-return nextStep;
-}
+  public CompletableFuture<?> getNextStep() {
+    return nextStep;
+  }
 
-CommandResult applyStep(OperationCommand command, long position) {
-CommandResult result = executeStep(command, position);
-CompletableFuture<Boolean> appliedStep = nextStep;
-nextStep = new CompletableFuture<>();
-appliedStep.complete(true);
-return result;
-}
+  CommandResult applyStep(OperationCommand command, long position) {
+    CommandResult result = executeStep(command, position);
+    CompletableFuture<Boolean> appliedStep = nextStep;
+    nextStep = new CompletableFuture<>();
+    appliedStep.complete(true);
+    return result;
+  }
 
-private CommandResult executeStep(OperationCommand command, long position) {
+  private CommandResult executeStep(OperationCommand command, long position) {
     OperationAttempt operation = command.getOperation();
     if (!command.hasFinish() && isFenced(operation)) {
       return reject(ErrorCode.FENCED, operation, "has finished or has a later attempt");
@@ -268,9 +268,9 @@ private CommandResult executeStep(OperationCommand command, long position) {
           return reject(ErrorCode.FENCED, operation, "is already prepared");
         }
         if (file.getMemberOperationId() != 0) {
-return stageMember(file);
-}
-store.stageLoad(operation.getOperationId(), file.getName());
+          return stageMember(file);
+        }
+        store.stageLoad(operation.getOperationId(), file.getName());
       }
       case PATCH -> {
         boolean isFromLostNode =
@@ -291,15 +291,15 @@ store.stageLoad(operation.getOperationId(), file.getName());
   }
 
   private CommandResult stageMember(StagedFile file) {
-long memberId = file.getMemberOperationId();
-store.stageLoad(memberId, file.getName());
-if (!latest.getStagedMemberIdsList().contains(memberId)) {
-latest = latest.toBuilder().addStagedMemberIds(memberId).build();
-}
-return CommandResult.ACCEPTED;
-}
+    long memberId = file.getMemberOperationId();
+    store.stageLoad(memberId, file.getName());
+    if (!latest.getStagedMemberIdsList().contains(memberId)) {
+      latest = latest.toBuilder().addStagedMemberIds(memberId).build();
+    }
+    return CommandResult.ACCEPTED;
+  }
 
-private CommandResult stageSplit(OperationAttempt operation, SplitCut split, long position) {
+  private CommandResult stageSplit(OperationAttempt operation, SplitCut split, long position) {
     if (!replacesStore(operation)) {
       return reject(ErrorCode.INVALID_INPUT, operation, "is not a split");
     }
@@ -390,9 +390,13 @@ private CommandResult stageSplit(OperationAttempt operation, SplitCut split, lon
     if (startsVersion) {
       retained.recordStartTime(operation, decision, hasOwnPatch(operation));
     }
-finishMembers(operation, decision, position);
+    finishMembers(operation, decision, position);
     OperationProgress.Builder finished =
-        latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED).clearSplit().clearStagedMemberIds();
+        latest.toBuilder()
+            .setOperation(operation)
+            .setPhase(Phase.FINISHED)
+            .clearSplit()
+            .clearStagedMemberIds();
     if (isCommitted && replacesStore(operation)) {
       finished.setShardCount(operation.getNewShardCount());
     }
@@ -406,17 +410,24 @@ finishMembers(operation, decision, position);
   }
 
   /** The members of a committed load take the versions, positions and times that follow its own. */
-private void finishMembers(OperationAttempt first, OperationDecision decision, long position) {
-List<Long> committedIds = decision.getMemberOperationIdsList();
-for (int number = 1; number <= committedIds.size(); number++) {
-long version = decision.getTableVersion() + number;
-store.commitOperation(committedIds.get(number - 1), version, position + number, decision.getLogicalTime() + number);
-retained.recordStartTime(first, decision.toBuilder().setTableVersion(version).build(), /* hasSnapshot= */ false);
-}
-latest.getStagedMemberIdsList().stream().filter(id -> !committedIds.contains(id)).forEach(store::discardOperation);
-}
+  private void finishMembers(OperationAttempt first, OperationDecision decision, long position) {
+    List<Long> committedIds = decision.getMemberOperationIdsList();
+    for (int number = 1; number <= committedIds.size(); number++) {
+      long version = decision.getTableVersion() + number;
+      store.commitOperation(
+          committedIds.get(number - 1),
+          version,
+          position + number,
+          decision.getLogicalTime() + number);
+      retained.recordStartTime(
+          first, decision.toBuilder().setTableVersion(version).build(), /* hasSnapshot= */ false);
+    }
+    latest.getStagedMemberIdsList().stream()
+        .filter(id -> !committedIds.contains(id))
+        .forEach(store::discardOperation);
+  }
 
-private long getLatestId() {
+  private long getLatestId() {
     return latest.getOperation().getOperationId();
   }
 

@@ -1,10 +1,10 @@
 package dev.fdrepair.server.shard.state;
 
-import dev.fdrepair.client.controller.proto.OperationDecision;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ClusterVersion;
@@ -103,7 +103,7 @@ final class ShardState implements AutoCloseable {
     long position = toShardPosition(raftPosition);
     FormatVersion.SHARD_STATE.checkReadable(command.getFormatVersion(), "a shard's log entry");
     OperationDecision decision = command.getOperation().getFinish().getDecision();
-latestTime =
+    latestTime =
         Longs.max(
             latestTime,
             command.getWrite().getTimeMillis(),
@@ -294,7 +294,7 @@ latestTime =
       adoptSchema(tableId, table, Schemas.fromMessage(command.getBegin()));
     }
     if (wasOpen && !(result instanceof Rejected)) {
-positionOffset += command.getFinish().getDecision().getMemberOperationIdsCount();
+      positionOffset += command.getFinish().getDecision().getMemberOperationIdsCount();
       if (command.hasRestore() && table.store().getVersion() == 0) {
         restoreTable(tableId, table, command.getRestore(), position);
       } else if (command.getOperation().getKind() == OperationKind.BACKUP

@@ -1,0 +1,180 @@
+package dev.fdrepair.client.load;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.load.proto.AppendBatchRequest;
+import dev.fdrepair.client.load.proto.AppendBlockRequest;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the partly filled blocks with which the splits of one process end. A feed on 400 nodes has
+ * 20 rows per pair of a sender and a shard, so one request carries all of a node's blocks, of
+ * several loads. Thread-safe.
+ */
+public final class BlockBatcher {
+  /** Blocks are held until the mean request has this size. */
+  private static final int MIN_BATCH_BYTES = 64 << 10;
+
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_HELD_BYTES = 32 << 20;
+  private static final Duration MAX_HOLD_DURATION = Duration.ofSeconds(2);
+
+  /** More would queue in the network in front of client requests. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
+
+  private final NodeCalls calls;
+  private final BooleanSupplier expectsMoreBlocks;
+  private final Map<Integer, List<Block>> heldBlocksByNode = new LinkedHashMap<>();
+  private final Queue<Batch> unsentBatches = new ArrayDeque<>();
+  private CompletableFuture<Boolean> queueEnd = CompletableFuture.completedFuture(true);
+  private long heldBytes;
+  private long unacknowledgedBytes;
+  private long flushCount;
+
+  record Block(int nodeId, AppendBlockRequest request, CompletableFuture<Empty> acknowledgement) {
+    int getSize() {
+      return request.getRows().size();
+    }
+  }
+
+  private record Batch(int nodeId, List<Block> blocks, long byteCount) {}
+
+  /** {@code expectsMoreBlocks} tells whether another source is about to be read. */
+  public BlockBatcher(NodeCalls calls, BooleanSupplier expectsMoreBlocks) {
+    this.calls = calls;
+    this.expectsMoreBlocks = expectsMoreBlocks;
+  }
+
+  /** Sends {@code blocks} soon, in about their order. It waits while earlier ones are unsent. */
+  void addBlocks(List<Block> blocks) {
+    calls.scheduler().await(getQueueEnd());
+    boolean holdsBlocks = expectsMoreBlocks.getAsBoolean();
+    synchronized (this) {
+      boolean wasEmpty = heldBlocksByNode.isEmpty();
+      for (Block block : blocks) {
+        heldBlocksByNode.computeIfAbsent(block.nodeId(), _ -> new ArrayList<>()).add(block);
+        heldBytes += block.getSize();
+      }
+      if (!holdsBlocks
+          || heldBytes
+              >= Math.min(MAX_HELD_BYTES, (long) MIN_BATCH_BYTES * heldBlocksByNode.size())) {
+        flushBlocks(flushCount);
+      } else if (wasEmpty) {
+        long flushIndex = flushCount;
+        calls
+            .scheduler()
+            .schedule(
+                MAX_HOLD_DURATION,
+                () -> {
+                  flushBlocks(flushIndex);
+                  sendBatches();
+                });
+      }
+    }
+    sendBatches();
+  }
+
+  private synchronized CompletableFuture<Boolean> getQueueEnd() {
+    return queueEnd;
+  }
+
+  /** Does nothing if the flush {@code flushIndex} has happened. */
+  private synchronized void flushBlocks(long flushIndex) {
+    if (flushIndex != flushCount) {
+      return;
+    }
+    flushCount++;
+    heldBlocksByNode.forEach((nodeId, blocks) -> {
+      for (int start = 0, end = 0; start < blocks.size(); start = end) {
+        long byteCount = blocks.get(end++).getSize();
+        while (end < blocks.size() && byteCount + blocks.get(end).getSize() <= MAX_BATCH_BYTES) {
+          byteCount += blocks.get(end++).getSize();
+        }
+        unsentBatches.add(new Batch(nodeId, List.copyOf(blocks.subList(start, end)), byteCount));
+      }
+    });
+    heldBlocksByNode.clear();
+    heldBytes = 0;
+    if (queueEnd.isDone()) {
+      queueEnd = new CompletableFuture<>();
+    }
+  }
+
+  /** Any acknowledgement admits the next batch, so a slow node delays no other. */
+  private void sendBatches() {
+    List<Batch> batches = new ArrayList<>();
+    CompletableFuture<Boolean> reachedEnd = null;
+    synchronized (this) {
+      while (!unsentBatches.isEmpty() && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES) {
+        batches.add(unsentBatches.remove());
+        unacknowledgedBytes += batches.getLast().byteCount();
+      }
+      if (unsentBatches.isEmpty()) {
+        reachedEnd = queueEnd;
+        queueEnd = CompletableFuture.completedFuture(true);
+      }
+    }
+    batches.forEach(this::sendBatch);
+    if (reachedEnd != null) {
+      reachedEnd.complete(true);
+    }
+  }
+
+  private void sendBatch(Batch batch) {
+    AppendBatchRequest.Builder request = AppendBatchRequest.newBuilder();
+    batch.blocks().forEach(block -> request.addBlocks(block.request()));
+    CompletableFuture<?> end =
+        calls
+            .callNode(
+                batch.nodeId(),
+                LoadMethods.APPEND_BATCH,
+                request.build(),
+                NodeCalls.SHARD_RETRY_TIMEOUT)
+            .thenCompose(response ->
+                Futures.collectResults(
+                    response.getRefusedIndexesList().stream()
+                        .map(index -> repeatBlock(batch.blocks().get(index)))
+                        .toList()));
+    Futures.onCompletion(
+        end,
+        (_, failure) -> {
+          batch.blocks().forEach(block -> completeBlock(block, failure));
+          synchronized (this) {
+            unacknowledgedBytes -= batch.byteCount();
+          }
+          sendBatches();
+        });
+  }
+
+  /** A single request reports why the shard refuses the block, and is retried if that can help. */
+  private CompletableFuture<Boolean> repeatBlock(Block block) {
+    return calls
+        .callNode(
+            block.nodeId(),
+            LoadMethods.APPEND_BLOCK,
+            block.request(),
+            NodeCalls.SHARD_RETRY_TIMEOUT)
+        .handle((_, failure) -> {
+          completeBlock(block, failure);
+          return true;
+        });
+  }
+
+  private static void completeBlock(Block block, @Nullable Throwable failure) {
+    if (failure == null) {
+      block.acknowledgement().complete(Empty.getDefaultInstance());
+    } else {
+      block.acknowledgement().completeExceptionally(FdRepairException.from(failure));
+    }
+  }
+}
