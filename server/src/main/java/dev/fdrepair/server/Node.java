@@ -160,7 +160,9 @@ public final class Node implements AutoCloseable {
             this.transport,
             options.getNodeId(),
             controllerClient,
-            rowHashSecret);
+            rowHashSecret,
+            options.dataDirectory().resolve("row-copies"),
+ options.pageCacheBytes());
     this.loads =
         new LoadService(environment, transport, options.getNodeId(), controllerClient, shards);
   }

@@ -4,6 +4,7 @@ import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.server.raft.RaftOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import dev.fdrepair.core.env.PageCache;
 
 /**
  * The settings of one node.
@@ -15,6 +16,7 @@ import java.time.Duration;
  * @param recentPassCount the number of latest passes of a table that the controller never archives
  * @param rebuildDelay the time without a heartbeat after which a node's replicas are rebuilt
  * @param minIndexedShardRowCount the rows per shard from which a table gets a retained index
+ * @param pageCacheBytes the size of the led segments above which they get row copies
  */
 public record NodeOptions(
     ClusterConfig config,
@@ -24,7 +26,8 @@ public record NodeOptions(
     long processId,
     int recentPassCount,
     Duration rebuildDelay,
-    long minIndexedShardRowCount) {
+    long minIndexedShardRowCount,
+ long pageCacheBytes) {
   /** The screen of a smaller table takes under a second. */
   private static final long DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT = 400_000;
 
@@ -48,7 +51,8 @@ public record NodeOptions(
         processId,
         recentPassCount,
         DEFAULT_REBUILD_DELAY,
-        DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT);
+        DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT,
+ PageCache.getCapacityBytes());
   }
 
   public int getNodeId() {

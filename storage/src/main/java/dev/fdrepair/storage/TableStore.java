@@ -58,6 +58,13 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.Executors;
+import java.nio.file.Path;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.storage.base.RowCopy;
+import dev.fdrepair.storage.base.BaseSegment;
+import dev.fdrepair.storage.base.TableSegment;
 
 /**
  * One table's rows, snapshots and rewrite logs on one shard replica.
@@ -86,6 +93,7 @@ public final class TableStore implements AutoCloseable {
   private final BackgroundJob compaction;
   private final List<BackgroundJob> jobs;
   private final Executor flushExecutor;
+  private final LongAdder readCount = new LongAdder();
 
   /** Guarded by the store's lock. */
   private boolean isClosed;
@@ -174,6 +182,7 @@ public final class TableStore implements AutoCloseable {
   /** Applies {@code reader} to the live row, or returns null if no row has {@code key}. */
   public <T> @Nullable T readRow(List<Value> key, Function<RowCells, T> reader) {
     PrimaryKey primaryKey = createKey(key);
+    readCount.increment();
     return this.<@Nullable T>readRows(() -> {
       MergedRow row;
       synchronized (state) {
@@ -184,23 +193,54 @@ public final class TableStore implements AutoCloseable {
     });
   }
 
-  /**
-   * Brings into memory what a read needs of the row's segment. It waits for the disk without the
-   * lock.
-   */
+  /** Brings into memory what a read of the row needs. It waits for the disk without the lock. */
   public void prefetchRow(List<Value> key, List<Integer> columns) {
     try (var _ = files.openLease()) {
-      LayerStack layers;
-      synchronized (state) {
-        checkOpen();
-        layers = state.live.getSealedLayers();
-      }
+      LayerStack layers = getSealedLayers();
       ReadScope.runVerified(() -> {
-        RowLocation row = layers.base().findRow(createKey(key));
-        if (row != null) {
-          row.segment().base().prefetchRow(row.row(), columns);
+        MergedRow row = layers.findRow(createKey(key));
+        RowLocation source = row == null ? null : row.getSource();
+        if (source != null) {
+          source.segment().prefetchRow(source.row(), columns);
         }
       });
+    }
+  }
+
+  /** Returns the number of reads by key since this store was opened. */
+  public long getReadCount() {
+    return readCount.sum();
+  }
+
+  /** Returns the durable segments of the base that are not about to be joined. */
+  public List<BaseSegment> listLargeSegments() {
+    synchronized (state) {
+      return state.live.getSealedLayers().base().segments().stream()
+          .map(TableSegment::base)
+          .filter(segment -> segment.isDurable() && !segment.isSmall())
+          .toList();
+    }
+  }
+
+  /** Writes the {@link RowCopy} of one of {@link #listLargeSegments}. */
+  public void writeRowCopy(BaseSegment segment, Disk disk, Path path) {
+    Runnable writer =
+        () -> {
+          // A segment that was replaced before the lease began may have been unmapped.
+          checkState(
+              getSealedLayers().base().segments().stream()
+                  .anyMatch(live -> live.base().equals(segment)),
+              "a compaction has replaced %s",
+              segment.getFileName());
+          RowCopy.writeCopy(disk, path, segment);
+        };
+    var _ = readRows(Executors.callable(writer));
+  }
+
+  private LayerStack getSealedLayers() {
+    synchronized (state) {
+      checkOpen();
+      return state.live.getSealedLayers();
     }
   }
 

@@ -11,13 +11,20 @@ import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Removes files from Linux's page cache, for which the JDK has no API. */
-final class PageCache {
+/** Linux's page cache, for which the JDK has no API. */
+public final class PageCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(PageCache.class);
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
 
   private PageCache() {}
+
+  /** Returns the memory of the machine or the container that the heap leaves, or half of it. */
+  public static long getCapacityBytes() {
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.max(totalBytes / 2, totalBytes - Runtime.getRuntime().maxMemory());
+  }
 
   /** Does nothing while half of the memory is free, because the file then displaces no other. */
   static void evictFile(Path file) {

@@ -39,6 +39,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.nio.file.Path;
+import dev.fdrepair.core.env.PageCache;
 
 /**
  * A node's shard replicas and the services on them. The Raft service opens and closes replicas as
@@ -54,6 +56,7 @@ public final class ShardHost {
   private final ControllerClient controller;
   private final DecisionRelay decisions;
   private final long rowHashSecret;
+  private final RowCopies rowCopies;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
   private int registeredGroupCount;
 
@@ -63,7 +66,18 @@ public final class ShardHost {
       Transport transport,
       int nodeId,
       ControllerClient controller,
-      long rowHashSecret) {
+      long rowHashSecret,
+      Path rowCopyDirectory,
+      long pageCacheBytes) {
+    this.rowCopies =
+        new RowCopies(
+            environment,
+            rowCopyDirectory,
+            pageCacheBytes,
+            () ->
+                replicasByShard.values().stream()
+                    .flatMap(replica -> replica.listLedStores().stream())
+                    .toList());
     this.rowHashSecret = rowHashSecret;
     this.environment = environment;
     this.clock = clock;
@@ -185,6 +199,7 @@ public final class ShardHost {
         () -> {
           try {
             mappings.unmapUnusedFiles();
+            rowCopies.updateCopies();
           } finally {
             scheduleUnmapping();
           }
@@ -196,7 +211,8 @@ public final class ShardHost {
   }
 
   private boolean isCompacting() {
-    return replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
+    return rowCopies.isBusy()
+ || replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
   }
 
   private StateMachine<CommandResult> openReplica(RaftGroup<CommandResult> group) {

@@ -25,6 +25,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Lists;
+import dev.fdrepair.storage.segment.PrimaryKey;
 
 /**
  * A segment of table rows as it was encoded. All layer stacks that have the segment share one
@@ -43,23 +46,30 @@ public final class BaseSegment implements RowBatch {
   private final Supplier<HistoryColumn> histories;
   private final Supplier<List<KeyFormats>> keyFormats;
   private final WholeRowReader wholeRows;
+  private final long fileBytes;
+  private final Supplier<Boolean> supportsRowCopy;
+  private volatile @Nullable RowCopy rowCopy;
 
   private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
       new ColumnCache<>(ConcurrentHashMap::new, _ -> 0);
 
   /** Wraps {@code segment}, whose {@code fileName} is empty unless it is durable. */
   public BaseSegment(TableFiles files, String fileName, Segment segment) {
-    this(files, fileName, segment, List.of());
+    this(files, fileName, 0, segment, List.of());
   }
 
   private BaseSegment(
-      TableFiles files, String fileName, Segment segment, List<StoredKeyFormats> storedFormats) {
+      TableFiles files, String fileName, long fileBytes, Segment segment, List<StoredKeyFormats> storedFormats) {
+    this.fileBytes = fileBytes;
     keyFormats = Suppliers.memoize(() -> readKeyFormats(storedFormats));
     this.fileName = fileName;
     this.segment = segment;
     columnCount = files.getSchema().getColumnCount();
     isSmall = segment.getRowCount() < files.getLimits().compactionRowCount();
     wholeRows = new WholeRowReader(segment, columnCount);
+    supportsRowCopy =
+        Suppliers.memoize(
+            () -> columnCount <= WholeRowReader.MAX_COLUMN_COUNT && segment.getRowHashes() != null);
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
@@ -70,6 +80,7 @@ public final class BaseSegment implements RowBatch {
     return new BaseSegment(
         files,
         fileName,
+        file.getByteCount(),
         readSegment(files, file),
         file.parseMetadata(SegmentFileMetadata.parser()).getKeyFormatsList());
   }
@@ -131,17 +142,58 @@ public final class BaseSegment implements RowBatch {
 
   /** Returns the verified cells of {@code row}, or null if they must be read one by one. */
   public @Nullable Value @Nullable [] readWholeRow(int row) {
-    return wholeRows.readRow(row);
+    @Nullable Value[] cells = readCopiedRow(row);
+    return cells == null ? wholeRows.readRow(row) : cells;
   }
 
   /** Whether a read of {@code cellCount} cells of a row is faster through {@link #readWholeRow}. */
   public boolean prefersWholeRow(int cellCount) {
-    return wholeRows.isFasterFor(cellCount);
+    return findRowCopy() != null || wholeRows.isFasterFor(cellCount);
   }
 
-  /** Brings the cells into memory, unless they may be large. */
-  public void prefetchRow(int row, List<Integer> columns) {
-    wholeRows.prefetchCells(row, columns);
+  /** Brings the cells of a row that {@link #findRowForRead} has found into memory, unless they may be large. */
+  void prefetchRow(int row, List<Integer> columns) {
+    if (findRowCopy() == null) {
+      wholeRows.prefetchCells(row, columns);
+    }
+  }
+
+  /** Like {@link Segment#findRow}, for a caller that will read the row's cells. */
+  int findRowForRead(PrimaryKey key) {
+    return segment.findCandidateRow(
+        key.hash(),
+        row -> {
+          @Nullable Value[] cells = readCopiedRow(row);
+          return cells == null ? segment.hasKey(row, key) : selectKey(cells).equals(key.values());
+        });
+  }
+
+  List<Value> selectKey(@Nullable Value[] cells) {
+    return Lists.transform(segment.getKeyColumnIndexes(), column -> requireNonNull(cells[column]));
+  }
+
+  public boolean supportsRowCopy() {
+    return supportsRowCopy.get();
+  }
+
+  /** Makes reads by key use {@code copy} until it is closed. */
+  public void setRowCopy(RowCopy copy) {
+    rowCopy = copy;
+  }
+
+  /** Returns 0 unless the segment is durable. */
+  public long getFileBytes() {
+    return fileBytes;
+  }
+
+  private @Nullable RowCopy findRowCopy() {
+    RowCopy copy = rowCopy;
+    return copy != null && copy.isUsable() ? copy : null;
+  }
+
+  private @Nullable Value @Nullable [] readCopiedRow(int row) {
+    RowCopy copy = findRowCopy();
+    return copy == null ? null : copy.readRow(this, wholeRows.getHasher(), row);
   }
 
   public String getFileName() {

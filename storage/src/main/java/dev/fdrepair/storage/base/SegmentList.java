@@ -123,6 +123,23 @@ public record SegmentList(
     return null;
   }
 
+  /**
+   * Like {@link #findRow}, for a read of a row that probably exists. A key has at most one live row,
+   * so the filters that have rejected it need verifying only if none is found.
+   */
+  public @Nullable RowLocation findRowForRead(PrimaryKey key) {
+    for (int i = 0; i < segments.size(); i++) {
+      TableSegment segment = segments.get(i);
+      if (segment.segment().mayContainUnverified(key.hash())) {
+        int row = segment.base().findRowForRead(key);
+        if (row != Segment.NO_ROW && !segment.deletedRows().get(row)) {
+          return new RowLocation(segment, row);
+        }
+      }
+    }
+    return findRow(key);
+  }
+
   public void collectFileNames(Set<String> names) {
     if (!fileName.isEmpty()) {
       names.add(fileName);

@@ -32,6 +32,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import com.google.common.primitives.Ints;
 
 /**
  * A segment of table rows as one layer stack sees it: through its deltas, and without its deleted
@@ -143,6 +144,20 @@ public record TableSegment(
       }
     }
     return cells;
+  }
+
+  /** Brings the cells of {@code row} into memory, unless they may be large. */
+  public void prefetchRow(int row, List<Integer> columns) {
+    base.prefetchRow(row, columns);
+    int[] rows = new int[columns.size()];
+    Arrays.fill(rows, row);
+    int[] positions = new int[rows.length];
+    EncodedColumn[] sources = findDeltaCells(rows, Ints.toArray(columns), positions);
+    for (int i = 0; i < sources.length; i++) {
+      if (sources[i] != null && sources[i].getMaxCellBytes() <= WholeRowReader.MAX_ROW_BYTES) {
+        var _ = sources[i].getValue(positions[i]);
+      }
+    }
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
  * Reads all cells of a segment's row, and verifies them with the row's stored hash instead of the
@@ -23,31 +24,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class WholeRowReader {
   /** Bounds what a read decodes before its caller can reserve memory. */
-  private static final long MAX_ROW_BYTES = 1 << 20;
+  static final long MAX_ROW_BYTES = 1 << 20;
 
-  private static final int MAX_COLUMN_COUNT = 256;
+  static final int MAX_COLUMN_COUNT = 256;
 
   /** Verifying a cell by its blocks costs about this many times as much as by its row's hash. */
   private static final int BLOCK_COST_RATIO = 4;
 
   private static final int MIN_CELL_COUNT = 3;
 
-  private record HasherKey(long seed, int columnCount) {}
-
-  /** All segments of a table have one seed. */
-  private static final LoadingCache<HasherKey, List<CellHasher>> HASHERS =
-      CacheBuilder.newBuilder()
-          .maximumSize(16)
-          .build(
-              CacheLoader.from(key ->
-                  IntStream.range(0, key.columnCount())
-                      .mapToObj(column -> new CellHasher(key.seed(), column))
-                      .toList()));
-
   private final Segment segment;
   private final int columnCount;
   private final long cacheId = RowCache.createSegmentId();
   private final Supplier<Optional<RowHashes>> usableHashes;
+
+  private final Supplier<RowHasher> hasher;
 
   WholeRowReader(Segment segment, int columnCount) {
     this.segment = segment;
@@ -57,6 +48,13 @@ final class WholeRowReader {
             columnCount <= MAX_COLUMN_COUNT && segment.getMaxRowBytes() <= MAX_ROW_BYTES
                 ? Optional.ofNullable(segment.getRowHashes())
                 : Optional.empty());
+    hasher =
+        Suppliers.memoize(() -> new RowHasher(requireNonNull(segment.getRowHashes()), columnCount));
+  }
+
+  /** The segment must have row hashes. */
+  RowHasher getHasher() {
+    return hasher.get();
   }
 
   boolean isFasterFor(int cellCount) {
@@ -102,16 +100,9 @@ final class WholeRowReader {
     } catch (IndexOutOfBoundsException | NegativeArraySizeException _) {
       return null;
     }
-    long[] remainder = new long[1];
-    hashes.gatherHashes(rows, 0, 1, remainder);
-    List<CellHasher> hashers = HASHERS.getUnchecked(new HasherKey(hashes.getSeed(), columnCount));
-    for (int column = 0; column < columnCount; column++) {
-      Value cell = cells[column];
-      if (cell != null && hashes.getColumns().get(column)) {
-        remainder[0] -= hashers.get(column).hashCell(cell.getBytes(), 0, cell.getLength());
-      }
-    }
-    return remainder[0] == 0 ? cells : null;
+    long[] storedHash = new long[1];
+    hashes.gatherHashes(rows, 0, 1, storedHash);
+    return storedHash[0] == getHasher().hashRow(cells) ? cells : null;
   }
 
   private static int[] repeatRow(int row, int count) {

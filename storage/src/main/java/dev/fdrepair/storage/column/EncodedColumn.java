@@ -17,7 +17,7 @@ public final class EncodedColumn implements ColumnVector {
   static final int FIRST_OCCURRENCE_ENCODING = 1;
 
   /** The objects of a column that has no symbols. */
-  private static final int FIXED_HEAP_BYTES = 560;
+  static final int FIXED_HEAP_BYTES = 560;
 
   private static final int PREFETCH_CALLS_PER_CELL = 4;
 
@@ -85,6 +85,10 @@ public final class EncodedColumn implements ColumnVector {
     return MappedPages.getFaultEpoch() != MappedPages.NO_FAULTS
         && (ReadScope.isActive()
             || MappedPages.tryAcquirePrefetchCalls((long) PREFETCH_CALLS_PER_CELL * cellCount));
+  }
+
+  ValueDictionary getDictionary() {
+    return dictionary;
   }
 
   public int estimateHeapBytes() {

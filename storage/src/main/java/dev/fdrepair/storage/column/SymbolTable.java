@@ -3,6 +3,7 @@ package dev.fdrepair.storage.column;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Up to 255 frequent substrings, each replaced by a one-byte code in compressed text; any other
@@ -33,6 +34,12 @@ final class SymbolTable {
       output.appendLong(symbol.word());
       output.appendInt(symbol.length());
     }
+  }
+
+  List<Symbol> listSymbols() {
+    return IntStream.range(0, symbolCount)
+        .mapToObj(code -> new Symbol(words[code], lengths[code]))
+        .toList();
   }
 
   int estimateHeapBytes() {

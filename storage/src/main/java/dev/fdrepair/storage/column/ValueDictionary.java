@@ -78,6 +78,40 @@ final class ValueDictionary {
     output.appendLong(0);
   }
 
+  /** Appends a dictionary with the same symbols, and the first {@code entryCount} entries. */
+  void writeCopy(int entryCount, SectionBuffer output) {
+    ReadBlocks reads = getReads();
+    var entries = new ByteStrings(entryCount, 0);
+    for (int code = 0; code < entryCount; code++) {
+      long range = locateEntry(code, reads);
+      int start = entries.getByteCount();
+      byte[] bytes = entries.reserveBytes(getCheckedLength(range));
+      entries.endString(start + copyEntry(range, bytes, start, reads));
+    }
+    writeEncodedEntries(entries, symbols.listSymbols(), output);
+  }
+
+  /** Copies the stored bytes of a located entry, and returns their number. */
+  int copyEntry(long range, byte[] target, int targetOffset, ReadBlocks reads) {
+    entryBytes.copyBytes(getOffset(range), target, targetOffset, getLength(range), reads);
+    return getLength(range);
+  }
+
+  long getStoredByteCount() {
+    return entryBytes.getByteCount();
+  }
+
+  int findMaxStoredLength() {
+    ReadBlocks reads = getReads();
+    reads.expectAccesses(size);
+    int maxLength = 0;
+    for (int code = 0; code < size; code++) {
+      long bounds = relativeOffsets.getPair(code + (code >>> BLOCK_SHIFT), reads);
+      maxLength = Math.max(maxLength, (int) (bounds >>> Integer.SIZE) - (int) bounds);
+    }
+    return maxLength;
+  }
+
   int estimateSymbolBytes() {
     return symbols.estimateHeapBytes();
   }
@@ -92,7 +126,10 @@ final class ValueDictionary {
   }
 
   byte[] decodeEntry(int code) {
-    ReadBlocks reads = getReads();
+    return decodeEntry(code, getReads());
+  }
+
+  byte[] decodeEntry(int code, ReadBlocks reads) {
     long range = locateEntry(Objects.checkIndex(code, size), reads);
     return decodeEntry(range, loadFirstWord(range, reads), reads);
   }
@@ -117,9 +154,15 @@ final class ValueDictionary {
     } else {
       entryBytes.copyBytes(getOffset(range), stored, length, reads);
     }
+    return expandEntry(stored);
+  }
+
+  /** Returns the value that an entry's {@code stored} bytes stand for. */
+  byte[] expandEntry(byte[] stored) {
     if (symbols.isEmpty()) {
       return stored;
     }
+    int length = stored.length;
     int capacity =
         length > MAX_ONE_PASS_BYTES
             ? symbols.computeDecodedLength(stored, length) + Symbol.MAX_LENGTH
@@ -165,7 +208,7 @@ final class ValueDictionary {
   }
 
   /** Returns a length that may size an allocation. */
-  private int getCheckedLength(long range) {
+  int getCheckedLength(long range) {
     return Objects.checkIndex(getLength(range), (int) entryBytes.getByteCount());
   }
 

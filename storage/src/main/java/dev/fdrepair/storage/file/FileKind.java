@@ -27,7 +27,9 @@ public enum FileKind {
   /** The indexes of some columns of one segment. */
   INDEX(21, "index"),
   /** One segment of tombstones. */
-  TOMBSTONES(22, "tombstones");
+  TOMBSTONES(22, "tombstones"),
+  /** A node's row-major copy of one segment. */
+  ROW_COPY(23, "rows");
 
   private final int code;
   private final String suffix;

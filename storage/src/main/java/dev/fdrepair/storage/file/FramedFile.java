@@ -35,7 +35,7 @@ public final class FramedFile {
 
   private static final int KIND_OFFSET = 4;
   private static final int VERSION_OFFSET = 6;
-  static final int HEADER_BYTES = 8;
+  public static final int HEADER_BYTES = 8;
   private static final int TRAILER_BYTES = 8;
 
   /** Covers the entries and the trailer of a file with up to 2,047 sections. */
@@ -124,6 +124,11 @@ public final class FramedFile {
 
   public SectionReader openSection(int index) {
     return sections.openSection(index);
+  }
+
+  /** Returns a range of the file for a caller that has checksums of its own. */
+  public MemorySegment sliceUnverified(long offset, long byteCount) {
+    return content.asSlice(offset, byteCount);
   }
 
   public <T> T parseMetadata(Parser<T> parser) {

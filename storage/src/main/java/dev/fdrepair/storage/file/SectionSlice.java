@@ -46,7 +46,11 @@ public final class SectionSlice {
 
   /** Copies {@code length} bytes to the start of {@code target}. */
   public void copyBytes(long offset, byte[] target, int length, ReadBlocks reads) {
-    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+    copyBytes(offset, target, 0, length, reads);
+  }
+
+  public void copyBytes(long offset, byte[] target, int targetOffset, int length, ReadBlocks reads) {
+    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, targetOffset, length);
     recordRange(offset, length, reads);
   }
 

@@ -37,7 +37,7 @@ public record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMa
   }
 
   public @Nullable MergedRow findRow(PrimaryKey key) {
-    RowLocation baseRow = base.findRow(key);
+    RowLocation baseRow = base.findRowForRead(key);
     MergedRow row = baseRow == null ? null : MergedRow.forRead(baseRow);
     var tombstone = new TombstoneSlot(base.tombstones(), key);
     for (LazyMerge merge : merges) {

@@ -51,6 +51,10 @@ final class KeyIndex {
     KeyFilter.writeFilter(keyHashes, excludedRows, output);
   }
 
+  boolean mayContainUnverified(long keyHash) {
+    return filter == null || filter.mayContain(keyHash, ReadBlocks.UNTRACKED);
+  }
+
   /** Returns the lowest candidate row that {@code isMatch} accepts, or {@link Segment#NO_ROW}. */
   int findRow(long keyHash, IntPredicate isMatch) {
     ReadBlocks reads = slots.getReads();

@@ -249,6 +249,11 @@ public final class Segment {
     return findCandidateRow(key.hash(), row -> hasKey(row, key));
   }
 
+  /** Whether an indexed row may have {@code keyHash}. Damage can make it wrongly false. */
+  public boolean mayContainUnverified(long keyHash) {
+    return getKeyIndex().mayContainUnverified(keyHash);
+  }
+
   /** Returns the lowest indexed row that may have {@code keyHash} and satisfies {@code isMatch}. */
   public int findCandidateRow(long keyHash, IntPredicate isMatch) {
     return getKeyIndex().findRow(keyHash, isMatch);

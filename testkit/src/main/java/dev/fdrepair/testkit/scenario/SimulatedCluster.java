@@ -61,6 +61,7 @@ public final class SimulatedCluster {
   private final Map<Integer, ClusterConfig> configsByNode = new HashMap<>();
 
   private int nextClientId;
+  private long pageCacheBytes = Long.MAX_VALUE;
   private long jobMemoryBytes = DEFAULT_JOB_MEMORY_BYTES;
 
   /** Starts all nodes. Raft takes a snapshot after every {@code snapshotInterval} log entries. */
@@ -192,6 +193,11 @@ public final class SimulatedCluster {
     jobMemoryBytes = byteCount;
   }
 
+  /** Sets the page cache that the nodes which start later assume. */
+  public void setPageCacheBytes(long byteCount) {
+    pageCacheBytes = byteCount;
+  }
+
   /** Starts a new process for a node that is down. That of a removed node exits. */
   public void startNode(int nodeId) {
     SimulatedProcess process = simulation.startProcess(nodeId, disks.get(nodeId));
@@ -237,7 +243,8 @@ public final class SimulatedCluster {
             nodeId,
             recentPassCount,
             rebuildDelay,
-            /* minIndexedShardRowCount= */ 1));
+            /* minIndexedShardRowCount= */ 1,
+ pageCacheBytes));
   }
 
   /** Starts a process whose endpoint id is higher than every node's. */

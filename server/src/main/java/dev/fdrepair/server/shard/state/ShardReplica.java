@@ -38,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import dev.fdrepair.storage.TableStore;
 
 /**
  * Linearizable reads and writes on the local replica of a shard, which must be the leader.
@@ -107,6 +108,11 @@ public final class ShardReplica {
 
   public long estimateMaxRowCount() {
     return stateMachine.getState().estimateMaxRowCount();
+  }
+
+  /** Returns the stores of all tables, or none unless this replica leads. */
+  public List<TableStore> listLedStores() {
+    return group.getStatus().isLeader() ? stateMachine.getState().listStores() : List.of();
   }
 
   public boolean isCompacting() {

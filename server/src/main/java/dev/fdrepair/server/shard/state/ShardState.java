@@ -180,6 +180,10 @@ final class ShardState implements AutoCloseable {
         .orElse(0);
   }
 
+  List<TableStore> listStores() {
+    return tables.values().stream().map(ShardTable::store).toList();
+  }
+
   boolean isCompacting() {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
