@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /**
  * The pages of one shard's scan. One page is always requested ahead of the consumer. The first page
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardScan {
   private static final int MAX_PAGE_ATTEMPTS = 2;
+  private static final int FIRST_PAGE_TIMEOUT_FACTOR = 15;
   private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(50);
 
   /** The page that is being read, the next one, and the keys or the encoded rows. */
@@ -32,16 +34,44 @@ final class ShardScan {
   private final MemoryAccount memory;
   private @Nullable CompletableFuture<ScanPage> nextPage;
   private @Nullable PageToken lastToken;
+  private volatile boolean isClosed;
 
   ShardScan(TableContext table, ScanRequest request, MemoryAccount scanMemory) {
     this.memory = scanMemory.openChild();
     this.table = table;
     this.shard = request.getShard();
-    this.nextPage =
-        table
-            .getRouter()
-            .callLeader(shard, RowMethods.START_SCAN, request, table.getPageTimeout())
-            .thenApply(this::reservePage);
+    this.nextPage = fetchFirstPage(table, request, () -> isClosed).thenApply(this::reservePage);
+  }
+
+  /** Waits while the leader reports that it is computing the page, unless the scan is closed. */
+  static CompletableFuture<ScanPage> fetchFirstPage(
+      TableContext table, ScanRequest request, BooleanSupplier isClosed) {
+    return pollFirstPage(
+        table,
+        request.toBuilder().setAcceptsPendingId(true).build(),
+        isClosed,
+        table.client().getScheduler().getNanoTime());
+  }
+
+  private static CompletableFuture<ScanPage> pollFirstPage(
+      TableContext table, ScanRequest request, BooleanSupplier isClosed, long startNanos) {
+    return table
+        .getRouter()
+        .callLeader(request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout())
+        .thenCompose(page -> {
+          if (page.getPendingId() == 0) {
+            return CompletableFuture.completedFuture(page);
+          }
+          Duration timeout = table.getPageTimeout().multipliedBy(FIRST_PAGE_TIMEOUT_FACTOR);
+          if (isClosed.getAsBoolean()
+              || table.client().getScheduler().getNanoTime() - startNanos > timeout.toNanos()) {
+            throw new FdRepairException(
+                ErrorCode.UNAVAILABLE,
+                "shard %d has not computed the first page of a scan in %d s"
+                    .formatted(request.getShard(), timeout.toSeconds()));
+          }
+          return pollFirstPage(table, request.toBuilder().setPendingId(page.getPendingId()).build(), isClosed, startNanos);
+        });
   }
 
   /** Blocks until the next page of complete rows has arrived. Returns null after the last page. */
@@ -95,6 +125,7 @@ final class ShardScan {
 
   /** Releases the node's cursor. */
   void close() {
+    isClosed = true;
     memory.close();
     if (lastToken != null) {
       closeCursor(lastToken);

@@ -228,11 +228,7 @@ public final class TableView implements AutoCloseable {
   private CompletableFuture<Long> countShards(Filter filter) {
     CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
     for (ScanRequest request : createRequests(listShards(filter), filter, List.of())) {
-      CompletableFuture<ScanPage> page =
-          table
-              .getRouter()
-              .callLeader(
-                  request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout());
+      CompletableFuture<ScanPage> page = ShardScan.fetchFirstPage(table, request, () -> false);
       total = total.thenCombine(page.thenApply(TableView::countRows), Long::sum);
     }
     return total;

@@ -20,6 +20,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.HashMap;
 
 /** The {@link Scheduler} of a simulated process. Every thread switch has a random delay. */
 public final class SimulatedScheduler implements Scheduler {
@@ -39,6 +41,7 @@ public final class SimulatedScheduler implements Scheduler {
   private int taskCount;
   private int peakTaskCount;
   private OptionalDouble speed = OptionalDouble.empty();
+  private final Map<String, Duration> durationsByTaskName = new HashMap<>();
   private Duration taskDuration = Duration.ZERO;
   private boolean isPaused;
   private boolean areSerialExecutorsBlocked;
@@ -82,6 +85,11 @@ public final class SimulatedScheduler implements Scheduler {
   /** Makes each later {@link #yieldTask} take {@code duration}. */
   public void setTaskDuration(Duration duration) {
     taskDuration = duration;
+  }
+
+  /** Makes each later background task with {@code name} take {@code duration}. */
+  public void setBackgroundTaskDuration(String name, Duration duration) {
+    durationsByTaskName.put(name, duration);
   }
 
   @Override
@@ -153,7 +161,15 @@ public final class SimulatedScheduler implements Scheduler {
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> startBackgroundTask(
       String name, Callable<T> task) {
-    return startTask(name, task);
+    Duration duration = durationsByTaskName.get(name);
+    return duration == null
+        ? startTask(name, task)
+        : this.<T>startTask(
+            name,
+            () -> {
+              sleep(duration);
+              return task.call();
+            });
   }
 
   /** Suspends the calling task. On the test's own thread, it runs the simulation instead. */

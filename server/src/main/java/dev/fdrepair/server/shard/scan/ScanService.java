@@ -75,7 +75,7 @@ public final class ScanService {
   }
 
   public void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
-    dispatcher.register(RowMethods.START_SCAN, memory.wrapPageHandler(this::startScan));
+    dispatcher.register(RowMethods.START_SCAN, memory.wrapPageHandler(new ScanStarts(environment, this::startScan)::startScan));
     dispatcher.register(
         RowMethods.CONTINUE_SCAN,
         memory.wrapPageHandler(
@@ -102,7 +102,7 @@ public final class ScanService {
         });
   }
 
-  private CompletableFuture<ScanPage> startScan(ScanRequest request) {
+  private CompletableFuture<ScanPage> startScan(ScanRequest request, Runnable onSnapshot) {
     ShardReplica replica = replicas.apply(request.getShard());
     return replica.readInTask(
         request.getView(),
@@ -123,6 +123,7 @@ public final class ScanService {
             table.checkShardCount(request.getView().getShardCount());
           }
           RowChangeLog changes = request.hasChangedKeys() ? table.store().openChangeLog() : null;
+          onSnapshot.run();
           return () -> {
             Schema schema = table.getSchema();
             ColumnIndexes.checkColumns(schema, request.getColumnsList());
