@@ -162,7 +162,7 @@ public final class Node implements AutoCloseable {
             controllerClient,
             rowHashSecret,
             options.dataDirectory().resolve("row-copies"),
- options.pageCacheBytes());
+            options.pageCacheBytes());
     this.loads =
         new LoadService(environment, transport, options.getNodeId(), controllerClient, shards);
   }

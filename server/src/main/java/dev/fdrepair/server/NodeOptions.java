@@ -1,10 +1,10 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.core.env.PageCache;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.server.raft.RaftOptions;
 import java.nio.file.Path;
 import java.time.Duration;
-import dev.fdrepair.core.env.PageCache;
 
 /**
  * The settings of one node.
@@ -27,7 +27,7 @@ public record NodeOptions(
     int recentPassCount,
     Duration rebuildDelay,
     long minIndexedShardRowCount,
- long pageCacheBytes) {
+    long pageCacheBytes) {
   /** The screen of a smaller table takes under a second. */
   private static final long DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT = 400_000;
 
@@ -52,7 +52,7 @@ public record NodeOptions(
         recentPassCount,
         DEFAULT_REBUILD_DELAY,
         DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT,
- PageCache.getCapacityBytes());
+        PageCache.getCapacityBytes());
   }
 
   public int getNodeId() {

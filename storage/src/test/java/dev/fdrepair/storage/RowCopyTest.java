@@ -5,11 +5,10 @@ import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import dev.fdrepair.storage.file.FileKind;
-import java.util.function.IntFunction;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.RowCopy;
 import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -13,8 +13,8 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of one shard's scan. One page is always requested ahead of the consumer. The first page
@@ -70,7 +70,11 @@ final class ShardScan {
                 "shard %d has not computed the first page of a scan in %d s"
                     .formatted(request.getShard(), timeout.toSeconds()));
           }
-          return pollFirstPage(table, request.toBuilder().setPendingId(page.getPendingId()).build(), isClosed, startNanos);
+          return pollFirstPage(
+              table,
+              request.toBuilder().setPendingId(page.getPendingId()).build(),
+              isClosed,
+              startNanos);
         });
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
@@ -22,7 +24,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Keeps {@linkplain RowCopy row copies} of the segments that a node leads, while those exceed its
@@ -116,7 +117,7 @@ final class RowCopies {
       sources.forEach(source -> attachCopy(source.segment(), now));
     }
     for (String name : List.copyOf(entries.keySet())) {
-      if (now - entries.get(name).lastUseNanos > RETENTION.toNanos()) {
+      if (now - requireNonNull(entries.get(name)).lastUseNanos > RETENTION.toNanos()) {
         deleteCopy(name);
       }
     }
@@ -172,7 +173,7 @@ final class RowCopies {
 
   @GuardedBy("this")
   private void deleteCopy(String name) {
-    RowCopy copy = entries.remove(name).copy;
+    RowCopy copy = requireNonNull(entries.remove(name)).copy;
     if (copy != null) {
       copy.close();
     }
@@ -184,12 +185,14 @@ final class RowCopies {
     if (isBuilding || isAwaitingRetry) {
       return Optional.empty();
     }
-    return sources.stream()
-        .filter(source ->
-            source.store().getReadCount() >= MIN_READ_COUNT
-                && !entries.containsKey(getCopyName(source.segment()))
-                && source.store().readRows(source.segment()::supportsRowCopy))
-        .findFirst();
+    for (Source source : sources) {
+      if (source.store().getReadCount() >= MIN_READ_COUNT
+          && !entries.containsKey(getCopyName(source.segment()))
+          && source.store().readRows(source.segment()::supportsRowCopy)) {
+        return Optional.of(source);
+      }
+    }
+    return Optional.empty();
   }
 
   @GuardedBy("this")
@@ -223,6 +226,8 @@ final class RowCopies {
   }
 
   private static String getCopyName(BaseSegment segment) {
-    return segment.getFileName().replace(FileKind.SEGMENT.getSuffix(), FileKind.ROW_COPY.getSuffix());
+    return segment
+        .getFileName()
+        .replace(FileKind.SEGMENT.getSuffix(), FileKind.ROW_COPY.getSuffix());
   }
 }

@@ -32,6 +32,7 @@ import dev.fdrepair.server.shard.state.ShardStateMachine;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.MappingReclaimer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.nio.file.Path;
-import dev.fdrepair.core.env.PageCache;
 
 /**
  * A node's shard replicas and the services on them. The Raft service opens and closes replicas as
@@ -212,7 +211,7 @@ public final class ShardHost {
 
   private boolean isCompacting() {
     return rowCopies.isBusy()
- || replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
+        || replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
   }
 
   private StateMachine<CommandResult> openReplica(RaftGroup<CommandResult> group) {

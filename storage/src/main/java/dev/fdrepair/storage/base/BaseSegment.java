@@ -1,6 +1,9 @@
 package dev.fdrepair.storage.base;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.RowBatch;
@@ -17,6 +20,7 @@ import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import dev.fdrepair.storage.proto.StoredKeyFormats;
 import dev.fdrepair.storage.segment.KeyFormats;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import java.util.BitSet;
@@ -25,9 +29,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Lists;
-import dev.fdrepair.storage.segment.PrimaryKey;
 
 /**
  * A segment of table rows as it was encoded. All layer stacks that have the segment share one
@@ -59,7 +60,11 @@ public final class BaseSegment implements RowBatch {
   }
 
   private BaseSegment(
-      TableFiles files, String fileName, long fileBytes, Segment segment, List<StoredKeyFormats> storedFormats) {
+      TableFiles files,
+      String fileName,
+      long fileBytes,
+      Segment segment,
+      List<StoredKeyFormats> storedFormats) {
     this.fileBytes = fileBytes;
     keyFormats = Suppliers.memoize(() -> readKeyFormats(storedFormats));
     this.fileName = fileName;
@@ -151,7 +156,10 @@ public final class BaseSegment implements RowBatch {
     return findRowCopy() != null || wholeRows.isFasterFor(cellCount);
   }
 
-  /** Brings the cells of a row that {@link #findRowForRead} has found into memory, unless they may be large. */
+  /**
+   * Brings the cells of a row that {@link #findRowForRead} has found into memory, unless they may
+   * be large.
+   */
   void prefetchRow(int row, List<Integer> columns) {
     if (findRowCopy() == null) {
       wholeRows.prefetchCells(row, columns);

@@ -2,9 +2,9 @@ package dev.fdrepair.storage.base;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
-import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.column.RowRecordReader;
@@ -23,10 +23,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
 
 /**
  * A row-major copy of one segment, in which a row lies on one page instead of two per column. It is

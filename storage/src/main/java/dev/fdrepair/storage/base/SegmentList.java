@@ -124,8 +124,8 @@ public record SegmentList(
   }
 
   /**
-   * Like {@link #findRow}, for a read of a row that probably exists. A key has at most one live row,
-   * so the filters that have rejected it need verifying only if none is found.
+   * Like {@link #findRow}, for a read of a row that probably exists. A key has at most one live
+   * row, so the filters that have rejected it need verifying only if none is found.
    */
   public @Nullable RowLocation findRowForRead(PrimaryKey key) {
     for (int i = 0; i < segments.size(); i++) {

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.base;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interners;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.CellHistory;
@@ -32,7 +33,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.primitives.Ints;
 
 /**
  * A segment of table rows as one layer stack sees it: through its deltas, and without its deleted

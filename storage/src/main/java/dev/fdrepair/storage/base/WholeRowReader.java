@@ -1,11 +1,9 @@
 package dev.fdrepair.storage.base;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.ReadScope;
@@ -14,9 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Reads all cells of a segment's row, and verifies them with the row's stored hash instead of the

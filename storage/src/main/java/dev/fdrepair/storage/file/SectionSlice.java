@@ -49,7 +49,8 @@ public final class SectionSlice {
     copyBytes(offset, target, 0, length, reads);
   }
 
-  public void copyBytes(long offset, byte[] target, int targetOffset, int length, ReadBlocks reads) {
+  public void copyBytes(
+      long offset, byte[] target, int targetOffset, int length, ReadBlocks reads) {
     MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, targetOffset, length);
     recordRange(offset, length, reads);
   }

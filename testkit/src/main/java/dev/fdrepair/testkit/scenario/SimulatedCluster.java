@@ -244,7 +244,7 @@ public final class SimulatedCluster {
             recentPassCount,
             rebuildDelay,
             /* minIndexedShardRowCount= */ 1,
- pageCacheBytes));
+            pageCacheBytes));
   }
 
   /** Starts a process whose endpoint id is higher than every node's. */

@@ -75,7 +75,9 @@ public final class ScanService {
   }
 
   public void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
-    dispatcher.register(RowMethods.START_SCAN, memory.wrapPageHandler(new ScanStarts(environment, this::startScan)::startScan));
+    dispatcher.register(
+        RowMethods.START_SCAN,
+        memory.wrapPageHandler(new ScanStarts(environment, this::startScan)::startScan));
     dispatcher.register(
         RowMethods.CONTINUE_SCAN,
         memory.wrapPageHandler(

@@ -26,6 +26,7 @@ import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.server.shard.state.RetainedCuts.CutKey;
+import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.file.ReadScope;
@@ -38,7 +39,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import dev.fdrepair.storage.TableStore;
 
 /**
  * Linearizable reads and writes on the local replica of a shard, which must be the leader.
