@@ -40,10 +40,22 @@ A dry run with the remaining 86 rules took 8 s, and made 49,982 rewrites with 23
 Dropping that tolerance for composites removed three of them. But it lost `plan, state -> filing_no` and `product_line, state -> tax_rate`, admitted `county, plan -> filing_no`, and a dry run with the result exceeded 25 s. It was
 not kept. The counts of the whole table separate these cases clearly, so the next step is to confirm the composites before removing the implied ones, and to compare each with the table's median.
 
+## Confirming composites
+
+| Rule, on the counts of all rows | Known rules implied | NULLs of a dry run (36 under the known rules) |
+|---|---|--:|
+| At most twice the violations of the worst single rule, and of the dependent's best composite | Lost `state, product_line -> tax_rate`: finer composites hide a wrong state, so they are no measure | 327 |
+| At most twice those of the single rules of its own columns | 73, with three false ones | 18,225 |
+| The first, measured only against coarser composites | 73, with `county, surcharge -> tax_rate` | 2,473 |
+| **The bound of the worst single rule, and only the coarsest composite of each dependent** | 73, 72 and 73 on three seeds | 125, 204, 99 |
+
+One false composite is enough for thousands of NULLs. The false ones are a near dependency plus any column that divides its groups, so their counts can be as low as those of errors.
+The price is a second true composite of one dependent. A refuted candidate is replaced by the next, which takes another count.
+
 ## Time
 
-The goal was two full passes, and it is missed: 6.6, 7.5 and 8.8 s on 1 million insurer rows, against 2.3 s for a full dry run, on four busy cores. About half is the search in the client, which does not grow
-with the table. Larger tables were not measured.
+The first version took 6.6 to 8.8 s on 1 million insurer rows, against 2.3 s for a full dry run. The search sorted the sample once for each of 2,080 pairs of columns. It now refutes most
+pairs with the first 200 collisions of a hash table, and skips columns that are equivalent to an earlier one: 7 s became 2 s on four busy cores.
 
 ## Limits
 

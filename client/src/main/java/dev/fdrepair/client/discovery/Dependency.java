@@ -6,15 +6,24 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A candidate rule. Columns are schema indexes.
  *
  * @param conflictShare the share of the sampled pairs of rows of one group that differ in the
  *     dependent
+ * @param repeatCount the rows of the uniform sample that are not the first of their group
  */
 record Dependency(
-    List<Integer> determinant, int dependent, boolean isApproximate, double conflictShare) {
+    List<Integer> determinant,
+    int dependent,
+    boolean isApproximate,
+    double conflictShare,
+    int repeatCount) {
   /**
    * Removes the dependencies that the others imply. An exact one is removed only if exact ones
    * imply it. Of equivalent determinants, the earliest column keeps the dependents.
@@ -38,19 +47,47 @@ record Dependency(
     return kept;
   }
 
-  boolean followsFrom(List<Dependency> others) {
+  /**
+   * Keeps only each dependent's composite with the largest groups. In smaller groups, a near
+   * dependency has no more exceptions than errors would cause.
+   */
+  static List<Dependency> removeFineComposites(List<Dependency> dependencies) {
+    Map<Integer, Dependency> coarsestByDependent =
+        dependencies.stream()
+            .filter(Dependency::isComposite)
+            .collect(
+                Collectors.toMap(
+                    Dependency::dependent,
+                    Function.identity(),
+                    BinaryOperator.maxBy(Comparator.comparingInt(Dependency::repeatCount))));
+    return dependencies.stream()
+        .filter(rule -> !rule.isComposite() || rule.equals(coarsestByDependent.get(rule.dependent)))
+        .toList();
+  }
+
+  boolean isComposite() {
+    return determinant.size() > 1;
+  }
+
+  private boolean followsFrom(List<Dependency> others) {
+    return computeClosure(determinant, others, isApproximate).get(dependent);
+  }
+
+  /** Returns {@code columns} and all that they determine. */
+  static BitSet computeClosure(
+      List<Integer> columns, List<Dependency> dependencies, boolean includesApproximate) {
     var closure = new BitSet();
-    determinant.forEach(closure::set);
-    for (int size = 0; size < closure.cardinality() && !closure.get(dependent); ) {
+    columns.forEach(closure::set);
+    for (int size = 0; size < closure.cardinality(); ) {
       size = closure.cardinality();
-      for (Dependency other : others) {
+      for (Dependency other : dependencies) {
         if (!closure.get(other.dependent)
-            && (isApproximate || !other.isApproximate)
+            && (includesApproximate || !other.isApproximate)
             && Iterables.all(other.determinant, closure::get)) {
           closure.set(other.dependent);
         }
       }
     }
-    return closure.get(dependent);
+    return closure;
   }
 }

@@ -1,17 +1,19 @@
 package dev.fdrepair.client.discovery;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -51,6 +53,9 @@ final class DependencyFinder {
    * them.
    */
   private static final double MIN_UNEXPLAINED_SHARE = 0.1;
+
+  /** These pairs refute most candidates of two columns before their groups are built. */
+  private static final int SCREENING_PAIR_COUNT = 200;
 
   private final Scheduler scheduler;
   private final List<Integer> dependents;
@@ -99,18 +104,21 @@ final class DependencyFinder {
     randomShares =
         IntStream.range(0, columnCount)
             .mapToDouble(column ->
-                measure(List.<int[][]>of(uniformSample.rows()), column).getConflictShare())
+                measure(List.<int[][]>of(uniformSample.getRows()), column).getConflictShare())
             .toArray();
     noiseShares = new double[columnCount];
     collisionRates =
         IntStream.range(0, columnCount).mapToDouble(this::measureCollisionRate).toArray();
   }
 
-  /** Returns dependencies of which none follows from the others. */
+  /**
+   * Returns the dependencies of one column of which none follows from the others, and those of two
+   * that do not follow from them.
+   */
   List<Dependency> findDependencies() {
     List<Integer> columns = IntStream.range(0, columnCount).boxed().toList();
     List<List<int[][]>> groupsByColumn =
-        scheduler.mapInParallel(columns, column -> findGroups(List.of(column)));
+        scheduler.mapInParallel(columns, column -> chooseSample(column, column).getGroups(column));
     scheduler.runInParallel(
         columnCount,
         column ->
@@ -134,18 +142,34 @@ final class DependencyFinder {
             .sorted()
             .toArray();
     typicalNoiseShare = shares.length == 0 ? MAX_CONFLICT_SHARE : shares[3 * shares.length / 4];
+    List<Integer> distinctColumns =
+        columns.stream().filter(column -> !hasEarlierEquivalent(column, exactByDependent)).toList();
     List<Dependency> all = new ArrayList<>(singles);
     scheduler
         .mapInParallel(
-            columns,
+            distinctColumns,
             first ->
-                IntStream.range(first + 1, columnCount)
-                    .mapToObj(second -> findComposites(first, second, exactByDependent))
+                distinctColumns.stream()
+                    .filter(second -> second > first)
+                    .map(second -> findComposites(first, second, exactByDependent, singles))
                     .flatMap(List::stream)
-                    .filter(composite -> !composite.followsFrom(singles))
                     .toList())
         .forEach(all::addAll);
-    return Dependency.removeImplied(all);
+    return all;
+  }
+
+  private static boolean hasEarlierEquivalent(
+      int column, ListMultimap<Integer, Dependency> exactByDependent) {
+    return IntStream.range(0, column)
+        .anyMatch(other ->
+            determines(other, column, exactByDependent)
+                && determines(column, other, exactByDependent));
+  }
+
+  private static boolean determines(
+      int column, int dependent, ListMultimap<Integer, Dependency> exactByDependent) {
+    return Iterables.any(
+        exactByDependent.get(dependent), rule -> rule.determinant().contains(column));
   }
 
   private List<Dependency> findSingles(int column, List<int[][]> groups) {
@@ -157,7 +181,12 @@ final class DependencyFinder {
         boolean isExact = isExact(evidence, groups, dependent, noiseShares[dependent]);
         if (isExact || isSupported(evidence, MAX_APPROXIMATE_REMAINDER * randomShares[dependent])) {
           found.add(
-              new Dependency(List.of(column), dependent, !isExact, evidence.getConflictShare()));
+              new Dependency(
+                  List.of(column),
+                  dependent,
+                  !isExact,
+                  evidence.getConflictShare(),
+                  Sample.countRepeats(uniformSample.getGroups(column))));
         }
       }
     }
@@ -169,26 +198,36 @@ final class DependencyFinder {
    * count that no single determinant of the dependent explains, and only exact rules result.
    */
   private List<Dependency> findComposites(
-      int first, int second, ListMultimap<Integer, Dependency> exactByDependent) {
-    if (Iterables.any(exactByDependent.get(second), rule -> rule.determinant().contains(first))
-        || Iterables.any(
-            exactByDependent.get(first), rule -> rule.determinant().contains(second))) {
+      int first,
+      int second,
+      ListMultimap<Integer, Dependency> exactByDependent,
+      List<Dependency> singles) {
+    if (determines(first, second, exactByDependent)
+        || determines(second, first, exactByDependent)) {
       return List.of();
     }
     List<Integer> determinant = List.of(first, second);
-    List<int[][]> groups = findGroups(determinant);
+    Sample sample = chooseSample(first, second);
+    List<int[][]> pairs = sample.findPairs(first, second, SCREENING_PAIR_COUNT);
+    if (pairs.size() < MIN_PAIR_COUNT) {
+      return List.of();
+    }
+    Supplier<List<int[][]>> groupFinder = Suppliers.memoize(() -> sample.findGroups(first, second));
+    BitSet implied = Dependency.computeClosure(determinant, singles, false);
     List<Dependency> found = new ArrayList<>();
     for (int dependent : dependents) {
+      if (implied.get(dependent) || identifiesByChance(first, second, dependent)) {
+        continue;
+      }
+      double noiseShare = Math.min(noiseShares[dependent], typicalNoiseShare);
+      if (exceedsNoise(measure(pairs, dependent), noiseShare)) {
+        continue;
+      }
       int[] explainingColumns =
           exactByDependent.get(dependent).stream()
               .mapToInt(rule -> rule.determinant().getFirst())
               .toArray();
-      if (determinant.contains(dependent)
-          || Ints.contains(explainingColumns, first)
-          || Ints.contains(explainingColumns, second)
-          || identifiesByChance(first, second, dependent)) {
-        continue;
-      }
+      List<int[][]> groups = groupFinder.get();
       double maxShare =
           MAX_EXACT_REMAINDER
               * Doubles.min(
@@ -207,12 +246,14 @@ final class DependencyFinder {
               (left, right) -> agreesInAny(left, right, explainingColumns));
       if (unexplained.pairCount() >= MIN_UNEXPLAINED_SHARE * all.pairCount()
           && isSupported(unexplained, maxShare)
-          && isExact(
-              unexplained,
-              groups,
-              dependent,
-              Math.min(noiseShares[dependent], typicalNoiseShare))) {
-        found.add(new Dependency(determinant, dependent, false, all.getConflictShare()));
+          && isExact(unexplained, groups, dependent, noiseShare)) {
+        found.add(
+            new Dependency(
+                determinant,
+                dependent,
+                false,
+                all.getConflictShare(),
+                Sample.countRepeats(uniformSample.findGroups(first, second))));
       }
     }
     return found;
@@ -230,8 +271,8 @@ final class DependencyFinder {
   }
 
   private double measureCollisionRate(int column) {
-    double rowCount = Math.max(1, uniformSample.rows().length);
-    return uniformSample.findGroups(List.of(column)).stream()
+    double rowCount = Math.max(1, uniformSample.getRows().length);
+    return uniformSample.getGroups(column).stream()
             .mapToDouble(group -> group.length * (group.length - 1.0))
             .sum()
         / (rowCount * rowCount);
@@ -254,9 +295,13 @@ final class DependencyFinder {
 
   private static boolean isExact(
       Evidence evidence, List<int[][]> groups, int dependent, double noiseShare) {
-    return evidence.getConflictShare()
-            <= MIN_TOLERATED_SHARE + MAX_NOISE_RATIO * noiseShare + 2 * evidence.getStandardError()
+    return !exceedsNoise(evidence, noiseShare)
         && Evidence.measureMultiValuedShare(groups, dependent) <= MAX_MULTI_VALUED_SHARE;
+  }
+
+  private static boolean exceedsNoise(Evidence evidence, double noiseShare) {
+    return evidence.getConflictShare()
+        > MIN_TOLERATED_SHARE + MAX_NOISE_RATIO * noiseShare + 2 * evidence.getStandardError();
   }
 
   private double estimateNoise(int dependent) {
@@ -269,13 +314,8 @@ final class DependencyFinder {
   }
 
   /** A group of two columns is whole in the group sample of either. */
-  private List<int[][]> findGroups(List<Integer> determinant) {
-    return determinant.stream()
-        .filter(groupSamples::containsKey)
-        .findFirst()
-        .map(groupSamples::get)
-        .orElse(uniformSample)
-        .findGroups(determinant);
+  private Sample chooseSample(int first, int second) {
+    return groupSamples.getOrDefault(first, groupSamples.getOrDefault(second, uniformSample));
   }
 
   private Evidence measure(List<int[][]> groups, int dependent) {
@@ -283,7 +323,7 @@ final class DependencyFinder {
   }
 
   private int findMode(int column) {
-    return uniformSample.findGroups(List.of(column)).stream()
+    return uniformSample.getGroups(column).stream()
         .max(Comparator.comparingInt(group -> group.length))
         .map(group -> group[0][column])
         .orElse(Sample.MISSING);

@@ -1,5 +1,7 @@
 package dev.fdrepair.client.discovery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.fdrepair.client.FdRepairClient;
@@ -21,7 +23,9 @@ import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.core.rules.RulesParser;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -50,6 +54,11 @@ public record RuleSuggester(FdRepairClient client, String table) {
 
   /** The whole table may have this much more minority cells than the sample predicts. */
   private static final double SAMPLING_TOLERANCE = 0.01;
+
+  /** Three columns have at most this many times the errors of two, and a few more by chance. */
+  private static final double MAX_ERROR_RATIO = 2;
+
+  private static final int CHANCE_ERROR_COUNT = 3;
 
   private static final double MAX_MINORITY_SHARE = 0.2;
   private static final double MAX_EXCEPTION_SHARE = 0.03;
@@ -87,7 +96,51 @@ public record RuleSuggester(FdRepairClient client, String table) {
     }
     phaseListener.accept("searching");
     List<Dependency> candidates = finder.findDependencies();
-    List<Suggestion> suggestions = new ArrayList<>();
+    Map<Dependency, RuleViolations> counts = new HashMap<>();
+    List<Dependency> selected =
+        Dependency.removeImplied(Dependency.removeFineComposites(candidates));
+    // A refuted candidate may have displaced a true one, which is then counted too.
+    while (!counts.keySet().containsAll(selected)) {
+      countViolations(
+          schema,
+          selected.stream().filter(candidate -> !counts.containsKey(candidate)).toList(),
+          counts,
+          phaseListener);
+      candidates.removeAll(findFalseComposites(counts));
+      selected = Dependency.removeImplied(Dependency.removeFineComposites(candidates));
+    }
+    return selected.stream()
+        .flatMap(rule -> confirmCandidate(schema, rule, requireNonNull(counts.get(rule))).stream())
+        .toList();
+  }
+
+  /**
+   * A sample cannot tell errors from the few exceptions of a near dependency, but all rows can.
+   * Errors violate a composite at most about as often as the worst exact rule of one column.
+   */
+  private static List<Dependency> findFalseComposites(Map<Dependency, RuleViolations> counts) {
+    long singleCount =
+        counts.entrySet().stream()
+            .filter(entry ->
+                !entry.getKey().isComposite() && !isApproximate(entry.getKey(), entry.getValue()))
+            .mapToLong(entry -> entry.getValue().getMinorityCells())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    double maxCount = CHANCE_ERROR_COUNT + MAX_ERROR_RATIO * singleCount;
+    return counts.entrySet().stream()
+        .filter(entry ->
+            entry.getKey().isComposite()
+                && (entry.getValue().getMinorityCells() > maxCount
+                    || isApproximate(entry.getKey(), entry.getValue())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void countViolations(
+      Schema schema,
+      List<Dependency> candidates,
+      Map<Dependency, RuleViolations> counts,
+      Consumer<String> phaseListener) {
     for (List<Dependency> batch : Lists.partition(candidates, RulesParser.MAX_RULE_COUNT)) {
       String text =
           batch.stream()
@@ -105,11 +158,9 @@ public record RuleSuggester(FdRepairClient client, String table) {
                 + " candidates exceeds the nodes' memory budget; start them with a larger --memory");
       }
       for (int index = 0; index < batch.size(); index++) {
-        confirmCandidate(schema, batch.get(index), report.getRules(index))
-            .ifPresent(suggestions::add);
+        counts.put(batch.get(index), report.getRules(index));
       }
     }
-    return suggestions;
   }
 
   private DependencyFinder readSamples(TableView view, Schema schema) {
@@ -129,23 +180,19 @@ public record RuleSuggester(FdRepairClient client, String table) {
         }
       }
     }
-    Sample uniform = Sample.shuffleRows(hashedRows);
+    var uniform = new Sample(hashedRows, schema.getColumnCount());
+    scheduler.runInParallel(schema.getColumnCount(), uniform::getGroups);
     List<Integer> sparseColumns =
         IntStream.range(0, share < 1 ? schema.getColumnCount() : 0)
             .filter(column ->
                 !schema.keyColumns().equals(List.of(column)) && !keysByColumn.get(column).isEmpty())
-            .filter(column ->
-                uniform.findGroups(List.of(column)).stream()
-                        .mapToInt(group -> group.length - 1)
-                        .sum()
-                    < MIN_REPEAT_COUNT)
+            .filter(column -> Sample.countRepeats(uniform.getGroups(column)) < MIN_REPEAT_COUNT)
             .boxed()
             .toList();
     List<Sample> samples =
         scheduler.mapInParallel(
             sparseColumns,
-            column ->
-                readGroups(view, schema.getColumnName(column), keysByColumn.get(column).values()));
+            column -> readGroups(view, schema, column, keysByColumn.get(column).values()));
     return new DependencyFinder(
         scheduler,
         schema,
@@ -165,30 +212,38 @@ public record RuleSuggester(FdRepairClient client, String table) {
     }
   }
 
-  private static Sample readGroups(TableView view, String column, Collection<Value> keys) {
+  private static Sample readGroups(
+      TableView view, Schema schema, int column, Collection<Value> keys) {
     List<int[]> rows = new ArrayList<>();
     try (RowCursor cursor =
         view.scan(
             Scan.ALL
-                .withFilter(Filter.in(column, keys.stream().map(Value::toString).toList()))
+                .withFilter(
+                    Filter.in(
+                        schema.getColumnName(column), keys.stream().map(Value::toString).toList()))
                 .withLimit(MAX_GROUP_SAMPLE_ROWS))) {
       cursor.forEach(row -> rows.add(Sample.hashRow(row.values())));
     }
-    return Sample.shuffleRows(rows);
+    return new Sample(rows, schema.getColumnCount());
   }
 
   /**
    * A row that differs from its group makes at least one pair conflict, so the sample's share is an
    * upper bound.
    */
+  private static boolean isApproximate(Dependency candidate, RuleViolations counts) {
+    return candidate.isApproximate()
+        || getMinorityShare(counts) > candidate.conflictShare() + SAMPLING_TOLERANCE;
+  }
+
+  private static double getMinorityShare(RuleViolations counts) {
+    return (double) counts.getMinorityCells() / Math.max(1, counts.getApplicableRows());
+  }
+
   private static Optional<Suggestion> confirmCandidate(
       Schema schema, Dependency candidate, RuleViolations counts) {
-    double minorityShare =
-        (double) counts.getMinorityCells() / Math.max(1, counts.getApplicableRows());
-    boolean isApproximate =
-        candidate.isApproximate() || minorityShare > candidate.conflictShare() + SAMPLING_TOLERANCE;
-    return minorityShare > MAX_MINORITY_SHARE
-            || (isApproximate && candidate.determinant().size() > 1)
+    boolean isApproximate = isApproximate(candidate, counts);
+    return getMinorityShare(counts) > MAX_MINORITY_SHARE
         ? Optional.empty()
         : Optional.of(
             new Suggestion(

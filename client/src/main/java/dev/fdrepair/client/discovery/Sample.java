@@ -1,5 +1,6 @@
 package dev.fdrepair.client.discovery;
 
+import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
@@ -8,12 +9,40 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Some rows of a table, with a hash in place of each cell. Immutable. */
-record Sample(int[][] rows) {
+/** Some rows of a table, with a hash in place of each cell. Thread-safe. */
+final class Sample {
   /** The hash of NULL and of the empty string, neither of which is evidence. */
   static final int MISSING = 0;
+
+  /** A hot group gives no more pairs than this to {@link #findPairs}. */
+  private static final int MAX_GROUP_PAIR_COUNT = 16;
+
+  private final int[][] rows;
+  private final int[][] columns;
+  private final List<Supplier<List<int[][]>>> groupsByColumn;
+
+  /** Shuffles {@code hashedRows}, so that neighbors are independent of the table's order. */
+  Sample(List<int[]> hashedRows, int columnCount) {
+    List<int[]> shuffled = new ArrayList<>(hashedRows);
+    shuffled.sort(Arrays::compare);
+    Collections.shuffle(shuffled, new SplittableRandom(0));
+    rows = shuffled.toArray(int[][]::new);
+    columns = new int[columnCount][rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      for (int column = 0; column < columnCount; column++) {
+        columns[column][index] = rows[index][column];
+      }
+    }
+    groupsByColumn =
+        IntStream.range(0, columnCount)
+            .<Supplier<List<int[][]>>>mapToObj(
+                column -> Suppliers.memoize(() -> findGroups(column, column)))
+            .toList();
+  }
 
   static int[] hashRow(List<@Nullable Value> cells) {
     int[] hashes = new int[cells.size()];
@@ -25,36 +54,36 @@ record Sample(int[][] rows) {
     return hashes;
   }
 
+  /** Counts the rows that are not the first of their group. */
+  static int countRepeats(List<int[][]> groups) {
+    return groups.stream().mapToInt(group -> group.length - 1).sum();
+  }
+
+  int[][] getRows() {
+    return rows;
+  }
+
+  List<int[][]> getGroups(int column) {
+    return groupsByColumn.get(column).get();
+  }
+
   /**
-   * Returns the groups of several rows that have the same cells in {@code columns}. Both they and
+   * Returns the groups of several rows that have the same cells in both columns. Both they and
    * their rows are in a pseudorandom order.
    */
-  List<int[][]> findGroups(List<Integer> columns) {
-    // The low bits have the row's index, and the others the hash of its key.
-    long indexMask = Integer.highestOneBit(Math.max(1, rows.length)) * 2L - 1;
-    long[] entries = new long[rows.length];
-    int count = 0;
+  List<int[][]> findGroups(int first, int second) {
+    var links = new RowLinks(first, second);
     for (int index = 0; index < rows.length; index++) {
-      long hash = 0;
-      boolean hasKey = true;
-      for (int column : columns) {
-        hasKey &= rows[index][column] != MISSING;
-        hash = Hashes.mixBits(hash + rows[index][column]);
-      }
-      if (hasKey) {
-        entries[count++] = (hash & ~indexMask) | index;
-      }
+      links.addRow(index);
     }
-    Arrays.sort(entries, 0, count);
     List<int[][]> groups = new ArrayList<>();
-    for (int start = 0, end = 1; start < count; start = end++) {
-      while (end < count && ((entries[end] ^ entries[start]) & ~indexMask) == 0) {
-        end++;
-      }
-      if (end - start > 1) {
-        int[][] group = new int[end - start][];
-        for (int index = start; index < end; index++) {
-          group[index - start] = rows[(int) (entries[index] & indexMask)];
+    for (int entry : links.lastRows) {
+      int index = entry - 1;
+      if (index >= 0 && links.ranks[index] > 0) {
+        int[][] group = new int[links.ranks[index] + 1][];
+        for (int member = 0; member < group.length; member++) {
+          group[member] = rows[index];
+          index = links.previousRows[index];
         }
         groups.add(group);
       }
@@ -62,14 +91,54 @@ record Sample(int[][] rows) {
     return groups;
   }
 
-  /**
-   * Returns the rows in an order that does not depend on the table's, so that neighbors are
-   * independent.
-   */
-  static Sample shuffleRows(List<int[]> rows) {
-    List<int[]> shuffled = new ArrayList<>(rows);
-    shuffled.sort(Arrays::compare);
-    Collections.shuffle(shuffled, new SplittableRandom(0));
-    return new Sample(shuffled.toArray(int[][]::new));
+  /** Returns at most {@code limit} pairs of rows of such groups, often without reading all rows. */
+  List<int[][]> findPairs(int first, int second, int limit) {
+    var links = new RowLinks(first, second);
+    List<int[][]> pairs = new ArrayList<>();
+    for (int index = 0; index < rows.length && pairs.size() < limit; index++) {
+      links.addRow(index);
+      if (links.ranks[index] > 0 && links.ranks[index] <= MAX_GROUP_PAIR_COUNT) {
+        pairs.add(new int[][] {rows[index], rows[links.previousRows[index]]});
+      }
+    }
+    return pairs;
+  }
+
+  /** Links each row to the previous one with the same two cells. */
+  private final class RowLinks {
+    private final int[] firstCells;
+    private final int[] secondCells;
+
+    /** A hash table with one more than the index of each group's last row. */
+    private final int[] lastRows = new int[4 * Integer.highestOneBit(rows.length + 1)];
+
+    private final int[] previousRows = new int[rows.length];
+
+    /** By row, the number of earlier rows in its group. */
+    private final int[] ranks = new int[rows.length];
+
+    RowLinks(int first, int second) {
+      firstCells = columns[first];
+      secondCells = columns[second];
+    }
+
+    void addRow(int index) {
+      int first = firstCells[index];
+      int second = secondCells[index];
+      if (first == MISSING || second == MISSING) {
+        return;
+      }
+      int mask = lastRows.length - 1;
+      int slot = (int) Hashes.mixBits(((long) first << Integer.SIZE) + second) & mask;
+      for (; lastRows[slot] != 0; slot = (slot + 1) & mask) {
+        int previous = lastRows[slot] - 1;
+        if (firstCells[previous] == first && secondCells[previous] == second) {
+          previousRows[index] = previous;
+          ranks[index] = ranks[previous] + 1;
+          break;
+        }
+      }
+      lastRows[slot] = index + 1;
+    }
   }
 }

@@ -120,4 +120,22 @@ class TrialRulesTest {
         .containsExactlyInAnyOrder(
             "customer -> name", "plan, tier -> fee", "tier, fee -> plan", "branch ~> manager");
   }
+
+  @Test
+  void compositeWithMoreExceptionsThanErrorsIsNotSuggested() {
+    var random = new SplittableRandom(1);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 8000; row++) {
+      int plan = random.nextInt(40);
+      // The plans 0 and 1 share a code, and their regions separate them in all but a few rows.
+      int region = plan == 0 || (plan == 1 && random.nextInt(20) == 0) ? 0 : 1 + random.nextInt(9);
+      rows.add(List.of("" + row, "P" + plan, "C" + Math.max(1, plan), "R" + region));
+    }
+    fixture.loadRows(List.of("id", "plan", "code", "region"), rows);
+
+    assertThat(new RuleSuggester(fixture.client, TABLE).suggestRules(_ -> {}))
+        .map(Suggestion::rule)
+        .contains("plan -> code")
+        .doesNotContain("code, region -> plan");
+  }
 }
