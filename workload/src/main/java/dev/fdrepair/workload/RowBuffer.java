@@ -65,9 +65,12 @@ public final class RowBuffer {
   /** Returns the cells as text, with the empty string for NULL. */
   public String[] toStrings() {
     String[] cells = new String[cellCount];
-    Arrays.setAll(cells, column -> new String(bytes, getOffset(column), getLength(column), UTF_8));
-    return cells;
-  }
+    Arrays.setAll(cells, this::getText); return cells; }
+
+/** Returns the cell as text, which is empty for NULL. */
+public String getText(int column) {
+return new String(bytes, getOffset(column), getLength(column), UTF_8);
+}
 
   /** Replaces the content with {@code cells}, in which the empty string is NULL. */
   public void setCells(String[] cells) {
@@ -170,10 +173,14 @@ public final class RowBuffer {
     int length = source.offsets[firstCell + count] - start;
     reserve(length);
     System.arraycopy(source.bytes, start, bytes, size, length);
-    for (int cell = firstCell; cell < firstCell + count; cell++) {
-      size += source.getLength(cell);
-      endCell();
+    if (cellCount + count >= offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * (cellCount + count));
     }
+    for (int i = 1; i <= count; i++) {
+      offsets[cellCount + i] = size + source.offsets[firstCell + i] - start;
+    }
+    cellCount += count;
+    size += length;
   }
 
   private void reserve(int byteCount) {

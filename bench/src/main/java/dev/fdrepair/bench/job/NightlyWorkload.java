@@ -174,11 +174,14 @@ final class NightlyWorkload implements Workload {
     }
     row.clear();
     row.appendDecimal(id, 1).endCell();
-    for (int column = 1; column < ownCells.getCellCount(); column++) {
+    for (int column = 1; column < ownCells.getCellCount(); column = row.getCellCount()) {
       if (column == updateTimeColumn) {
         row.appendAscii(dates.get((int) night))
             .appendAscii(TIMES_OF_DAY.get((int) (hash % MERGE_SECONDS)))
             .endCell();
+      } else if (changedColumns.isEmpty()) {
+        int endColumn = column < updateTimeColumn ? updateTimeColumn : ownCells.getCellCount();
+        row.appendCells(ownCells, column, endColumn - column);
       } else {
         row.appendCells(changedColumns.contains(column) ? otherCells : ownCells, column, 1);
       }

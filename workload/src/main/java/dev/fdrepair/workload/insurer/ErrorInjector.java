@@ -1,5 +1,9 @@
 package dev.fdrepair.workload.insurer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import static dev.fdrepair.workload.insurer.InsurerWorkload.COLUMN_NAMES;
 
 import dev.fdrepair.workload.KeyedRandom;
@@ -23,7 +27,9 @@ final class ErrorInjector {
   private static final int SUBSTITUTION_PERCENTILE = 80;
   private static final int NULL_PERCENTILE = 90;
 
-  private final KeyedRandom random;
+  private static final ThreadLocal<RowBuffer> CLEAN_ROW = ThreadLocal.withInitial(RowBuffer::new);
+
+private final KeyedRandom random;
   private final long rowCount;
   private final InsurerParameters parameters;
   private final CleanRowWriter cleanRows;
@@ -43,18 +49,26 @@ final class ErrorInjector {
     if (errorRandom == null && !hasPlaceholder) {
       return;
     }
-    String[] cells = row.toStrings();
+    RowBuffer cleanRow = CLEAN_ROW.get();
+    cleanRow.clear();
+    cleanRow.appendCells(row, 0, row.getCellCount());
+    NavigableMap<Integer, String> wrongCells = new TreeMap<>();
     if (hasPlaceholder) {
-      cells[PHONE_COLUMN] = PLACEHOLDER_PHONE;
+      wrongCells.put(PHONE_COLUMN, PLACEHOLDER_PHONE);
     }
     if (errorRandom != null) {
       do {
-        cleanRows.writeRow(errorRandom.nextLong(rowCount), row);
-        injectError(cells, row.toStrings(), errorRandom);
+        injectError(cleanRow, wrongCells, row, errorRandom);
       } while (errorRandom.nextInt(10) == 0);
     }
-    row.setCells(cells);
+    row.clear();
+    wrongCells.forEach((column, cell) -> {
+      row.appendCells(cleanRow, row.getCellCount(), column - row.getCellCount());
+      row.append(cell.getBytes(UTF_8)).endCell();
+    });
+    row.appendCells(cleanRow, row.getCellCount(), cleanRow.getCellCount() - row.getCellCount());
   }
+
 
   /** Returns null if row {@code id} has no error. */
   private @Nullable SplittableRandom createErrorRandom(long id) {
@@ -70,18 +84,23 @@ final class ErrorInjector {
         : null;
   }
 
-  private static void injectError(String[] cells, String[] donor, SplittableRandom errorRandom) {
-    int column = errorRandom.nextInt(FIRST_CORRUPTIBLE_COLUMN, cells.length);
+  /** Overwrites {@code donor} with the row from which a wrong value comes. */
+  private void injectError(RowBuffer cleanRow, Map<Integer, String> wrongCells, RowBuffer donor, SplittableRandom errorRandom) {
+    long donorId = errorRandom.nextLong(rowCount);
+    int column = errorRandom.nextInt(FIRST_CORRUPTIBLE_COLUMN, cleanRow.getCellCount());
     int percentile = errorRandom.nextInt(100);
     if (percentile < TYPO_PERCENTILE) {
-      cells[column] = insertTypo(cells[column], errorRandom);
+      wrongCells.put(column, insertTypo(wrongCells.getOrDefault(column, cleanRow.getText(column)), errorRandom));
     } else if (percentile < SUBSTITUTION_PERCENTILE) {
-      cells[column] = donor[column];
+      cleanRows.writeRow(donorId, donor);
+      wrongCells.put(column, donor.getText(column));
     } else if (percentile < NULL_PERCENTILE) {
-      cells[column] = "";
+      wrongCells.put(column, "");
     } else {
-      System.arraycopy(
-          donor, FIRST_ADDRESS_COLUMN, cells, FIRST_ADDRESS_COLUMN, ADDRESS_COLUMN_COUNT);
+      cleanRows.writeRow(donorId, donor);
+      for (int i = FIRST_ADDRESS_COLUMN; i < FIRST_ADDRESS_COLUMN + ADDRESS_COLUMN_COUNT; i++) {
+        wrongCells.put(i, donor.getText(i));
+      }
     }
   }
 
