@@ -14,7 +14,7 @@ import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.file.SectionSlice;
-import dev.fdrepair.storage.history.HistoryWriter;
+import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -98,7 +98,7 @@ class WideTableHeapTest {
       builder.addCell(
           SegmentDelta.HISTORY_COLUMN,
           0,
-          HistoryWriter.packHistory(StoredRowHistory.getDefaultInstance()));
+          new HistoryRecord(StoredRowHistory.getDefaultInstance()).packHistory());
       for (int column = 0; column < COLUMN_COUNT; column++) {
         builder.addCell(column, 0, Value.of("x"));
       }

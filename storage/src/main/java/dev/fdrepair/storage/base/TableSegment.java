@@ -344,7 +344,7 @@ public record TableSegment(
     Value cell = getValue(row, SegmentDelta.HISTORY_COLUMN);
     return cell == null
         ? new HistoryRecord(CellOrigin.LOAD, stamp)
-        : new HistoryRecord(HistoryColumn.parseHistory(cell));
+        : HistoryRecord.parseHistory(cell);
   }
 
   /** Returns the live rows in whose summary {@code field} is greater than {@code position}. */

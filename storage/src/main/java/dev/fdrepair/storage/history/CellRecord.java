@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The history of one cell, decoded from a {@link StoredCellHistory}. Mutable, and confined to one
+ * The history of one cell, decoded from a {@link CellEntry}. Mutable, and confined to one
  * thread.
  */
 final class CellRecord {
@@ -38,39 +38,24 @@ final class CellRecord {
   private int overrulingRewriteCount;
 
   /**
-   * Decodes {@code stored}.
+   * Decodes {@code entry}.
    *
    * @param insertion the history of the row's unchanged cells
    * @param value the cell's current value, which {@link #encodeCell} does not depend on
    */
-  CellRecord(StoredCellHistory stored, CellHistory insertion, @Nullable Value value) {
-    List<CellChange> changes = new ArrayList<>(stored.getChangesCount());
-    Value impliedValue = value;
-    for (StoredCellChange change : stored.getChangesList()) {
-      Value oldValue = change.hasOldValue() ? Value.wrap(change.getOldValue().toByteArray()) : null;
-      Value newValue =
-          switch (change.getNewValueCase()) {
-            case NEW_LITERAL -> Value.wrap(change.getNewLiteral().toByteArray());
-            case NEW_NULL -> null;
-            case NEWVALUE_NOT_SET -> impliedValue;
-          };
-      changes.add(
-          new CellChange(ORIGINS.get(change.getOrigin()), change.getTime(), oldValue, newValue));
-      impliedValue = oldValue;
-    }
+  CellRecord(CellEntry entry, CellHistory insertion, @Nullable Value value) {
+StoredCellHistory stored = entry.otherFields();
     ExceptionMark exception = stored.hasExceptionId() ? decodeException(stored) : null;
     history =
         new CellHistory(
             insertion.insertOrigin(),
-            insertion.insertTime(),
-            changes,
-            insertion.isNew(),
+            insertion.insertTime(), entry.listChanges(value), insertion.isNew(),
             exception,
             stored.hasRewriteDigest() ? decodeDigest(stored.getRewriteDigest()) : null);
-    changePosition = stored.getChangePosition();
+    changePosition = entry.changePosition();
     rewritePosition = stored.getRewritePosition();
-    replacedWritePosition = stored.getReplacedWritePosition();
-    valuePositions = ValuePositions.decodePositions(stored);
+    replacedWritePosition = entry.replacedWritePosition();
+    valuePositions = ValuePositions.decodePositions(stored, changePosition);
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
   }
@@ -154,24 +139,21 @@ final class CellRecord {
     }
   }
 
-  StoredCellHistory encodeCell(int column) {
-    StoredCellHistory.Builder cell =
-        StoredCellHistory.newBuilder()
-            .setColumn(column)
-            .setChangePosition(changePosition)
-            .setRewritePosition(rewritePosition)
-            .setReplacedWritePosition(replacedWritePosition);
-    valuePositions.encodePositions(cell);
+  CellEntry encodeCell(int column) {
+    return new CellEntry(column, changePosition, replacedWritePosition, encodeOtherFields(), history.changes());
+  }
+
+  private StoredCellHistory encodeOtherFields() {
+    if (rewritePosition == 0 && valuePositions.isImpliedBy(changePosition) && history.digest() == null && history.exception() == null && overrulingRewriteCount <= 0) {
+      return StoredCellHistory.getDefaultInstance();
+    }
+    StoredCellHistory.Builder cell = StoredCellHistory.newBuilder().setRewritePosition(rewritePosition);
+    valuePositions.encodePositions(cell, changePosition);
     RewriteDigest digest = history.digest();
     if (digest != null) {
       cell.getRewriteDigestBuilder()
           .addAllReplacedHashes(digest.replacedHashes())
           .setIsRepeatedLoad(digest.isRepeatedLoad());
-    }
-    CellChange successor = null;
-    for (CellChange change : history.changes()) {
-      cell.addChanges(encodeChange(change, successor));
-      successor = change;
     }
     ExceptionMark exception = history.exception();
     if (exception != null) {
@@ -187,38 +169,21 @@ final class CellRecord {
   }
 
   /** Returns one bit, at its ordinal, for each {@link RowHistory.Feature} of {@code cell}. */
-  static int getFeatureBits(StoredCellHistory cell) {
-    int bits = cell.hasExceptionId() ? 1 << FEATURES.indexOf(RowHistory.Feature.EXCEPTION) : 0;
+  static int getFeatureBits(CellEntry cell) {
+    int bits = cell.otherFields().hasExceptionId() ? 1 << FEATURES.indexOf(RowHistory.Feature.EXCEPTION) : 0;
     boolean hasLaterEdit = false;
-    for (int i = 0; i < cell.getChangesCount(); i++) {
+    for (int i = 0; i < cell.changes().size(); i++) {
+      CellOrigin origin = cell.changes().get(i).origin();
       bits |= 1 << FEATURES.indexOf(RowHistory.Feature.CHANGE);
-      if (ORIGINS.get(cell.getChanges(i).getOrigin()).isEditOrSpreadEdit()) {
+      if (origin.isEditOrSpreadEdit()) {
         bits |= 1 << FEATURES.indexOf(RowHistory.Feature.EDIT);
-        if (i > 0
-            && !hasLaterEdit
-            && ORIGINS.get(cell.getChanges(i).getOrigin()) == CellOrigin.EDIT) {
+        if (i > 0 && !hasLaterEdit && origin == CellOrigin.EDIT) {
           bits |= 1 << FEATURES.indexOf(RowHistory.Feature.OVERRULED_EDIT);
         }
         hasLaterEdit = true;
       }
     }
     return bits;
-  }
-
-  private static StoredCellChange.Builder encodeChange(
-      CellChange change, @Nullable CellChange successor) {
-    StoredCellChange.Builder stored = encodeOrigin(change.origin(), change.time());
-    Value oldValue = change.oldValue();
-    if (oldValue != null) {
-      stored.setOldValue(UnsafeByteOperations.unsafeWrap(oldValue.getBytes()));
-    }
-    Value newValue = change.newValue();
-    if (successor == null || Objects.equals(newValue, successor.oldValue())) {
-      return stored;
-    }
-    return newValue == null
-        ? stored.setNewNull(true)
-        : stored.setNewLiteral(UnsafeByteOperations.unsafeWrap(newValue.getBytes()));
   }
 
   private static StoredCellChange.Builder encodeOrigin(CellOrigin origin, long time) {

@@ -41,12 +41,12 @@ public final class HistoryColumn {
     this.rowCount = rowCount;
   }
 
-  /** Returns the message as it was stored, which can have format version 1. */
-  public static StoredRowHistory parseHistory(Value cell) {
+  /** A packed history has no wall-clock times, and yields an empty message. */
+  private static StoredRowHistory parseLegacyHistory(Value cell) {
     byte[] bytes = cell.getBytes();
     try {
       return HistoryReader.isPacked(bytes, 0, bytes.length)
-          ? new HistoryReader(bytes, 0, bytes.length).readMessage()
+          ? StoredRowHistory.getDefaultInstance()
           : StoredRowHistory.parseFrom(bytes);
     } catch (IOException failure) {
       throw createMalformedException(failure);
@@ -102,7 +102,7 @@ public final class HistoryColumn {
   /** Returns the latest edit time in the histories of format version 1, or 0. */
   public long findLatestWallClockEditTime() {
     return IntStream.range(1, cells.getDictionarySize())
-        .mapToObj(code -> parseHistory(requireNonNull(cells.decodeValue(code))))
+        .mapToObj(code -> parseLegacyHistory(requireNonNull(cells.decodeValue(code))))
         .flatMap(history -> history.getStampsList().stream())
         .mapToLong(StoredCellStamp::getEditTimeMillis)
         .max()

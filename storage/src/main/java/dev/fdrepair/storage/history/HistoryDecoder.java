@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.history;
 
+import dev.fdrepair.storage.proto.StoredCellHistory;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -16,20 +17,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one {@link StoredRowHistory} for a reader, without the message objects that only {@link
+ * Decodes one {@link StoredRowHistory} for a reader, without the stamps that only {@link
  * HistoryRecord} needs. The encoding omits the current value of each cell, which the caller
  * supplies.
  */
 public final class HistoryDecoder {
-  private static final class Cell {
-    final List<CellChange> changes = new ArrayList<>(1);
-    int column;
-    long changePosition;
-    @Nullable ExceptionMark exception;
-    @Nullable RewriteDigest digest;
-  }
-
-  private final List<Cell> cells = new ArrayList<>(2);
+  private final List<CellEntry> cells = new ArrayList<>(2);
   private CellOrigin insertOrigin = CellOrigin.LOAD;
   private long insertPosition;
   private long insertTime;
@@ -53,8 +46,7 @@ public final class HistoryDecoder {
   }
 
   public boolean hasException() {
-    for (Cell cell : cells) {
-      if (cell.exception != null) {
+    for (CellEntry cell : cells) { if (cell.otherFields().hasExceptionId()) {
         return true;
       }
     }
@@ -62,7 +54,7 @@ public final class HistoryDecoder {
   }
 
   public int getColumn(int cellIndex) {
-    return cells.get(cellIndex).column;
+    return cells.get(cellIndex).column();
   }
 
   /**
@@ -75,18 +67,11 @@ public final class HistoryDecoder {
     ImmutableSortedMap.Builder<Integer, CellHistory> cellsByColumn =
         ImmutableSortedMap.naturalOrder();
     for (int i = 0; i < cells.size(); i++) {
-      Cell cell = cells.get(i);
-      Value value = values.next();
-      var changes = cell.changes.toArray(new CellChange[cell.changes.size()]);
-      if (changes.length > 0) {
-        changes[0] =
-            new CellChange(changes[0].origin(), changes[0].time(), changes[0].oldValue(), value);
-      }
-      boolean isNew = isRowNew || cell.changePosition > repairPosition;
-      cellsByColumn.put(
-          cell.column,
-          new CellHistory(
-              insertOrigin, insertTime, List.of(changes), isNew, cell.exception, cell.digest));
+      CellEntry cell = cells.get(i);
+      StoredCellHistory other = cell.otherFields();
+      cellsByColumn.put(cell.column(), new CellHistory(insertOrigin, insertTime, cell.listChanges(values.next()),
+      isRowNew || cell.changePosition() > repairPosition, other.hasExceptionId() ? CellRecord.decodeException(other) : null,
+      other.hasRewriteDigest() ? CellRecord.decodeDigest(other.getRewriteDigest()) : null));
     }
     return new RowHistory(
         new CellHistory(insertOrigin, insertTime, List.of(), isRowNew, null),
@@ -100,36 +85,7 @@ public final class HistoryDecoder {
     insertOrigin = reader.isInsertedByClient ? CellOrigin.INSERT : CellOrigin.LOAD;
     reader.skipStamps();
     for (int count = reader.readCount(); count > 0; count--) {
-      cells.add(readCell(reader));
+      cells.add(reader.readCell());
     }
-  }
-
-  private static Cell readCell(HistoryReader reader) throws IOException {
-    reader.readCell();
-    var cell = new Cell();
-    cell.column = reader.column;
-    cell.changePosition = reader.cellChangePosition;
-    if (reader.otherFields.hasRewriteDigest()) {
-      cell.digest = CellRecord.decodeDigest(reader.otherFields.getRewriteDigest());
-    }
-    if (reader.otherFields.hasExceptionId()) {
-      cell.exception = CellRecord.decodeException(reader.otherFields);
-    }
-    // A change that stores no new value has the old value of its successor.
-    Value impliedValue = null;
-    for (int count = reader.readCount(); count > 0; count--) {
-      reader.readChange();
-      Value oldValue = wrapValue(reader.oldValue);
-      Value newValue =
-          reader.newValue != null || reader.hasNewNull ? wrapValue(reader.newValue) : impliedValue;
-      cell.changes.add(
-          new CellChange(CellRecord.ORIGINS.get(reader.origin), reader.time, oldValue, newValue));
-      impliedValue = oldValue;
-    }
-    return cell;
-  }
-
-  private static @Nullable Value wrapValue(byte @Nullable [] bytes) {
-    return bytes == null ? null : Value.wrap(bytes);
   }
 }

@@ -1,5 +1,10 @@
 package dev.fdrepair.storage.history;
 
+import dev.fdrepair.core.Value;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.List;
+import dev.fdrepair.core.table.CellChange;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.storage.proto.StoredCellChange;
@@ -11,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over one history of any format version. Each method reads the next part of the packed
- * format into the fields below its name, so the calls must follow that format's order.
+ * format, so the calls must follow that format's order.
  */
 final class HistoryReader {
   // The constructor.
@@ -24,19 +29,7 @@ final class HistoryReader {
   long insertTime;
   boolean isInsertedByClient;
 
-  // readCell
-  int column;
-  long cellChangePosition;
-  long replacedWritePosition;
-  StoredCellHistory otherFields = StoredCellHistory.getDefaultInstance();
-
-  // readChange
-  int origin;
-  long time;
-  byte @Nullable [] oldValue;
-  byte @Nullable [] newValue;
-  boolean hasNewNull;
-
+  private long time;
   private final CodedInputStream input;
 
   HistoryReader(byte[] bytes, int offset, int length) throws IOException {
@@ -54,29 +47,6 @@ final class HistoryReader {
     return length > 0 && bytes[offset] == HistoryWriter.PACKED_MARKER;
   }
 
-  /** Reads all that follows the constructor's fields. */
-  StoredRowHistory readMessage() throws IOException {
-    readInsert();
-    StoredRowHistory.Builder history =
-        StoredRowHistory.newBuilder()
-            .setWritePosition(writePosition)
-            .setChangePosition(changePosition)
-            .setFeatureBits(featureBits)
-            .setInsertPosition(insertPosition)
-            .setInsertTime(insertTime)
-            .setInsertedByClient(isInsertedByClient);
-    for (int count = readCount(); count > 0; count--) {
-      history.addStamps(
-          StoredCellStamp.newBuilder()
-              .setWritePosition(readPosition())
-              .setColumns(input.readBytes()));
-    }
-    for (int count = readCount(); count > 0; count--) {
-      history.addCells(readCellMessage());
-    }
-    return history.build();
-  }
-
   void readInsert() throws IOException {
     insertPosition = input.readRawVarint64();
     insertTime = input.readRawVarint64();
@@ -91,53 +61,43 @@ final class HistoryReader {
     }
   }
 
-  /** Reads the number of stamps, cells or changes that follow. */
+  /** Reads the number of stamps or cells that follow. */
   int readCount() throws IOException {
     return input.readRawVarint32();
   }
 
-  void readCell() throws IOException {
-    column = input.readRawVarint32();
-    cellChangePosition = readPosition();
-    replacedWritePosition = readPosition();
+  HistoryRecord.Write readWrite() throws IOException {
+    return new HistoryRecord.Write(readPosition(), BitSet.valueOf(input.readByteArray()));
+  }
+
+  CellEntry readCell() throws IOException {
+    int column = input.readRawVarint32();
+    long cellChangePosition = readPosition();
+    long replacedWritePosition = readPosition();
     int length = readCount();
-    otherFields =
+    StoredCellHistory otherFields =
         length == 0
             ? StoredCellHistory.getDefaultInstance()
             : StoredCellHistory.parseFrom(input.readRawBytes(length));
-  }
-
-  void readChange() throws IOException {
-    int flags = input.readRawVarint32();
-    origin = flags >>> HistoryWriter.ORIGIN_SHIFT;
-    oldValue = (flags & HistoryWriter.HAS_OLD_VALUE) == 0 ? null : input.readByteArray();
-    newValue = (flags & HistoryWriter.HAS_NEW_VALUE) == 0 ? null : input.readByteArray();
-    hasNewNull = (flags & HistoryWriter.HAS_NEW_NULL) != 0;
-    time += input.readSInt64();
-  }
-
-  private StoredCellHistory.Builder readCellMessage() throws IOException {
-    readCell();
-    StoredCellHistory.Builder cell =
-        otherFields.toBuilder()
-            .setColumn(column)
-            .setChangePosition(cellChangePosition)
-            .setReplacedWritePosition(replacedWritePosition);
+    List<CellChange> changes = new ArrayList<>(1);
+    // A change that stores no new value has the old value of its successor.
+    Value impliedValue = null;
     for (int count = readCount(); count > 0; count--) {
-      readChange();
-      StoredCellChange.Builder change =
-          StoredCellChange.newBuilder().setOrigin(origin).setTime(time);
-      if (oldValue != null) {
-        change.setOldValue(UnsafeByteOperations.unsafeWrap(oldValue));
+      int flags = input.readRawVarint32();
+      Value oldValue = (flags & HistoryWriter.HAS_OLD_VALUE) == 0 ? null : readValue();
+      Value newValue = (flags & HistoryWriter.HAS_NEW_NULL) == 0 ? impliedValue : null;
+      if ((flags & HistoryWriter.HAS_NEW_VALUE) != 0) {
+        newValue = readValue();
       }
-      if (newValue != null) {
-        change.setNewLiteral(UnsafeByteOperations.unsafeWrap(newValue));
-      } else if (hasNewNull) {
-        change.setNewNull(true);
-      }
-      cell.addChanges(change);
+      time += input.readSInt64();
+      changes.add(new CellChange(CellRecord.ORIGINS.get(flags >>> HistoryWriter.ORIGIN_SHIFT), time, oldValue, newValue));
+      impliedValue = oldValue;
     }
-    return cell;
+    return new CellEntry(column, cellChangePosition, replacedWritePosition, otherFields, changes);
+  }
+
+  private Value readValue() throws IOException {
+    return Value.wrap(input.readByteArray());
   }
 
   private long readPosition() throws IOException {
@@ -146,9 +106,6 @@ final class HistoryReader {
   }
 
   private static byte[] convertMessage(byte[] bytes, int offset, int length) throws IOException {
-    StoredRowHistory stored = StoredRowHistory.parser().parseFrom(bytes, offset, length);
-    return HistoryWriter.packHistory(
-            stored.hasFeatureBits() ? stored : new HistoryRecord(stored).encodeHistory())
-        .getBytes();
+    return new HistoryRecord(StoredRowHistory.parser().parseFrom(bytes, offset, length)).packHistory().getBytes();
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.history;
 
+import java.io.IOException;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FormatVersion;
@@ -25,21 +26,21 @@ import org.jspecify.annotations.Nullable;
  * they change are decoded. Mutable, and confined to one thread.
  */
 public final class HistoryRecord {
-  /** A {@code StoredCellHistory} with its lists. */
+  /** A {@link CellEntry} with its lists. */
   private static final long CELL_OVERHEAD_BYTES = 200;
 
-  /** A {@code StoredCellChange} with the objects of its old value. */
+  /** A {@link CellChange} with the objects of its old value. */
   private static final long CHANGE_OVERHEAD_BYTES = 112;
 
   /** Searching more cells would make a write of all columns take quadratic time. */
   private static final int MAX_UNINDEXED_CELL_COUNT = 32;
 
   /** The columns that were last written at {@code position}. */
-  private record Write(long position, BitSet columns) {}
+  record Write(long position, BitSet columns) {}
 
   private final long insertPosition;
   private final List<Write> writes = new ArrayList<>();
-  private final List<StoredCellHistory> cells = new ArrayList<>();
+  private final List<CellEntry> cells = new ArrayList<>();
 
   /** The indexes of a prefix of {@link #cells}, which {@link #findCell} extends. */
   private @Nullable Int2IntMap cellIndexesByColumn;
@@ -66,10 +67,7 @@ public final class HistoryRecord {
         new WriteStamp(stored.getInsertPosition(), stored.getInsertTime()));
     writePosition = stored.getWritePosition();
     changePosition = stored.getChangePosition();
-    cells.addAll(stored.getCellsList());
-    for (int i = 0; i < cells.size(); i++) {
-      markedCellIndexes.set(i, cells.get(i).hasExceptionId());
-    }
+    stored.getCellsList().forEach(cell -> addCell(CellEntry.fromMessage(cell)));
     for (StoredCellStamp stamp : stored.getStampsList()) {
       var write =
           new Write(
@@ -84,26 +82,28 @@ public final class HistoryRecord {
     }
   }
 
-  public StoredRowHistory encodeHistory() {
-    StoredRowHistory.Builder stored =
-        StoredRowHistory.newBuilder()
-            .setWritePosition(writePosition)
-            .setChangePosition(changePosition)
-            .setInsertPosition(insertPosition)
-            .setInsertTime(insertion.insertTime())
-            .setInsertedByClient(insertion.insertOrigin() == CellOrigin.INSERT);
-    for (Write write : writes) {
-      stored.addStamps(
-          StoredCellStamp.newBuilder()
-              .setWritePosition(write.position())
-              .setColumns(UnsafeByteOperations.unsafeWrap(write.columns().toByteArray())));
+  /** Decodes a history of any format version. */
+  public static HistoryRecord parseHistory(Value cell) {
+    try {
+      var reader = new HistoryReader(cell.getBytes(), 0, cell.getLength());
+      reader.readInsert();
+      var history = new HistoryRecord(reader.isInsertedByClient ? CellOrigin.INSERT : CellOrigin.LOAD, new WriteStamp(reader.insertPosition, reader.insertTime));
+      history.writePosition = reader.writePosition;
+      history.changePosition = reader.changePosition;
+      for (int count = reader.readCount(); count > 0; count--) {
+        history.writes.add(reader.readWrite());
+      }
+      for (int count = reader.readCount(); count > 0; count--) {
+        history.addCell(reader.readCell());
+      }
+      return history;
+    } catch (IOException failure) {
+      throw HistoryColumn.createMalformedException(failure);
     }
-    int featureBits = 0;
-    for (StoredCellHistory cell : cells) {
-      stored.addCells(cell);
-      featureBits |= CellRecord.getFeatureBits(cell);
-    }
-    return stored.setFeatureBits(featureBits).build();
+  }
+
+  public Value packHistory() {
+    return new HistoryWriter(writePosition, insertion.insertTime()).packRow(changePosition, insertPosition, insertion.insertOrigin() == CellOrigin.INSERT, writes, cells);
   }
 
   /**
@@ -116,11 +116,12 @@ public final class HistoryRecord {
 
   public long estimateHeapBytes() {
     long byteCount = 0;
-    for (StoredCellHistory cell : cells) {
-      byteCount +=
-          CELL_OVERHEAD_BYTES
-              + CHANGE_OVERHEAD_BYTES * cell.getChangesCount()
-              + cell.getSerializedSize();
+    for (CellEntry cell : cells) {
+      byteCount += CELL_OVERHEAD_BYTES + cell.otherFields().getSerializedSize();
+      for (CellChange change : cell.changes()) {
+        Value oldValue = change.oldValue();
+        byteCount += CHANGE_OVERHEAD_BYTES + (oldValue == null ? 0 : oldValue.getLength());
+      }
     }
     return byteCount;
   }
@@ -162,9 +163,9 @@ public final class HistoryRecord {
   public BitSet findColumnsChangedAfter(long position, int columnCount) {
     var columns = new BitSet();
     columns.set(0, columnCount, insertPosition > position);
-    for (StoredCellHistory cell : cells) {
-      if (cell.getChangePosition() > position) {
-        columns.set(Objects.checkIndex(cell.getColumn(), columnCount));
+    for (CellEntry cell : cells) {
+      if (cell.changePosition() > position) {
+        columns.set(Objects.checkIndex(cell.column(), columnCount));
       }
     }
     return columns;
@@ -318,12 +319,12 @@ public final class HistoryRecord {
       recordSupersededRewrite(column, markerPosition);
     } else if (!isSetSinceMarker && !Objects.equals(mark, current)) {
       cell.history = cell.history.withException(mark);
-      for (StoredCellHistory other : cells) {
+      for (CellEntry other : cells) {
         if (version.hasRewriteDigests()
-            && other.getColumn() != column
-            && other.getChangesCount() > 0
-            && isChangedAfter(other.getColumn(), markerPosition)) {
-          cell.history = cell.history.withChangedDeterminant(other.getColumn());
+            && other.column() != column
+            && !other.changes().isEmpty()
+            && isChangedAfter(other.column(), markerPosition)) {
+          cell.history = cell.history.withChangedDeterminant(other.column());
         }
       }
       storeCell(column, cell, markerPosition);
@@ -427,16 +428,16 @@ public final class HistoryRecord {
   /** Removes or updates the other cells' marks after a change of {@code column}. */
   private void endExceptions(int column, long position) {
     for (int i = markedCellIndexes.nextSetBit(0); i >= 0; i = markedCellIndexes.nextSetBit(i + 1)) {
-      StoredCellHistory stored = cells.get(i);
-      CellRecord cell = decodeCell(stored.getColumn(), null);
+      CellEntry stored = cells.get(i);
+      CellRecord cell = decodeCell(stored.column(), null);
       ExceptionMark mark = cell.history.exception();
-      if (stored.getColumn() == column || stored.getExceptionDeterminantsList().contains(column)) {
+      if (stored.column() == column || stored.otherFields().getExceptionDeterminantsList().contains(column)) {
         cell.history = cell.history.withException(null);
       } else if (version.hasValuePositions()) {
         cell.history = cell.history.withChangedDeterminant(column);
       }
       if (!Objects.equals(mark, cell.history.exception())) {
-        storeNewCell(stored.getColumn(), cell, position);
+        storeNewCell(stored.column(), cell, position);
       }
     }
   }
@@ -448,14 +449,19 @@ public final class HistoryRecord {
     }
     if (!isInsert || stamp.getRewriteCount() > 0) {
       columns.stream()
-          .forEach(column -> cells.add(CellRecord.migrateStamp(stamp, column, insertPosition)));
+          .forEach(column -> addCell(CellEntry.fromMessage(CellRecord.migrateStamp(stamp, column, insertPosition))));
     }
+  }
+
+  private void addCell(CellEntry cell) {
+    markedCellIndexes.set(cells.size(), cell.otherFields().hasExceptionId());
+    cells.add(cell);
   }
 
   private CellRecord decodeCell(int column, @Nullable Value value) {
     int index = findCell(column);
     return new CellRecord(
-        index < 0 ? StoredCellHistory.getDefaultInstance() : cells.get(index), insertion, value);
+        index < 0 ? CellEntry.EMPTY : cells.get(index), insertion, value);
   }
 
   private void storeNewCell(int column, CellRecord cell, long position) {
@@ -465,14 +471,14 @@ public final class HistoryRecord {
 
   private void storeCell(int column, CellRecord cell, long position) {
     int index = findCell(column);
-    StoredCellHistory stored = cell.encodeCell(column);
+    CellEntry stored = cell.encodeCell(column);
     if (index < 0) {
       index = cells.size();
       cells.add(stored);
     } else {
       cells.set(index, stored);
     }
-    markedCellIndexes.set(index, stored.hasExceptionId());
+    markedCellIndexes.set(index, stored.otherFields().hasExceptionId());
     changePosition = Math.max(changePosition, position);
     writePosition = Math.max(writePosition, position);
   }
@@ -483,12 +489,12 @@ public final class HistoryRecord {
         cellIndexesByColumn = new Int2IntOpenHashMap(cells.size());
       }
       for (int i = cellIndexesByColumn.size(); i < cells.size(); i++) {
-        cellIndexesByColumn.putIfAbsent(cells.get(i).getColumn(), i);
+        cellIndexesByColumn.putIfAbsent(cells.get(i).column(), i);
       }
       return cellIndexesByColumn.getOrDefault(column, -1);
     }
     for (int i = 0; i < cells.size(); i++) {
-      if (cells.get(i).getColumn() == column) {
+      if (cells.get(i).column() == column) {
         return i;
       }
     }

@@ -1,5 +1,8 @@
 package dev.fdrepair.storage.history;
 
+import java.util.Objects;
+import java.util.List;
+import dev.fdrepair.core.table.CellChange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.fdrepair.core.Value;
@@ -10,7 +13,7 @@ import dev.fdrepair.storage.proto.StoredRowHistory;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** Packs one history into the format of this package. */
-public final class HistoryWriter {
+final class HistoryWriter {
   static final byte PACKED_MARKER = 0;
   static final int HAS_OLD_VALUE = 1;
   static final int HAS_NEW_VALUE = 2;
@@ -23,78 +26,70 @@ public final class HistoryWriter {
   private final long writePosition;
   private long previousTime;
 
-  private HistoryWriter(StoredRowHistory history) {
-    writePosition = history.getWritePosition();
-    previousTime = history.getInsertTime();
+  HistoryWriter(long writePosition, long insertTime) {
+    this.writePosition = writePosition;
+    previousTime = insertTime;
   }
 
-  /** Returns the cell for {@code history}, which must not have format version 1. */
-  public static Value packHistory(StoredRowHistory history) {
-    var writer = new HistoryWriter(history);
-    writer.writeRow(history);
-    return Value.wrap(writer.output.toByteArray());
-  }
-
-  private void writeRow(StoredRowHistory history) {
+  Value packRow(long changePosition, long insertPosition, boolean isInsertedByClient, List<HistoryRecord.Write> writes, List<CellEntry> cells) {
+    int featureBits = 0;
+    for (CellEntry cell : cells) {
+      featureBits |= CellRecord.getFeatureBits(cell);
+    }
     output.add(PACKED_MARKER);
     writeVarint(writePosition);
-    writePosition(history.getChangePosition());
-    writeVarint(history.getFeatureBits());
-    writeVarint(history.getInsertPosition());
-    writeVarint(history.getInsertTime());
-    writeVarint(history.getInsertedByClient() ? 1 : 0);
-    writeVarint(history.getStampsCount());
-    for (StoredCellStamp stamp : history.getStampsList()) {
-      writePosition(stamp.getWritePosition());
-      writeBytes(stamp.getColumns());
+    writePosition(changePosition);
+    writeVarint(featureBits);
+    writeVarint(insertPosition);
+    writeVarint(previousTime);
+    writeVarint(isInsertedByClient ? 1 : 0);
+    writeVarint(writes.size());
+    for (HistoryRecord.Write write : writes) {
+      writePosition(write.position());
+      writeBytes(write.columns().toByteArray());
     }
-    writeVarint(history.getCellsCount());
-    for (StoredCellHistory cell : history.getCellsList()) {
+    writeVarint(cells.size());
+    for (CellEntry cell : cells) {
       writeCell(cell);
     }
+    return Value.wrap(output.toByteArray());
   }
 
-  private void writeCell(StoredCellHistory cell) {
-    writeVarint(cell.getColumn());
-    writePosition(cell.getChangePosition());
-    writePosition(cell.getReplacedWritePosition());
-    writeBytes(
-        cell.toBuilder()
-            .clearColumn()
-            .clearChangePosition()
-            .clearReplacedWritePosition()
-            .clearChanges()
-            .build()
-            .toByteString());
-    writeVarint(cell.getChangesCount());
-    for (StoredCellChange change : cell.getChangesList()) {
-      writeChange(change);
+  private void writeCell(CellEntry cell) {
+    writeVarint(cell.column());
+    writePosition(cell.changePosition());
+    writePosition(cell.replacedWritePosition());
+    writeBytes(cell.otherFields().toByteArray());
+    List<CellChange> changes = cell.changes();
+    writeVarint(changes.size());
+    for (int i = 0; i < changes.size(); i++) {
+      CellChange change = changes.get(i);
+      writeChange(change, i == 0 || Objects.equals(change.newValue(), changes.get(i - 1).oldValue()));
     }
   }
 
-  private void writeChange(StoredCellChange change) {
+  private void writeChange(CellChange change, boolean isNewValueImplied) {
+    Value oldValue = change.oldValue();
+    Value newValue = change.newValue();
     writeVarint(
-        (change.getOrigin() << ORIGIN_SHIFT)
-            | (change.hasOldValue() ? HAS_OLD_VALUE : 0)
-            | (change.hasNewLiteral() ? HAS_NEW_VALUE : 0)
-            | (change.hasNewNull() ? HAS_NEW_NULL : 0));
-    if (change.hasOldValue()) {
-      writeBytes(change.getOldValue());
+        (CellRecord.ORIGINS.indexOf(change.origin()) << ORIGIN_SHIFT)
+            | (oldValue != null ? HAS_OLD_VALUE : 0)
+            | (isNewValueImplied ? 0 : newValue != null ? HAS_NEW_VALUE : HAS_NEW_NULL));
+    if (oldValue != null) {
+      writeBytes(oldValue.getBytes());
     }
-    if (change.hasNewLiteral()) {
-      writeBytes(change.getNewLiteral());
+    if (!isNewValueImplied && newValue != null) {
+      writeBytes(newValue.getBytes());
     }
-    writeVarint(CodedOutputStream.encodeZigZag64(change.getTime() - previousTime));
-    previousTime = change.getTime();
+    writeVarint(CodedOutputStream.encodeZigZag64(change.time() - previousTime));
+    previousTime = change.time();
   }
 
   private void writePosition(long position) {
     writeVarint(position == 0 ? 0 : 1 + CodedOutputStream.encodeZigZag64(writePosition - position));
   }
 
-  private void writeBytes(ByteString bytes) {
-    writeVarint(bytes.size());
-    output.addElements(output.size(), bytes.toByteArray());
+  private void writeBytes(byte[] bytes) { writeVarint(bytes.length); output.addElements(output.size(), bytes);
   }
 
   /** A {@link CodedOutputStream} would need the size in advance, or a buffer of its own. */

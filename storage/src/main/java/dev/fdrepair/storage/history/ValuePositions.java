@@ -17,16 +17,20 @@ record ValuePositions(long position, List<Long> replacedPositions, List<Long> un
     return new ValuePositions(position, List.of(), List.of());
   }
 
-  static ValuePositions decodePositions(StoredCellHistory stored) {
+  static ValuePositions decodePositions(StoredCellHistory stored, long changePosition) {
     return new ValuePositions(
-        stored.hasValuePosition() ? stored.getValuePosition() : stored.getChangePosition(),
+        stored.hasValuePosition() ? stored.getValuePosition() : changePosition,
         stored.getReplacedValuePositionsList(),
         stored.getUndoneBoundsList());
   }
 
-  /** Expects that {@code cell} has its change position. */
-  void encodePositions(StoredCellHistory.Builder cell) {
-    if (position != cell.getChangePosition()) {
+  /** Whether {@link #encodePositions} would set no field. */
+  boolean isImpliedBy(long changePosition) {
+    return position == changePosition && replacedPositions.isEmpty() && undoneBounds.isEmpty();
+  }
+
+  void encodePositions(StoredCellHistory.Builder cell, long changePosition) {
+    if (position != changePosition) {
       cell.setValuePosition(position);
     }
     replacedPositions.forEach(cell::addReplacedValuePositions);

@@ -11,7 +11,7 @@ import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.HistoryRecord;
-import dev.fdrepair.storage.history.HistoryWriter;
+
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
@@ -136,8 +136,7 @@ public final class MergedRowWriter {
             .mapToObj(segment::getColumn)
             .toList();
     Value loadHistory =
-        HistoryWriter.packHistory(
-            new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
+        new HistoryRecord(CellOrigin.LOAD, segment.stamp()).packHistory();
     long maxRowBytes =
         segment.segment().getMaxRowBytes()
             + segment.deltas().stream().mapToLong(SegmentDelta::getMaxRowBytes).sum();

@@ -13,7 +13,7 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.history.HistoryRecord;
-import dev.fdrepair.storage.history.HistoryWriter;
+
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
@@ -183,7 +183,7 @@ public final class MergedRow {
 
   public Value encodeHistory() {
     checkState(recordsChanges, "the row of a point read has an incomplete history");
-    return HistoryWriter.packHistory(getHistory().encodeHistory());
+    return getHistory().packHistory();
   }
 
   /** Whether a client or a load wrote the cell, or inserted the row, after {@code position}. */

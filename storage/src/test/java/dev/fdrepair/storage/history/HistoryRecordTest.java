@@ -138,7 +138,7 @@ class HistoryRecordTest {
             ZIP, value, new CellChange(origin, position, value, newValue), position);
       }
       value = newValue;
-      history = new HistoryRecord(history.encodeHistory());
+      history = HistoryRecord.parseHistory(history.packHistory());
     }
 
     var flags = new StringBuilder();
@@ -207,7 +207,7 @@ class HistoryRecordTest {
   }
 
   private static CellHistory readCity(HistoryRecord history) {
-    return HistoryDecoder.decodeHistory(history.encodeHistory().toByteArray())
+    return HistoryDecoder.decodeHistory(history.packHistory().getBytes())
         .toRowHistory(Iterators.cycle(BOSTON), 0)
         .getCell(CITY);
   }

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.history;
 
+import dev.fdrepair.core.table.RowHistory;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,7 +18,7 @@ class HistoryWriterTest {
       StoredRowHistory.newBuilder()
           .setWritePosition(1L << 40)
           .setChangePosition(900)
-          .setFeatureBits(5)
+          .setFeatureBits(Stream.of(RowHistory.Feature.CHANGE, RowHistory.Feature.EXCEPTION).mapToInt(HistoryColumn::getFeatureBit).sum())
           .setInsertPosition(7)
           .setInsertTime(1L << 41)
           .setInsertedByClient(true)
@@ -34,26 +36,27 @@ class HistoryWriterTest {
                   .addExceptionDeterminants(2)
                   .setValuePosition(0)
                   .setRewriteDigest(StoredRewriteDigest.newBuilder().addReplacedHashes(-1))
-                  .addChanges(StoredCellChange.newBuilder().setOrigin(3).setTime(Long.MAX_VALUE))
+                  .addChanges(StoredCellChange.newBuilder().setOrigin(3).setTime(Long.MAX_VALUE).setOldValue(ByteString.copyFromUtf8("x")))
                   .addChanges(
                       StoredCellChange.newBuilder().setOldValue(ByteString.EMPTY).setNewNull(true))
                   .addChanges(
                       StoredCellChange.newBuilder()
                           .setTime(12)
                           .setOldValue(ByteString.copyFromUtf8("old".repeat(100)))
-                          .setNewLiteral(ByteString.EMPTY)))
+                          .setNewLiteral(ByteString.copyFromUtf8("new"))))
           .build();
 
   @Test
   void packedHistoryKeepsEveryField() {
-    assertThat(HistoryColumn.parseHistory(HistoryWriter.packHistory(HISTORY))).isEqualTo(HISTORY);
+    Value packed = new HistoryRecord(HISTORY).packHistory();
+
+assertThat(HistoryMessages.toMessage(HistoryRecord.parseHistory(packed))).isEqualTo(HISTORY);
   }
 
   @Test
-  void serializedMessageOfAnEarlierReleaseIsRead() throws Exception {
-    byte[] bytes = HISTORY.toByteArray();
+  void serializedMessageOfAnEarlierReleaseIsRead() {
+    HistoryRecord history = HistoryRecord.parseHistory(Value.wrap(HISTORY.toByteArray()));
 
-    assertThat(HistoryColumn.parseHistory(Value.wrap(bytes))).isEqualTo(HISTORY);
-    assertThat(new HistoryReader(bytes, 0, bytes.length).readMessage()).isEqualTo(HISTORY);
+    assertThat(HistoryMessages.toMessage(history)).isEqualTo(HISTORY);
   }
 }

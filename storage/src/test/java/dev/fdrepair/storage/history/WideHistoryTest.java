@@ -32,11 +32,11 @@ class WideHistoryTest {
     overwriteCells(original, columnCount, 3);
     original.setException(70, new ExceptionMark(7, List.of(5)), 4);
     original.setException(80, new ExceptionMark(8, List.of(90)), 4);
-    var history = new HistoryRecord(original.encodeHistory());
+    var history = HistoryRecord.parseHistory(original.packHistory());
 
     overwriteCells(history, 10, 5);
 
-    assertThat(history.encodeHistory().getCellsCount()).isEqualTo(columnCount);
+    assertThat(HistoryMessages.toMessage(history).getCellsCount()).isEqualTo(columnCount);
     for (int column = 0; column < columnCount; column++) {
       assertThat(history.isChangedAfter(column, 4)).isEqualTo(column < 10);
       assertThat(history.getCell(column, null).exception() != null).isEqualTo(column == 80);

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.review;
 
+import dev.fdrepair.storage.history.HistoryMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -283,7 +284,7 @@ class LegacyHistoryRejectTest {
   /** Returns the live row with only the history fields of storage format version 4. */
   private TableSnapshot createLegacySnapshot() {
     MergedRow row = fixture.store.openLive().findRowWithHistory(KEY);
-    StoredRowHistory.Builder history = row.getHistory().encodeHistory().toBuilder();
+    StoredRowHistory.Builder history = HistoryMessages.toMessage(row.getHistory()).toBuilder();
     history
         .getCellsBuilderList()
         .forEach(cell ->
