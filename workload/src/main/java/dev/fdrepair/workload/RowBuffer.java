@@ -65,12 +65,14 @@ public final class RowBuffer {
   /** Returns the cells as text, with the empty string for NULL. */
   public String[] toStrings() {
     String[] cells = new String[cellCount];
-    Arrays.setAll(cells, this::getText); return cells; }
+    Arrays.setAll(cells, this::getText);
+    return cells;
+  }
 
-/** Returns the cell as text, which is empty for NULL. */
-public String getText(int column) {
-return new String(bytes, getOffset(column), getLength(column), UTF_8);
-}
+  /** Returns the cell as text, which is empty for NULL. */
+  public String getText(int column) {
+    return new String(bytes, getOffset(column), getLength(column), UTF_8);
+  }
 
   /** Replaces the content with {@code cells}, in which the empty string is NULL. */
   public void setCells(String[] cells) {

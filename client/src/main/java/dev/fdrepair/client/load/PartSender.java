@@ -213,7 +213,9 @@ public final class PartSender {
       RowBlock block = openBlocks[shard];
       if (block == null || block.getFreeBytes() < maxSize) {
         sendBlock(shard);
-        block = new RowBlock(sourceTag, Math.max(blockBytes, maxSize));
+        block =
+            new RowBlock(
+                sourceTag, Math.max(blockBytes, maxSize), /* isPreallocated= */ block != null);
         openBlocks[shard] = block;
       }
       block.addRow(buffer, offsets, lengths, sourceTag, maxSize);

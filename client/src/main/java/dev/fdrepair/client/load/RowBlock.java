@@ -18,11 +18,15 @@ public final class RowBlock {
 
   private final long blockId;
   private final int capacity;
-  private byte[] bytes = new byte[0];
+  private byte[] bytes;
   private int size;
 
-  /** The buffer grows on demand, because a small load has few rows for each of many shards. */
-  RowBlock(long blockId, int capacity) {
+  /**
+   * Unless {@code isPreallocated}, the buffer grows on demand, because a small load has few rows
+   * for each of many shards.
+   */
+  RowBlock(long blockId, int capacity, boolean isPreallocated) {
+    bytes = new byte[isPreallocated ? capacity : 0];
     this.blockId = blockId;
     this.capacity = capacity;
   }
@@ -32,9 +36,12 @@ public final class RowBlock {
     return plan.getSettings().getDeleteConditionsCount() > 0;
   }
 
-  /** Passes each row of {@code block} to {@code sink}, with its source tag as its position. */
-  public static void decodeRows(byte[] block, int columnCount, RowSink sink) {
-    CodedInputStream input = CodedInputStream.newInstance(block);
+  /**
+   * Passes each row in the first {@code size} bytes of {@code block} to {@code sink}, with its
+   * source tag as its position.
+   */
+  public static void decodeRows(byte[] block, int size, int columnCount, RowSink sink) {
+    CodedInputStream input = CodedInputStream.newInstance(block, 0, size);
     int[] offsets = new int[columnCount];
     int[] lengths = new int[columnCount];
     try {

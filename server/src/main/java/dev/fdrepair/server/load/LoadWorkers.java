@@ -1,6 +1,5 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +22,7 @@ final class LoadWorkers {
   private final Supplier<@Nullable ShardRowSink> sinkFactory;
   private final Consumer<RuntimeException> onFailure;
   private final List<Worker> workers = new ArrayList<>();
-  private final Queue<Consumer<RowSink>> tasks = new ArrayDeque<>();
+  private final Queue<Consumer<ShardRowSink>> tasks = new ArrayDeque<>();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private boolean isFinishing;
   private int endedWorkerCount;
@@ -55,7 +54,7 @@ final class LoadWorkers {
   }
 
   /** Returns false, and ignores {@code task}, after {@link #finish}. */
-  synchronized boolean trySubmitTask(Consumer<RowSink> task) {
+  synchronized boolean trySubmitTask(Consumer<ShardRowSink> task) {
     if (isFinishing) {
       return false;
     }
@@ -95,7 +94,7 @@ final class LoadWorkers {
   }
 
   private void runNextTask(Worker worker) {
-    Consumer<RowSink> task;
+    Consumer<ShardRowSink> task;
     synchronized (this) {
       task = tasks.poll();
       if (task == null && !isFinishing) {

@@ -1,9 +1,6 @@
 package dev.fdrepair.server.load;
 
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Empty;
-import dev.fdrepair.client.load.RowBlock;
-import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
@@ -30,8 +27,6 @@ import dev.fdrepair.storage.load.LoadRecounter;
 import dev.fdrepair.storage.load.LoadWriter;
 import dev.fdrepair.storage.load.StagedLoad;
 import dev.fdrepair.storage.load.StagingBase;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,15 +46,6 @@ import org.jspecify.annotations.Nullable;
  * next poll reports it.
  */
 final class ShardLoad {
-  /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
-  private static final int QUEUE_POOL_DIVISOR = 16;
-
-  /** A queue within this part of the pool holds up no sender, who serves other shards too. */
-  private static final int SHORT_QUEUE_POOL_DIVISOR = 256;
-
-  /** Counting this many rows takes about 50 ms. */
-  private static final int MAX_FOREGROUND_ROW_COUNT = 1 << 15;
-
   private static final Duration LEASE_EXTENSION_INTERVAL = Duration.ofMinutes(1);
 
   private final LoadContext context;
@@ -70,7 +56,7 @@ final class ShardLoad {
   private final LoadWorkers workers;
   private final Executor executor;
   private final CompletableFuture<FinishShardResponse> outcome = new CompletableFuture<>();
-  private final MemoryAccount queueMemory;
+  private final BlockQueue blocks;
   private final AtomicBoolean hasSegment = new AtomicBoolean();
   private final CompletableFuture<FinishShardResponse> uploadResult = outcome.copy();
   private final AtomicBoolean hasAllRows = new AtomicBoolean();
@@ -78,7 +64,7 @@ final class ShardLoad {
   private final long openedVersion;
   private final Runnable endDeferral;
   private final Trace.Span uploadSpan;
-  private final LongSet blockIds = new LongOpenHashSet();
+
   private final List<String> unstagedFiles = new CopyOnWriteArrayList<>();
 
   /** Null once the load is staging or has failed, which frees the writer's buffers. */
@@ -94,7 +80,6 @@ final class ShardLoad {
 
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableStore store) {
     this.context = context;
-    this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
 
     this.plan = request.getPlan();
     this.shardNumber = request.getShard();
@@ -102,7 +87,7 @@ final class ShardLoad {
     this.store = store;
     this.uploadSpan = startSpan("receive");
     this.openedVersion = store.getVersion();
-    this.executor = createExecutor(context.getScheduler(), "load-shard-" + shardNumber);
+    this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
     var firstWriter =
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
     this.writer = firstWriter;
@@ -118,20 +103,12 @@ final class ShardLoad {
             new ShardRowSink(context, request, store, firstWriter, memory, outcome::isDone),
             () -> tryCreateSink(request, firstWriter),
             this::recordFailure);
+    blocks = new BlockQueue(context.memory(), plan, workers);
     endDeferral = store.expectLoad();
   }
 
   private Trace.Span startSpan(String phase) {
     return context.startSpan(plan.getId(), phase).setField("shard", shardNumber);
-  }
-
-  /** Other loads wait while this one is counted, so a small one must not yield to their uploads. */
-  private Executor createExecutor(Scheduler scheduler, String name) {
-    Executor foreground = scheduler.createSerialExecutor(name);
-    Executor background = scheduler.createBackgroundExecutor(name);
-    return MoreExecutors.newSequentialExecutor(action ->
-        (workers.getRowCount() <= MAX_FOREGROUND_ROW_COUNT ? foreground : background)
-            .execute(action));
   }
 
   /** A further worker needs the heap of a whole segment, so that segments do not get smaller. */
@@ -145,42 +122,8 @@ final class ShardLoad {
         context, request, store, firstWriter.createSibling(), memory, outcome::isDone);
   }
 
-  /** Behind a long queue, it completes once a worker has taken the block, as backpressure. */
   CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
-    int size = request.getRows().size();
-    long queuedBytes = queueMemory.getReservedBytes();
-    if (queuedBytes == 0) {
-      // Writers that fill the pool release it only when they have received all of their rows.
-      queueMemory.forceReserveBytes(size);
-    } else if (queuedBytes > context.memory().getLimitBytes(MemoryPool.LOADS) / QUEUE_POOL_DIVISOR
-        || !queueMemory.tryReserveBytes(size)) {
-      throw new FdRepairException(
-          ErrorCode.OVERLOADED, "the load queue of shard " + shardNumber + " is full");
-    }
-    var acknowledgement = new CompletableFuture<Empty>();
-    if (queuedBytes + size
-        <= context.memory().getLimitBytes(MemoryPool.LOADS) / SHORT_QUEUE_POOL_DIVISOR) {
-      acknowledgement.complete(Empty.getDefaultInstance());
-    }
-    Consumer<RowSink> task =
-        sink -> {
-          acknowledgement.complete(Empty.getDefaultInstance());
-          try {
-            RowBlock.decodeRows(
-                request.getRows().toByteArray(),
-                plan.getColumnsCount() + (RowBlock.hasActionCell(plan) ? 1 : 0),
-                sink);
-          } finally {
-            queueMemory.releaseBytes(size);
-          }
-        };
-    synchronized (blockIds) {
-      if (blockIds.add(request.getBlockId()) && workers.trySubmitTask(task)) {
-        return acknowledgement;
-      }
-    }
-    queueMemory.releaseBytes(size);
-    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    return blocks.appendBlock(request);
   }
 
   /** Starts to write the remaining rows unless that has started, and polls it. */
@@ -234,7 +177,7 @@ final class ShardLoad {
             submitSplits(request.getSource());
           }
           useWriterAfter(
-              workers.finish(),
+              finishWorkers(),
               openWriter -> {
                 if (!request.hasSource()) {
                   checkRowCount(request.getExpectedRowCount());
@@ -348,8 +291,13 @@ final class ShardLoad {
     }
   }
 
+  private CompletableFuture<?> finishWorkers() {
+    blocks.submitHeldBlocks();
+    return workers.finish();
+  }
+
   private void discardWriterAfterWorkers() {
-    Futures.onCompletion(workers.finish(), (_, _) -> executor.execute(this::discardWriter));
+    Futures.onCompletion(finishWorkers(), (_, _) -> executor.execute(this::discardWriter));
   }
 
   private void submitSplits(SourcePart part) {

@@ -106,6 +106,11 @@ final class ShardRowSink implements RowSink {
     rowCount.setRelease(rowCount.getPlain() + 1);
   }
 
+  /** Sizes the buffers for {@code factor} times the rows that they have. */
+  void expectGrowth(double factor) {
+    writer.expectGrowth(factor);
+  }
+
   long getRowCount() {
     return rowCount.get();
   }

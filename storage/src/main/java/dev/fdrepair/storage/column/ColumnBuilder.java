@@ -93,6 +93,13 @@ public final class ColumnBuilder {
     return byteCount + stagedByteCount;
   }
 
+  /** Sizes the array for a little more than {@code factor} times the cells that it has. */
+  public void expectGrowth(double factor) {
+    cells =
+        ByteArrays.ensureCapacity(
+            cells, (int) (1.1 * factor * getByteCount()) + SHORT_VALUE_BYTES, byteCount);
+  }
+
   /** Removes all cells. Keeps the array only if it was well used, which bounds idle capacity. */
   public void clear() {
     if (cells.length > Math.max(maxIdleBytes, 2L * byteCount)) {

@@ -1,12 +1,12 @@
 package dev.fdrepair.storage.history;
 
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.storage.proto.StoredCellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored history of one cell, in the parts of the packed format. Immutable.
@@ -35,14 +35,20 @@ record CellEntry(
             case NEWVALUE_NOT_SET -> impliedValue;
           };
       changes.add(
-          new CellChange(CellRecord.ORIGINS.get(change.getOrigin()), change.getTime(), oldValue, newValue));
+          new CellChange(
+              CellRecord.ORIGINS.get(change.getOrigin()), change.getTime(), oldValue, newValue));
       impliedValue = oldValue;
     }
     return new CellEntry(
         stored.getColumn(),
         stored.getChangePosition(),
         stored.getReplacedWritePosition(),
-        stored.toBuilder().clearColumn().clearChangePosition().clearReplacedWritePosition().clearChanges().build(),
+        stored.toBuilder()
+            .clearColumn()
+            .clearChangePosition()
+            .clearReplacedWritePosition()
+            .clearChanges()
+            .build(),
         changes);
   }
 

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.history;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
@@ -12,14 +11,11 @@ import dev.fdrepair.storage.proto.StoredCellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRewriteDigest;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The history of one cell, decoded from a {@link CellEntry}. Mutable, and confined to one
- * thread.
+ * The history of one cell, decoded from a {@link CellEntry}. Mutable, and confined to one thread.
  */
 final class CellRecord {
   static final List<RowHistory.Feature> FEATURES = List.of(RowHistory.Feature.values());
@@ -44,12 +40,14 @@ final class CellRecord {
    * @param value the cell's current value, which {@link #encodeCell} does not depend on
    */
   CellRecord(CellEntry entry, CellHistory insertion, @Nullable Value value) {
-StoredCellHistory stored = entry.otherFields();
+    StoredCellHistory stored = entry.otherFields();
     ExceptionMark exception = stored.hasExceptionId() ? decodeException(stored) : null;
     history =
         new CellHistory(
             insertion.insertOrigin(),
-            insertion.insertTime(), entry.listChanges(value), insertion.isNew(),
+            insertion.insertTime(),
+            entry.listChanges(value),
+            insertion.isNew(),
             exception,
             stored.hasRewriteDigest() ? decodeDigest(stored.getRewriteDigest()) : null);
     changePosition = entry.changePosition();
@@ -140,14 +138,20 @@ StoredCellHistory stored = entry.otherFields();
   }
 
   CellEntry encodeCell(int column) {
-    return new CellEntry(column, changePosition, replacedWritePosition, encodeOtherFields(), history.changes());
+    return new CellEntry(
+        column, changePosition, replacedWritePosition, encodeOtherFields(), history.changes());
   }
 
   private StoredCellHistory encodeOtherFields() {
-    if (rewritePosition == 0 && valuePositions.isImpliedBy(changePosition) && history.digest() == null && history.exception() == null && overrulingRewriteCount <= 0) {
+    if (rewritePosition == 0
+        && valuePositions.isImpliedBy(changePosition)
+        && history.digest() == null
+        && history.exception() == null
+        && overrulingRewriteCount <= 0) {
       return StoredCellHistory.getDefaultInstance();
     }
-    StoredCellHistory.Builder cell = StoredCellHistory.newBuilder().setRewritePosition(rewritePosition);
+    StoredCellHistory.Builder cell =
+        StoredCellHistory.newBuilder().setRewritePosition(rewritePosition);
     valuePositions.encodePositions(cell, changePosition);
     RewriteDigest digest = history.digest();
     if (digest != null) {
@@ -170,7 +174,10 @@ StoredCellHistory stored = entry.otherFields();
 
   /** Returns one bit, at its ordinal, for each {@link RowHistory.Feature} of {@code cell}. */
   static int getFeatureBits(CellEntry cell) {
-    int bits = cell.otherFields().hasExceptionId() ? 1 << FEATURES.indexOf(RowHistory.Feature.EXCEPTION) : 0;
+    int bits =
+        cell.otherFields().hasExceptionId()
+            ? 1 << FEATURES.indexOf(RowHistory.Feature.EXCEPTION)
+            : 0;
     boolean hasLaterEdit = false;
     for (int i = 0; i < cell.changes().size(); i++) {
       CellOrigin origin = cell.changes().get(i).origin();

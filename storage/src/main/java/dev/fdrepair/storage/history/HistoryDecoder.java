@@ -1,14 +1,11 @@
 package dev.fdrepair.storage.history;
 
-import dev.fdrepair.storage.proto.StoredCellHistory;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.ExceptionMark;
-import dev.fdrepair.core.table.RewriteDigest;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,7 +43,8 @@ public final class HistoryDecoder {
   }
 
   public boolean hasException() {
-    for (CellEntry cell : cells) { if (cell.otherFields().hasExceptionId()) {
+    for (CellEntry cell : cells) {
+      if (cell.otherFields().hasExceptionId()) {
         return true;
       }
     }
@@ -69,9 +67,15 @@ public final class HistoryDecoder {
     for (int i = 0; i < cells.size(); i++) {
       CellEntry cell = cells.get(i);
       StoredCellHistory other = cell.otherFields();
-      cellsByColumn.put(cell.column(), new CellHistory(insertOrigin, insertTime, cell.listChanges(values.next()),
-      isRowNew || cell.changePosition() > repairPosition, other.hasExceptionId() ? CellRecord.decodeException(other) : null,
-      other.hasRewriteDigest() ? CellRecord.decodeDigest(other.getRewriteDigest()) : null));
+      cellsByColumn.put(
+          cell.column(),
+          new CellHistory(
+              insertOrigin,
+              insertTime,
+              cell.listChanges(values.next()),
+              isRowNew || cell.changePosition() > repairPosition,
+              other.hasExceptionId() ? CellRecord.decodeException(other) : null,
+              other.hasRewriteDigest() ? CellRecord.decodeDigest(other.getRewriteDigest()) : null));
     }
     return new RowHistory(
         new CellHistory(insertOrigin, insertTime, List.of(), isRowNew, null),

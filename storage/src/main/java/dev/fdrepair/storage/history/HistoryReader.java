@@ -1,18 +1,14 @@
 package dev.fdrepair.storage.history;
 
-import dev.fdrepair.core.Value;
-import java.util.BitSet;
-import java.util.ArrayList;
-import java.util.List;
-import dev.fdrepair.core.table.CellChange;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.fdrepair.storage.proto.StoredCellChange;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
-import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 
 /**
  * A cursor over one history of any format version. Each method reads the next part of the packed
@@ -90,7 +86,12 @@ final class HistoryReader {
         newValue = readValue();
       }
       time += input.readSInt64();
-      changes.add(new CellChange(CellRecord.ORIGINS.get(flags >>> HistoryWriter.ORIGIN_SHIFT), time, oldValue, newValue));
+      changes.add(
+          new CellChange(
+              CellRecord.ORIGINS.get(flags >>> HistoryWriter.ORIGIN_SHIFT),
+              time,
+              oldValue,
+              newValue));
       impliedValue = oldValue;
     }
     return new CellEntry(column, cellChangePosition, replacedWritePosition, otherFields, changes);
@@ -106,6 +107,8 @@ final class HistoryReader {
   }
 
   private static byte[] convertMessage(byte[] bytes, int offset, int length) throws IOException {
-    return new HistoryRecord(StoredRowHistory.parser().parseFrom(bytes, offset, length)).packHistory().getBytes();
+    return new HistoryRecord(StoredRowHistory.parser().parseFrom(bytes, offset, length))
+        .packHistory()
+        .getBytes();
   }
 }

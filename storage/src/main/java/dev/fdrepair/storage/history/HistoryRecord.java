@@ -1,7 +1,5 @@
 package dev.fdrepair.storage.history;
 
-import java.io.IOException;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Release;
@@ -10,11 +8,11 @@ import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ExceptionMark;
-import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -87,7 +85,10 @@ public final class HistoryRecord {
     try {
       var reader = new HistoryReader(cell.getBytes(), 0, cell.getLength());
       reader.readInsert();
-      var history = new HistoryRecord(reader.isInsertedByClient ? CellOrigin.INSERT : CellOrigin.LOAD, new WriteStamp(reader.insertPosition, reader.insertTime));
+      var history =
+          new HistoryRecord(
+              reader.isInsertedByClient ? CellOrigin.INSERT : CellOrigin.LOAD,
+              new WriteStamp(reader.insertPosition, reader.insertTime));
       history.writePosition = reader.writePosition;
       history.changePosition = reader.changePosition;
       for (int count = reader.readCount(); count > 0; count--) {
@@ -103,7 +104,13 @@ public final class HistoryRecord {
   }
 
   public Value packHistory() {
-    return new HistoryWriter(writePosition, insertion.insertTime()).packRow(changePosition, insertPosition, insertion.insertOrigin() == CellOrigin.INSERT, writes, cells);
+    return new HistoryWriter(writePosition, insertion.insertTime())
+        .packRow(
+            changePosition,
+            insertPosition,
+            insertion.insertOrigin() == CellOrigin.INSERT,
+            writes,
+            cells);
   }
 
   /**
@@ -431,7 +438,8 @@ public final class HistoryRecord {
       CellEntry stored = cells.get(i);
       CellRecord cell = decodeCell(stored.column(), null);
       ExceptionMark mark = cell.history.exception();
-      if (stored.column() == column || stored.otherFields().getExceptionDeterminantsList().contains(column)) {
+      if (stored.column() == column
+          || stored.otherFields().getExceptionDeterminantsList().contains(column)) {
         cell.history = cell.history.withException(null);
       } else if (version.hasValuePositions()) {
         cell.history = cell.history.withChangedDeterminant(column);
@@ -449,7 +457,9 @@ public final class HistoryRecord {
     }
     if (!isInsert || stamp.getRewriteCount() > 0) {
       columns.stream()
-          .forEach(column -> addCell(CellEntry.fromMessage(CellRecord.migrateStamp(stamp, column, insertPosition))));
+          .forEach(column ->
+              addCell(
+                  CellEntry.fromMessage(CellRecord.migrateStamp(stamp, column, insertPosition))));
     }
   }
 
@@ -460,8 +470,7 @@ public final class HistoryRecord {
 
   private CellRecord decodeCell(int column, @Nullable Value value) {
     int index = findCell(column);
-    return new CellRecord(
-        index < 0 ? CellEntry.EMPTY : cells.get(index), insertion, value);
+    return new CellRecord(index < 0 ? CellEntry.EMPTY : cells.get(index), insertion, value);
   }
 
   private void storeNewCell(int column, CellRecord cell, long position) {

@@ -1,16 +1,11 @@
 package dev.fdrepair.storage.history;
 
-import java.util.Objects;
-import java.util.List;
-import dev.fdrepair.core.table.CellChange;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.storage.proto.StoredCellChange;
-import dev.fdrepair.storage.proto.StoredCellHistory;
-import dev.fdrepair.storage.proto.StoredCellStamp;
-import dev.fdrepair.storage.proto.StoredRowHistory;
+import dev.fdrepair.core.table.CellChange;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.List;
+import java.util.Objects;
 
 /** Packs one history into the format of this package. */
 final class HistoryWriter {
@@ -31,7 +26,12 @@ final class HistoryWriter {
     previousTime = insertTime;
   }
 
-  Value packRow(long changePosition, long insertPosition, boolean isInsertedByClient, List<HistoryRecord.Write> writes, List<CellEntry> cells) {
+  Value packRow(
+      long changePosition,
+      long insertPosition,
+      boolean isInsertedByClient,
+      List<HistoryRecord.Write> writes,
+      List<CellEntry> cells) {
     int featureBits = 0;
     for (CellEntry cell : cells) {
       featureBits |= CellRecord.getFeatureBits(cell);
@@ -64,7 +64,8 @@ final class HistoryWriter {
     writeVarint(changes.size());
     for (int i = 0; i < changes.size(); i++) {
       CellChange change = changes.get(i);
-      writeChange(change, i == 0 || Objects.equals(change.newValue(), changes.get(i - 1).oldValue()));
+      writeChange(
+          change, i == 0 || Objects.equals(change.newValue(), changes.get(i - 1).oldValue()));
     }
   }
 
@@ -89,7 +90,9 @@ final class HistoryWriter {
     writeVarint(position == 0 ? 0 : 1 + CodedOutputStream.encodeZigZag64(writePosition - position));
   }
 
-  private void writeBytes(byte[] bytes) { writeVarint(bytes.length); output.addElements(output.size(), bytes);
+  private void writeBytes(byte[] bytes) {
+    writeVarint(bytes.length);
+    output.addElements(output.size(), bytes);
   }
 
   /** A {@link CodedOutputStream} would need the size in advance, or a buffer of its own. */

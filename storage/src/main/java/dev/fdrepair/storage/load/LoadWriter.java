@@ -163,6 +163,13 @@ public final class LoadWriter implements AutoCloseable {
     }
   }
 
+  /** Sizes the buffers for {@code factor} times the rows that they have. */
+  public void expectGrowth(double factor) {
+    for (ColumnBuilder column : loadedColumns) {
+      column.expectGrowth(factor);
+    }
+  }
+
   /** Returns the size of the buffers at which a segment is complete. */
   public long getMaxHeapBytes() {
     return files.getLimits().loadSegments().maxHeapBytes();

@@ -11,7 +11,6 @@ import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.HistoryRecord;
-
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
@@ -135,8 +134,7 @@ public final class MergedRowWriter {
         IntStream.concat(IntStream.range(0, columnCount), IntStream.of(SegmentDelta.HISTORY_COLUMN))
             .mapToObj(segment::getColumn)
             .toList();
-    Value loadHistory =
-        new HistoryRecord(CellOrigin.LOAD, segment.stamp()).packHistory();
+    Value loadHistory = new HistoryRecord(CellOrigin.LOAD, segment.stamp()).packHistory();
     long maxRowBytes =
         segment.segment().getMaxRowBytes()
             + segment.deltas().stream().mapToLong(SegmentDelta::getMaxRowBytes).sum();

@@ -13,7 +13,6 @@ import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.history.HistoryRecord;
-
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;

@@ -29,7 +29,10 @@ public final class HistoryMessages {
               .setInsertedByClient(reader.isInsertedByClient);
       for (int count = reader.readCount(); count > 0; count--) {
         HistoryRecord.Write write = reader.readWrite();
-        message.addStampsBuilder().setWritePosition(write.position()).setColumns(ByteString.copyFrom(write.columns().toByteArray()));
+        message
+            .addStampsBuilder()
+            .setWritePosition(write.position())
+            .setColumns(ByteString.copyFrom(write.columns().toByteArray()));
       }
       for (int count = reader.readCount(); count > 0; count--) {
         message.addCells(toMessage(reader.readCell()));
@@ -48,7 +51,11 @@ public final class HistoryMessages {
             .setReplacedWritePosition(cell.replacedWritePosition());
     Value impliedValue = null;
     for (CellChange change : cell.changes()) {
-      StoredCellChange.Builder stored = message.addChangesBuilder().setOrigin(CellRecord.ORIGINS.indexOf(change.origin())).setTime(change.time());
+      StoredCellChange.Builder stored =
+          message
+              .addChangesBuilder()
+              .setOrigin(CellRecord.ORIGINS.indexOf(change.origin()))
+              .setTime(change.time());
       if (change.oldValue() != null) {
         stored.setOldValue(ByteString.copyFrom(change.oldValue().getBytes()));
       }

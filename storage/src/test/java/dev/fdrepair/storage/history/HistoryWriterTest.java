@@ -1,16 +1,16 @@
 package dev.fdrepair.storage.history;
 
-import dev.fdrepair.core.table.RowHistory;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.proto.StoredCellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRewriteDigest;
 import dev.fdrepair.storage.proto.StoredRowHistory;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HistoryWriterTest {
@@ -18,7 +18,10 @@ class HistoryWriterTest {
       StoredRowHistory.newBuilder()
           .setWritePosition(1L << 40)
           .setChangePosition(900)
-          .setFeatureBits(Stream.of(RowHistory.Feature.CHANGE, RowHistory.Feature.EXCEPTION).mapToInt(HistoryColumn::getFeatureBit).sum())
+          .setFeatureBits(
+              Stream.of(RowHistory.Feature.CHANGE, RowHistory.Feature.EXCEPTION)
+                  .mapToInt(HistoryColumn::getFeatureBit)
+                  .sum())
           .setInsertPosition(7)
           .setInsertTime(1L << 41)
           .setInsertedByClient(true)
@@ -36,7 +39,11 @@ class HistoryWriterTest {
                   .addExceptionDeterminants(2)
                   .setValuePosition(0)
                   .setRewriteDigest(StoredRewriteDigest.newBuilder().addReplacedHashes(-1))
-                  .addChanges(StoredCellChange.newBuilder().setOrigin(3).setTime(Long.MAX_VALUE).setOldValue(ByteString.copyFromUtf8("x")))
+                  .addChanges(
+                      StoredCellChange.newBuilder()
+                          .setOrigin(3)
+                          .setTime(Long.MAX_VALUE)
+                          .setOldValue(ByteString.copyFromUtf8("x")))
                   .addChanges(
                       StoredCellChange.newBuilder().setOldValue(ByteString.EMPTY).setNewNull(true))
                   .addChanges(
@@ -50,7 +57,7 @@ class HistoryWriterTest {
   void packedHistoryKeepsEveryField() {
     Value packed = new HistoryRecord(HISTORY).packHistory();
 
-assertThat(HistoryMessages.toMessage(HistoryRecord.parseHistory(packed))).isEqualTo(HISTORY);
+    assertThat(HistoryMessages.toMessage(HistoryRecord.parseHistory(packed))).isEqualTo(HISTORY);
   }
 
   @Test

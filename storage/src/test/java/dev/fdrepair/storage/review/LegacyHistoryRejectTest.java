@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.review;
 
-import dev.fdrepair.storage.history.HistoryMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.history.HistoryMessages;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.log.UndoPatch;

@@ -13,7 +13,7 @@ import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
-import dev.fdrepair.storage.history.HistoryWriter;
+import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
@@ -127,7 +127,7 @@ class SectionRetentionTest {
       builder.addCell(
           SegmentDelta.HISTORY_COLUMN,
           0,
-          HistoryWriter.packHistory(StoredRowHistory.getDefaultInstance()));
+          new HistoryRecord(StoredRowHistory.getDefaultInstance()).packHistory());
       for (int column = 0; column < DELTA_COLUMN_COUNT; column++) {
         builder.addCell(column, 0, createCell(column));
       }

@@ -1,14 +1,14 @@
 package dev.fdrepair.workload.insurer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import static dev.fdrepair.workload.insurer.InsurerWorkload.COLUMN_NAMES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.workload.KeyedRandom;
 import dev.fdrepair.workload.RowBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class ErrorInjector {
 
   private static final ThreadLocal<RowBuffer> CLEAN_ROW = ThreadLocal.withInitial(RowBuffer::new);
 
-private final KeyedRandom random;
+  private final KeyedRandom random;
   private final long rowCount;
   private final InsurerParameters parameters;
   private final CleanRowWriter cleanRows;
@@ -69,7 +69,6 @@ private final KeyedRandom random;
     row.appendCells(cleanRow, row.getCellCount(), cleanRow.getCellCount() - row.getCellCount());
   }
 
-
   /** Returns null if row {@code id} has no error. */
   private @Nullable SplittableRandom createErrorRandom(long id) {
     if (parameters.repeatedErrorRate() > 0) {
@@ -85,12 +84,18 @@ private final KeyedRandom random;
   }
 
   /** Overwrites {@code donor} with the row from which a wrong value comes. */
-  private void injectError(RowBuffer cleanRow, Map<Integer, String> wrongCells, RowBuffer donor, SplittableRandom errorRandom) {
+  private void injectError(
+      RowBuffer cleanRow,
+      Map<Integer, String> wrongCells,
+      RowBuffer donor,
+      SplittableRandom errorRandom) {
     long donorId = errorRandom.nextLong(rowCount);
     int column = errorRandom.nextInt(FIRST_CORRUPTIBLE_COLUMN, cleanRow.getCellCount());
     int percentile = errorRandom.nextInt(100);
     if (percentile < TYPO_PERCENTILE) {
-      wrongCells.put(column, insertTypo(wrongCells.getOrDefault(column, cleanRow.getText(column)), errorRandom));
+      wrongCells.put(
+          column,
+          insertTypo(wrongCells.getOrDefault(column, cleanRow.getText(column)), errorRandom));
     } else if (percentile < SUBSTITUTION_PERCENTILE) {
       cleanRows.writeRow(donorId, donor);
       wrongCells.put(column, donor.getText(column));
