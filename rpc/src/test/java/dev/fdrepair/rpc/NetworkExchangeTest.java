@@ -15,6 +15,8 @@ import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.rpc.exchange.LogicalWorker;
+import dev.fdrepair.rpc.exchange.Membership;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
 import dev.fdrepair.rpc.exchange.WorkerPlan.LogLimits;
@@ -64,7 +66,7 @@ class NetworkExchangeTest {
     int hostCount = Collections.max(hostsByWorker) + 1;
     try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", hostCount)) {
       Scheduler scheduler = cluster.environment.scheduler();
-      Function<Exchange, byte[]> function =
+      Function<LogicalWorker, byte[]> function =
           exchange -> {
             checkRounds(exchange);
             checkRequests(exchange);
@@ -100,9 +102,9 @@ class NetworkExchangeTest {
               List.of(List.of(0), List.of(1, 0)),
               _ -> 1,
               new LogLimits(1 << 10, ScratchSpace.HEAP),
-              () -> false);
+              false);
       var isLost = new AtomicBoolean();
-      Function<Exchange, byte[]> function =
+      Function<LogicalWorker, byte[]> function =
           exchange -> {
             boolean isReplay = isLost.get();
             byte[] received =
@@ -118,7 +120,7 @@ class NetworkExchangeTest {
               var _ = requests.callWorkers(Service.LOOKUPS, Map.of(1, new byte[1]));
               hosts.getLast().close();
               isLost.set(true);
-              hosts.getFirst().excludeNodes(List.of(1));
+              hosts.getFirst().setMembership(Membership.INITIAL.withChange(1));
             }
             var _ = exchange.sumLongs(1);
             return received;
@@ -138,15 +140,14 @@ class NetworkExchangeTest {
   }
 
   private static WorkerPlan createPlan(List<Integer> nodesByWorker) {
-    return new WorkerPlan(
-        Lists.transform(nodesByWorker, List::of), _ -> 1, LogLimits.NONE, () -> false);
+    return new WorkerPlan(Lists.transform(nodesByWorker, List::of), _ -> 1, LogLimits.NONE, false);
   }
 
   @Test
   void corruptionIsReportedInsteadOfTheFailureThatItCausedInAnotherLogicalWorker()
       throws IOException {
     try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 1)) {
-      Function<Exchange, byte[]> function =
+      Function<LogicalWorker, byte[]> function =
           exchange -> {
             if (exchange.getWorkerIndex() == 0) {
               throw new IllegalStateException("malformed value");

@@ -25,7 +25,7 @@ final class ChunkSender {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** Longer than any pause that the coordinator tolerates in a worker. */
-  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(45);
+  static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(45);
 
   private final Scheduler scheduler;
   private final Transport transport;

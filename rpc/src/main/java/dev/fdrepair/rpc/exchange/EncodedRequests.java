@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,16 +27,19 @@ abstract class EncodedRequests implements PeerRequests {
   private final PayloadCodec codec;
   private final RoundTrace trace;
   private final RequestServer server;
-  private volatile long waitNanos;
 
-  /** {@code worker} is a logical worker or {@link Mailbox#HOST}. */
-  EncodedRequests(
-      Scheduler scheduler, Mailbox mailbox, PayloadCodec codec, RoundTrace trace, int worker) {
+  @GuardedBy("this")
+  private long waitNanos;
+
+  @GuardedBy("this")
+  private OptionalLong waitStartNanos = OptionalLong.empty();
+
+  EncodedRequests(Scheduler scheduler, Mailbox mailbox, PayloadCodec codec, RoundTrace trace) {
     this.scheduler = scheduler;
     this.mailbox = mailbox;
     this.codec = codec;
     this.trace = trace;
-    server = mailbox.getRequestServer(worker);
+    server = mailbox.getRequestServer();
   }
 
   /** Yields the encoded response to an encoded request. It stays incomplete after a failure. */
@@ -45,8 +50,17 @@ abstract class EncodedRequests implements PeerRequests {
   }
 
   /** Returns the time for which the worker's task has waited for responses. */
-  long getWaitNanos() {
-    return waitNanos;
+  synchronized long getWaitNanos() {
+    return waitNanos + (isWaiting() ? scheduler.getNanoTime() - waitStartNanos.getAsLong() : 0);
+  }
+
+  synchronized boolean isWaiting() {
+    return waitStartNanos.isPresent();
+  }
+
+  private synchronized void setWaiting(boolean isWaiting) {
+    waitNanos = getWaitNanos();
+    waitStartNanos = isWaiting ? OptionalLong.of(scheduler.getNanoTime()) : OptionalLong.empty();
   }
 
   @Override
@@ -65,9 +79,10 @@ abstract class EncodedRequests implements PeerRequests {
       calls.add(callWorker(workers.get(index), service, requests[index]));
     }
     long startNanos = scheduler.getNanoTime();
+    setWaiting(true);
     List<ByteString> encoded = mailbox.awaitConcurrently(Futures.collectResults(calls));
     long elapsedNanos = scheduler.getNanoTime() - startNanos;
-    waitNanos = getWaitNanos() + elapsedNanos;
+    setWaiting(false);
     trace.addCount(
         service == Service.TASKS ? Counter.TASK_WAIT : Counter.LOOKUP_WAIT, elapsedNanos);
     trace.addCount(Counter.CALLS, calls.size());

@@ -2,6 +2,7 @@ package dev.fdrepair.rpc.exchange;
 
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.PeerRequests;
@@ -15,7 +16,12 @@ import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.ExchangeAcknowledgement;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
+import dev.fdrepair.rpc.proto.HostTimes;
+import dev.fdrepair.rpc.proto.LogChunk;
+import dev.fdrepair.rpc.proto.LogRequest;
 import dev.fdrepair.rpc.proto.PeerRequest;
+import dev.fdrepair.rpc.proto.WorkerRequest;
+import dev.fdrepair.rpc.proto.WorkerResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +46,19 @@ public final class ExchangeService {
 
   static final Method<PeerRequest, BytesValue> REQUEST =
       Method.of("exchange.request", Role.NODE, PeerRequest.parser(), BytesValue.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
+  static final Method<WorkerRequest, WorkerResponse> CALL_WORKER =
+      Method.of("exchange.callWorker", Role.NODE, WorkerRequest.parser(), WorkerResponse.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
+  static final Method<LogRequest, LogChunk> READ_LOG =
+      Method.of("exchange.readLog", Role.NODE, LogRequest.parser(), LogChunk.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
+  /** Takes the id of an exchange. */
+  static final Method<Int64Value, HostTimes> GET_TIMES =
+      Method.of("exchange.getTimes", Role.NODE, Int64Value.parser(), HostTimes.parser())
           .withTrafficClass(TrafficClass.PASS);
 
   /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
@@ -69,6 +88,16 @@ public final class ExchangeService {
     dispatcher.register(DELIVER, this::deliverChunk);
     dispatcher.register(REQUEST, this::answerRequest);
     dispatcher.register(REPEAT, this::repeatMessage);
+    dispatcher.register(
+        CALL_WORKER,
+        request ->
+            getWorkerHost(request.getExchangeId()).thenCompose(host -> host.callWorker(request)));
+    dispatcher.register(
+        READ_LOG,
+        request ->
+            getWorkerHost(request.getExchangeId()).thenCompose(host -> host.readLog(request)));
+    dispatcher.register(
+        GET_TIMES, id -> getWorkerHost(id.getValue()).thenApply(LogicalWorkers::describeTimes));
   }
 
   /**
@@ -119,12 +148,16 @@ public final class ExchangeService {
 
   private CompletableFuture<BytesValue> answerRequest(PeerRequest request) {
     return getMailbox(request.getExchangeId())
-        .getRequestServer(request.hasLogicalWorker() ? request.getLogicalWorker() : Mailbox.HOST)
+        .getRequestServer()
         .submitRequest(
             request.getInterval(),
             PeerRequests.Service.valueOf(request.getService()),
             request.getData().toByteArray())
         .thenApply(response -> BytesValue.of(UnsafeByteOperations.unsafeWrap(response)));
+  }
+
+  private CompletableFuture<LogicalWorkers> getWorkerHost(long exchangeId) {
+    return getMailbox(exchangeId).getWorkerHost();
   }
 
   private Mailbox getMailbox(long exchangeId) {

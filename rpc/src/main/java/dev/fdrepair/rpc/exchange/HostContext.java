@@ -20,5 +20,6 @@ record HostContext(
     long exchangeId,
     int localNode,
     WorkerPlan plan,
-    WorkerLocations locations,
+    HostState state,
+    HostLog log,
     IntConsumer pinger) {}

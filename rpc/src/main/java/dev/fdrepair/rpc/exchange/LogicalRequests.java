@@ -1,16 +1,15 @@
 package dev.fdrepair.rpc.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.rpc.proto.PeerRequest;
 import dev.fdrepair.rpc.proto.WorkerCall;
+import dev.fdrepair.rpc.proto.WorkerRequest;
+import dev.fdrepair.rpc.proto.WorkerResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,58 +18,68 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The requests of a logical worker. Both ends log each call between two nodes. A worker that is
- * replayed takes its responses from those logs, and repeats the logged requests of its callers. A
- * lost node's requests and responses are ignored, so that the logs describe all of its effects.
+ * The requests of one instance of a logical worker. The hosts of both ends log each call between
+ * two workers. A later instance takes its responses from those logs, and repeats the logged
+ * requests of its callers. The requests and responses of a replaced instance are ignored, so that
+ * the logs describe all of its effects.
  */
 final class LogicalRequests extends EncodedRequests {
+  /** The nodes apply a new assignment within about this time of each other. */
+  private static final Duration MOVE_RETRY_DELAY = Duration.ofMillis(10);
+
   private final HostContext host;
+  private final Mailbox mailbox;
   private final int worker;
-  private final WorkerLog log;
+  private final CompletableFuture<Integer> generation;
+  private final Supplier<Set<WorkerCall>> loggedCallSupplier;
 
-  // The logged calls of the current interval, during a replay.
-  @GuardedBy("this")
+  // The logged calls of the current interval. The worker's task owns them.
   private final Map<WorkerCall, ByteString> responsesByCall = new HashMap<>();
-
-  @GuardedBy("this")
   private final Set<WorkerCall> unrepeatedCalls = new HashSet<>();
-
-  @GuardedBy("this")
   private final List<WorkerCall> unservedCalls = new ArrayList<>();
+  private boolean hasLoggedCalls;
 
-  LogicalRequests(HostContext host, int worker, WorkerLog log) {
-    super(host.scheduler(), host.mailbox(), host.codec(), host.trace(), worker);
+  /**
+   * @param generation completes when the instance becomes the primary
+   * @param loggedCallSupplier blocks for the calls of earlier instances in the current interval
+   */
+  LogicalRequests(
+      HostContext host,
+      Mailbox mailbox,
+      int worker,
+      CompletableFuture<Integer> generation,
+      Supplier<Set<WorkerCall>> loggedCallSupplier) {
+    super(host.scheduler(), mailbox, host.codec(), host.trace());
     this.host = host;
+    this.mailbox = mailbox;
     this.worker = worker;
-    this.log = log;
-  }
-
-  /** Receives the logged calls of the next interval, while the worker waits in its round. */
-  synchronized void addLoggedCalls(List<WorkerCall> calls) {
-    for (WorkerCall call : calls) {
-      log.addCall(call);
-      if (call.getCaller() == worker) {
-        WorkerCall request = call.toBuilder().clearResponse().clearCallerNode().build();
-        responsesByCall.put(request, call.getResponse());
-        unrepeatedCalls.add(request);
-      } else {
-        unservedCalls.add(call);
-      }
-    }
+    this.generation = generation;
+    this.loggedCallSupplier = loggedCallSupplier;
   }
 
   /** Precedes each round. Throws unless the worker has repeated all logged calls. */
-  synchronized void checkLoggedCalls() {
+  void checkLoggedCalls() {
     if (!unrepeatedCalls.isEmpty() || !unservedCalls.isEmpty()) {
       throw createMismatch("omits a call");
     }
     responsesByCall.clear();
+    hasLoggedCalls = false;
+  }
+
+  /** Yields the response to a call from another worker. It has none if the call is refused. */
+  CompletableFuture<WorkerResponse> submitRequest(WorkerRequest request) {
+    WorkerCall call = request.getCall();
+    return getServer()
+        .submitRequest(
+            call.getInterval(), Service.valueOf(call.getService()), request.toByteArray())
+        .thenApply(bytes ->
+            Messages.parseMessage(WorkerResponse.parser(), UnsafeByteOperations.unsafeWrap(bytes)));
   }
 
   @Override
@@ -81,18 +90,23 @@ final class LogicalRequests extends EncodedRequests {
   @Override
   public void serveRequests(
       Service service, UnaryOperator<byte[]> handler, BinaryOperator<byte[]> replayHandler) {
-    for (WorkerCall call : takeUnservedCalls(service)) {
+    loadLoggedCalls();
+    Predicate<WorkerCall> isOfService = call -> call.getService().equals(service.name());
+    for (WorkerCall call : unservedCalls.stream().filter(isOfService).toList()) {
       byte[] response = decodePayload(call.getResponse());
       if (!Arrays.equals(
           response, replayHandler.apply(decodePayload(call.getRequest()), response))) {
         throw createMismatch("gives another response of the service " + service);
       }
     }
-    getServer().setHandler(service, message -> answerCall(handler, message));
+    unservedCalls.removeIf(isOfService);
+    getServer()
+        .setHandler(service, message -> host.log().trackAnswer(() -> answerCall(handler, message)));
   }
 
   @Override
   CompletableFuture<ByteString> callWorker(int callee, Service service, byte[] message) {
+    loadLoggedCalls();
     WorkerCall call =
         WorkerCall.newBuilder()
             .setInterval(getServer().getInterval())
@@ -101,63 +115,99 @@ final class LogicalRequests extends EncodedRequests {
             .setCallee(callee)
             .setRequest(UnsafeByteOperations.unsafeWrap(message))
             .build();
-    ByteString loggedResponse = findLoggedResponse(call);
+    if (callee == worker) {
+      // A failure of the handler closes the mailbox, which the caller then reports.
+      return submitRequest(WorkerRequest.newBuilder().setCall(call).build())
+          .thenApply(WorkerResponse::getData)
+          .exceptionallyCompose(_ -> new CompletableFuture<>());
+    }
+    ByteString loggedResponse = responsesByCall.isEmpty() ? null : responsesByCall.get(call);
     if (loggedResponse != null) {
+      unrepeatedCalls.remove(call);
       return CompletableFuture.completedFuture(loggedResponse);
     }
+    if (!generation.isDone()) {
+      throw createMismatch("makes another call");
+    }
     var result = new CompletableFuture<ByteString>();
-    sendCall(call.toBuilder().setCallerNode(host.localNode()).build(), result);
+    sendCall(call, result);
     return result;
   }
 
-  private synchronized List<WorkerCall> takeUnservedCalls(Service service) {
-    List<WorkerCall> calls =
-        unservedCalls.stream().filter(call -> call.getService().equals(service.name())).toList();
-    unservedCalls.removeIf(call -> call.getService().equals(service.name()));
-    return calls;
-  }
-
-  private synchronized @Nullable ByteString findLoggedResponse(WorkerCall call) {
-    if (responsesByCall.isEmpty()) {
-      return null;
+  /** An interval in which the worker neither serves nor calls has no calls, and needs no fetch. */
+  private void loadLoggedCalls() {
+    if (hasLoggedCalls) {
+      return;
     }
-    unrepeatedCalls.remove(call);
-    return responsesByCall.get(call);
+    hasLoggedCalls = true;
+    for (WorkerCall call : loggedCallSupplier.get()) {
+      if (call.getCaller() != worker) {
+        unservedCalls.add(call);
+        continue;
+      }
+      // A caller has used only the first response, although a late duplicate may get another.
+      WorkerCall request = call.toBuilder().clearResponse().build();
+      responsesByCall.putIfAbsent(request, call.getResponse());
+      unrepeatedCalls.add(request);
+    }
   }
 
-  /** Returns a call that has only the response, or nothing to a lost node. */
   private byte[] answerCall(UnaryOperator<byte[]> handler, byte[] message) {
-    WorkerCall call = parseCall(UnsafeByteOperations.unsafeWrap(message));
-    if (host.locations().isLost(call.getCallerNode())) {
+    WorkerRequest request =
+        Messages.parseMessage(WorkerRequest.parser(), UnsafeByteOperations.unsafeWrap(message));
+    WorkerCall call = request.getCall();
+    boolean isOwnCall = call.getCaller() == worker;
+    if (!isOwnCall && !isCurrent(request, host.state().getAssignment())) {
       return new byte[0];
     }
     ByteString response =
         UnsafeByteOperations.unsafeWrap(
             encodePayload(handler.apply(decodePayload(call.getRequest()))));
-    if (call.getCallerNode() != host.localNode()) {
-      log.addCall(call.toBuilder().setResponse(response).build());
+    if (!isOwnCall) {
+      host.log().addCall(call.toBuilder().setResponse(response).build());
     }
-    return WorkerCall.newBuilder().setResponse(response).build().toByteArray();
+    return WorkerResponse.newBuilder().setData(response).build().toByteArray();
+  }
+
+  /** Whether both ends of {@code request} are the primaries, and this instance is one of them. */
+  private boolean isCurrent(WorkerRequest request, WorkerAssignment assignment) {
+    WorkerCall call = request.getCall();
+    return assignment.getGeneration(call.getCaller()) == request.getCallerGeneration()
+        && assignment.getGeneration(call.getCallee()) == request.getCalleeGeneration()
+        && assignment.getGeneration(worker) == generation.getNow(-1);
   }
 
   /** Repeats {@code call} until it is answered, also on another node if its callee moves. */
   private void sendCall(WorkerCall call, CompletableFuture<ByteString> result) {
-    if (host.mailbox().isClosed()) {
+    if (mailbox.isClosed()) {
       return;
     }
-    var isSettled = new AtomicBoolean();
-    CompletableFuture<?> move = host.locations().getNextMove();
-    int node = host.locations().getNode(call.getCallee());
+    CompletableFuture<?> change = host.state().getNextAssignment();
+    WorkerAssignment assignment = host.state().getAssignment();
+    int node = assignment.getNode(call.getCallee());
+    WorkerRequest request =
+        WorkerRequest.newBuilder()
+            .setExchangeId(host.exchangeId())
+            .setCall(call)
+            .setCallerGeneration(generation.resultNow())
+            .setCalleeGeneration(assignment.getGeneration(call.getCallee()))
+            .build();
+    CompletableFuture<WorkerResponse> attempt =
+        (node == host.localNode()
+                ? host.mailbox().getWorkerHost().thenCompose(local -> local.callWorker(request))
+                : host.transport().call(node, ExchangeService.CALL_WORKER, request, CALL_TIMEOUT))
+            .copy();
+    if (!host.log().isDropped()) {
+      endAttemptOnMove(request, attempt, change);
+    }
     Futures.onCompletion(
-        submitCall(node, call),
+        attempt,
         (response, failure) -> {
-          if (isSettled.getAndSet(true)) {
-            return;
-          }
-          if (failure == null && tryComplete(call, node, parseCall(response), result)) {
-            return;
-          }
-          if (failure != null && failure.getCode() == ErrorCode.FENCED) {
+          if (failure == null && response.hasData() && tryLogCall(request, node, response)) {
+            result.complete(response.getData());
+          } else if (!isCurrent(request, host.state().getAssignment())) {
+            host.scheduler().schedule(MOVE_RETRY_DELAY, () -> sendCall(call, result));
+          } else if (failure != null && failure.getCode() == ErrorCode.FENCED) {
             result.completeExceptionally(createMismatch("makes another call"));
           } else if (failure != null && !failure.getCode().isRetryable()) {
             result.completeExceptionally(failure);
@@ -166,62 +216,48 @@ final class LogicalRequests extends EncodedRequests {
               // The callee may only be late. If it is unreachable, this fails the exchange.
               host.pinger().accept(node);
             }
-            host.scheduler().schedule(RETRY_DELAY, () -> sendCall(call, result));
+            host.scheduler()
+                .schedule(
+                    failure == null ? MOVE_RETRY_DELAY : RETRY_DELAY, () -> sendCall(call, result));
           }
         });
-    if (node != host.localNode() && !log.isDropped()) {
-      // A lost machine would let the call run into its timeout.
-      var _ =
-          CompletableFuture.anyOf(move, result)
-              .thenRun(() -> {
-                if (host.locations().isLost(node) && !isSettled.getAndSet(true)) {
-                  sendCall(call, result);
-                }
-              });
-    }
   }
 
-  private CompletableFuture<ByteString> submitCall(int node, WorkerCall call) {
-    if (node == host.localNode()) {
-      RequestServer server = host.mailbox().getRequestServer(call.getCallee());
-      return server
-          .submitRequest(call.getInterval(), Service.valueOf(call.getService()), call.toByteArray())
-          .thenApply(UnsafeByteOperations::unsafeWrap);
-    }
-    PeerRequest request =
-        PeerRequest.newBuilder()
-            .setExchangeId(host.exchangeId())
-            .setInterval(call.getInterval())
-            .setService(call.getService())
-            .setLogicalWorker(call.getCallee())
-            .setData(call.toByteString())
-            .build();
-    return host.transport()
-        .call(node, ExchangeService.REQUEST, request, CALL_TIMEOUT)
-        .thenApply(BytesValue::getValue);
+  /** A lost machine would let the call run into its timeout. */
+  private void endAttemptOnMove(
+      WorkerRequest request,
+      CompletableFuture<WorkerResponse> attempt,
+      CompletableFuture<?> change) {
+    var _ =
+        CompletableFuture.anyOf(change, attempt)
+            .thenRun(() -> {
+              if (attempt.isDone()) {
+                return;
+              }
+              CompletableFuture<?> nextChange = host.state().getNextAssignment();
+              if (isCurrent(request, host.state().getAssignment())) {
+                endAttemptOnMove(request, attempt, nextChange);
+              } else {
+                attempt.complete(WorkerResponse.getDefaultInstance());
+              }
+            });
   }
 
-  private boolean tryComplete(
-      WorkerCall call, int node, WorkerCall response, CompletableFuture<ByteString> result) {
-    // The lock orders the log's entry before the loss, and so before any replay that reads it.
-    synchronized (host.locations()) {
-      if (!response.hasResponse() || host.locations().isLost(node)) {
+  private boolean tryLogCall(WorkerRequest request, int node, WorkerResponse response) {
+    // The lock orders the log's entry before a new assignment, and so before the replay of an end.
+    synchronized (host.state()) {
+      if (!isCurrent(request, host.state().getAssignment())) {
         return false;
       }
       if (node != host.localNode()) {
-        log.addCall(call.toBuilder().setResponse(response.getResponse()).build());
+        host.log().addCall(request.getCall().toBuilder().setResponse(response.getData()).build());
       }
+      return true;
     }
-    result.complete(response.getResponse());
-    return true;
   }
 
   private FdRepairException createMismatch(String difference) {
     return Replay.createMismatch(
         "worker %d %s after %d rounds".formatted(worker, difference, getServer().getInterval()));
-  }
-
-  private static WorkerCall parseCall(ByteString bytes) {
-    return Messages.parseMessage(WorkerCall.parser(), bytes);
   }
 }

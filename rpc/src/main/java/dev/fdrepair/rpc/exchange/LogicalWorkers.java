@@ -1,106 +1,103 @@
 package dev.fdrepair.rpc.exchange;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.MapMaker;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
+import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.LogicalExchange.RoundEntry;
+import dev.fdrepair.rpc.proto.HostPosition;
+import dev.fdrepair.rpc.proto.HostPositions;
+import dev.fdrepair.rpc.proto.HostTimes;
+import dev.fdrepair.rpc.proto.LogChunk;
+import dev.fdrepair.rpc.proto.LogRequest;
+import dev.fdrepair.rpc.proto.LoggedResult;
 import dev.fdrepair.rpc.proto.RoundTotals;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
+import dev.fdrepair.rpc.proto.WorkerRequest;
+import dev.fdrepair.rpc.proto.WorkerResponse;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Future;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.IntPredicate;
 
 /**
  * Runs one node's <em>logical workers</em>, whose indexes do not depend on the nodes that host
  * them. Each has a task of its own. The host's task waits until all of them have entered a round,
  * and runs that as a {@link SharedRound} on an exchange of the hosts.
  *
- * <p>When a host is lost, the others replace that exchange and run a {@link Replay}. Their own
- * workers only see a long round. A host whose machine has become slow fails, so that it is replayed
- * too. Any thread may call {@link #excludeNodes}.
+ * <p>A new {@link Membership} aborts that exchange. The nodes then agree on a {@link
+ * WorkerAssignment} in one round, and continue on a new exchange. A worker that has moved catches
+ * up by a {@link Replay}, and the others only see a long round. Any thread may call the methods
+ * other than {@link #runWorkers}.
  */
 final class LogicalWorkers {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogicalWorkers.class);
-
-  /** Within a round, the other hosts' times are unknown, so the machine is tested this often. */
-  private static final Duration LONG_STEP_TIME = Duration.ofSeconds(1);
-
   private final NetworkExchange job;
   private final HostContext host;
-  private final Function<Exchange, byte[]> function;
-  private final BinaryOperator<byte[]> combiner;
-  private final SortedMap<Integer, LogicalExchange> workers = new TreeMap<>();
-  private final List<CompletableFuture<?>> tasks = new ArrayList<>();
-  private final ConcurrentMap<Object, Object> sharedObjects = new MapMaker().weakValues().makeMap();
+  private final WorkerInstances instances;
   private final HostPace pace = new HostPace();
-  private volatile @Nullable NetworkExchange hosts;
+  private final Hedger hedger;
+  private final LogServer logServer;
+
+  /** The exchanges of the latest membership that the host's task has seen. */
+  private final Queue<Subset> subsets = new ConcurrentLinkedQueue<>();
 
   /** Only the host's task writes it. */
   private volatile long requestWaitNanos;
 
-  /** Whether any host had dropped a log in the last round. */
-  private boolean hasDroppedLog;
+  private record Subset(Membership membership, NetworkExchange exchange) {}
 
   LogicalWorkers(
       NetworkExchange job,
       WorkerPlan plan,
-      Function<Exchange, byte[]> function,
-      BinaryOperator<byte[]> combiner) {
+      Function<LogicalWorker, byte[]> function,
+      BinaryOperator<byte[]> combiner,
+      Runnable rebalanceRequester) {
     this.job = job;
-    hasDroppedLog = plan.logLimits().maxHeapBytes() == 0;
-    this.function = function;
-    this.combiner = combiner;
-    var locations = new WorkerLocations(Lists.transform(plan.nodesByWorker(), List::getFirst));
-    host = job.createHostContext(plan, locations, this::pingNode);
+    int localNode = job.getNodeId(job.getWorkerIndex());
+    var state = new HostState(WorkerAssignment.createInitial(plan, job.listNodes(), localNode));
+    host = job.createHostContext(plan, state, this::pingNode);
+    instances = new WorkerInstances(host, function, combiner);
+    hedger = new Hedger(host, instances, pace, rebalanceRequester);
+    logServer = new LogServer(host, instances);
   }
 
   /** See {@link NetworkExchange#runLogicalWorkers}. */
   byte[] runWorkers() {
     try {
-      startWorkers();
-      return runRounds();
+      job.addCloseListener(instances::abortAll);
+      instances.applyAssignment(host.state().getAssignment());
+      host.mailbox().getWorkerHost().complete(this);
+      if (host.plan().hedges() && !host.log().isDropped()) {
+        hedger.start();
+      }
+      return runEpochs();
     } catch (RuntimeException | Error failure) {
       job.abort(FdRepairException.from(failure));
-      host.scheduler()
-          .await(
-              CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new))
-                  .handle((_, _) -> true));
-      for (CompletableFuture<?> task : tasks) {
-        // Damaged data, which a worker finds only at its end, can have made another one fail.
-        if (task.state() == Future.State.FAILED
-            && FdRepairException.from(task.exceptionNow()).getCode() == ErrorCode.CORRUPT_DATA) {
-          host.scheduler().await(task);
-        }
-      }
       throw failure;
     } finally {
-      // Timers keep the exchange reachable, and no account covers the logs.
-      workers.clear();
+      hedger.stop("the job has ended");
+      instances.abortAll(new FdRepairException(ErrorCode.ABORTED, "the job has ended"));
+      try {
+        instances.awaitTasks();
+      } finally {
+        host.log().clear();
+      }
     }
   }
 
-  /** Continues without {@code nodes}, which may include those of earlier calls. */
-  void excludeNodes(Collection<Integer> nodes) {
-    host.locations().addLostNodes(nodes);
-    abortIfLost(hosts);
+  void mergeMembership(Membership membership) {
+    host.state().mergeMembership(membership);
+    abortOutdatedSubsets();
   }
 
   /** Returns the time between the rounds in which even the busiest worker has waited. */
@@ -108,105 +105,163 @@ final class LogicalWorkers {
     return requestWaitNanos;
   }
 
-  int countLostNodes() {
-    return host.locations().countLostNodes();
+  List<Integer> listSpareNodes() {
+    return host.state().getAssignment().listSpareNodes();
   }
 
-  private void abortIfLost(@Nullable NetworkExchange exchange) {
-    if (exchange != null && hasLostNode(exchange)) {
-      exchange.abort(new FdRepairException(ErrorCode.UNAVAILABLE, "the job has lost a node"));
-    }
+  CompletableFuture<WorkerResponse> callWorker(WorkerRequest request) {
+    return instances
+        .findInstance(request.getCall().getCallee())
+        .filter(
+            callee -> callee.isPrimary() && callee.getGeneration() == request.getCalleeGeneration())
+        .map(callee -> callee.getRequests().submitRequest(request))
+        .orElseGet(() -> CompletableFuture.completedFuture(WorkerResponse.getDefaultInstance()));
   }
 
-  private boolean hasLostNode(NetworkExchange exchange) {
-    return exchange.listNodes().stream().anyMatch(host.locations()::isLost);
+  CompletableFuture<LogChunk> readLog(LogRequest request) {
+    return logServer.readLog(request);
   }
 
-  private void pingNode(int node) {
-    NetworkExchange exchange = hosts;
-    if (exchange != null) {
-      exchange.pingNode(node);
-    }
+  HostTimes describeTimes() {
+    return hedger.describeTimes();
   }
 
-  private byte[] runRounds() {
-    List<Integer> nodes = host.locations().listNodes();
-    for (boolean needsReplay = false; ; needsReplay = true) {
-      NetworkExchange exchange = job.openSubset(nodes, host.plan().speedsByNode());
-      hosts = exchange;
-      abortIfLost(exchange);
-      try {
-        WorkerPlacement placement = needsReplay ? replayWorkers(exchange) : getPlacement(nodes);
-        while (true) {
-          Optional<byte[]> result = runRound(exchange, placement);
-          if (result.isPresent()) {
-            return result.get();
-          }
-        }
-      } catch (FdRepairException failure) {
-        job.throwIfCancelled();
-        if (!hasLostNode(exchange) || host.locations().isLost(host.localNode())) {
-          throw failure;
-        }
-        nodes = nodes.stream().filter(node -> !host.locations().isLost(node)).toList();
+  private void abortOutdatedSubsets() {
+    for (Subset subset : List.copyOf(subsets)) {
+      if (isOutdated(subset.membership)) {
+        subset.exchange.abort(
+            new FdRepairException(ErrorCode.UNAVAILABLE, "the job's nodes have changed"));
+        subsets.remove(subset);
       }
     }
   }
 
-  private WorkerPlacement replayWorkers(NetworkExchange exchange) {
-    long startNanos = host.scheduler().getNanoTime();
-    var replay = new Replay(exchange, host, workers.values());
-    int oldWorkerCount = workers.size();
-    host.locations().moveWorkers(replay.getNodesByWorker());
-    startWorkers();
-    WorkerPlacement placement = getPlacement(exchange.listNodes());
-    replay.repeatRounds(placement, List.copyOf(workers.values()));
-    if (workers.size() > oldWorkerCount) {
-      LOGGER.info(
-          "Replayed {} rounds of {} lost workers in {} ms",
-          replay.getRoundCount(),
-          workers.size() - oldWorkerCount,
-          (host.scheduler().getNanoTime() - startNanos) / 1_000_000);
+  private boolean isOutdated(Membership membership) {
+    return host.state().getMembership().getEpoch() > membership.getEpoch();
+  }
+
+  private void pingNode(int node) {
+    subsets.forEach(subset -> subset.exchange.pingNode(node));
+  }
+
+  private byte[] runEpochs() {
+    while (true) {
+      Membership membership = host.state().getMembership();
+      if (membership.isLost(host.localNode())) {
+        throw new FdRepairException(ErrorCode.UNAVAILABLE, "the job continues without this node");
+      }
+      try {
+        if (membership.getEpoch() > 0) {
+          reassignWorkers(membership);
+        }
+        if (!instances.listPrimaries().isEmpty()) {
+          return runRounds(membership);
+        }
+        awaitNextMembership(membership);
+      } catch (FdRepairException failure) {
+        job.throwIfCancelled();
+        if (!isOutdated(membership)) {
+          throw failure;
+        }
+      }
     }
-    return placement;
   }
 
-  private WorkerPlacement getPlacement(List<Integer> nodes) {
-    return new WorkerPlacement(
-        IntStream.range(0, host.plan().getWorkerCount())
-            .mapToObj(worker -> Collections.binarySearch(nodes, host.locations().getNode(worker)))
-            .toList(),
-        nodes.size());
+  private void awaitNextMembership(Membership membership) {
+    for (CompletableFuture<?> change = host.state().getNextChange();
+        !isOutdated(membership);
+        change = host.state().getNextChange()) {
+      host.mailbox().awaitUnlessClosed(change.copy());
+    }
   }
 
-  /** Starts the workers of this node that do not run yet. */
-  private void startWorkers() {
-    for (int worker = 0; worker < host.plan().getWorkerCount(); worker++) {
-      if (host.locations().getNode(worker) == host.localNode() && !workers.containsKey(worker)) {
-        var exchange = new LogicalExchange(host, worker, sharedObjects);
-        workers.put(worker, exchange);
-        host.trace().setWorkerCount(workers.size());
-        CompletableFuture<?> task =
-            host.scheduler()
-                .startBackgroundTask("logical-worker", () -> function.apply(exchange))
-                .thenAccept(result -> exchange.enterLastRound(result, combiner));
-        tasks.add(task);
-        Futures.onCompletion(
-            task,
-            (_, failure) -> {
-              if (failure != null) {
-                job.abort(failure);
-              }
-            });
+  private NetworkExchange openSubset(Membership membership, int step, List<Integer> nodes) {
+    Multiset<Integer> initialNodes =
+        HashMultiset.create(Lists.transform(host.plan().nodesByWorker(), List::getFirst));
+    Multiset<Integer> currentNodes =
+        HashMultiset.create(host.state().getAssignment().nodesByWorker());
+    // A host that has lost a worker is slow, and one that has gained one is busy. Only the
+    // assignment of a completed reassignment is equal on all nodes.
+    IntPredicate hasChanged =
+        node -> step > 0 && initialNodes.count(node) != currentNodes.count(node);
+    NetworkExchange exchange =
+        job.openSubset(
+            Hashes.combineHashes(membership.computeHash(), step),
+            nodes,
+            node -> hasChanged.test(node) ? 0 : host.plan().speedsByNode().applyAsDouble(node));
+    subsets.add(new Subset(membership, exchange));
+    abortOutdatedSubsets();
+    return exchange;
+  }
+
+  private void reassignWorkers(Membership membership) {
+    List<Integer> nodes =
+        job.listNodes().stream().filter(node -> !membership.isLost(node)).toList();
+    byte[] positions =
+        openSubset(membership, 0, nodes)
+            .reduceAll(
+                HostPositions.newBuilder().addPositions(describePosition()).build().toByteArray(),
+                Bytes::concat);
+    WorkerAssignment assignment =
+        WorkerAssignment.fromPositions(
+            host.plan(),
+            membership.getEpoch(),
+            Messages.parseMessage(
+                    HostPositions.parser(), UnsafeByteOperations.unsafeWrap(positions))
+                .getPositionsList(),
+            host.localNode());
+    List<LogicalExchange> oldPrimaries = instances.listPrimaries();
+    host.state().setAssignment(assignment);
+    instances.applyAssignment(assignment);
+    hedger.recordRebalance();
+    if (!instances.listPrimaries().equals(oldPrimaries)) {
+      pace.restartComparison(assignment.firstRound() + 1);
+    }
+  }
+
+  private HostPosition describePosition() {
+    HostPosition.Builder position =
+        HostPosition.newBuilder()
+            .setNode(host.localNode())
+            .setResultCount(host.log().getResultCount());
+    for (LogicalExchange primary : instances.listPrimaries()) {
+      position
+          .setNextRound(host.state().getNextRound())
+          .putGenerationsByWorker(primary.getWorkerIndex(), primary.getGeneration());
+    }
+    instances
+        .findStandby()
+        .ifPresent(standby -> {
+          position.addStandbys(standby.getWorkerIndex());
+          if (hedger.isStandbyReady()) {
+            position.addReadyStandbys(standby.getWorkerIndex());
+          }
+        });
+    return position.build();
+  }
+
+  private byte[] runRounds(Membership membership) {
+    WorkerAssignment assignment = host.state().getAssignment();
+    NetworkExchange exchange = openSubset(membership, 1, assignment.listHostNodes());
+    WorkerPlacement placement = assignment.createPlacement();
+    List<LogicalExchange> primaries = instances.listPrimaries();
+    while (true) {
+      Optional<byte[]> result = runRound(exchange, placement, primaries);
+      if (result.isPresent()) {
+        return result.get();
       }
     }
   }
 
   /** Returns the combined results after the last round. */
-  private Optional<byte[]> runRound(NetworkExchange exchange, WorkerPlacement placement) {
-    List<LogicalExchange> localWorkers = List.copyOf(workers.values());
+  private Optional<byte[]> runRound(
+      NetworkExchange exchange, WorkerPlacement placement, List<LogicalExchange> primaries) {
+    int round = host.state().getNextRound();
     long startNanos = host.scheduler().getNanoTime();
-    List<RoundEntry> entries = awaitEntries(exchange, localWorkers);
+    List<RoundEntry> entries =
+        exchange.awaitLocalStep(
+            Futures.collectResults(
+                primaries.stream().map(primary -> primary.getEntry(round)).toList()));
     boolean isLast = entries.getFirst().isLast();
     if (entries.stream().anyMatch(entry -> entry.isLast() != isLast)) {
       throw new IllegalStateException("a logical worker has ended while another runs a round");
@@ -214,70 +269,48 @@ final class LogicalWorkers {
     long busyNanos = entries.stream().mapToLong(RoundEntry::busyNanos).max().orElseThrow();
     long stepNanos = host.scheduler().getNanoTime() - startNanos;
     requestWaitNanos = getRequestWaitNanos() + Math.max(0, stepNanos - busyNanos);
-    RoundTotals totals =
-        RoundTotals.newBuilder()
-            .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())
-            .setBusyNanos(busyNanos)
-            .setDroppedLogCount(
-                Iterables.size(
-                    Iterables.filter(localWorkers, worker -> worker.getLog().isDropped())))
-            .build();
+    host.state().signalChange();
     SharedRound.Result result =
         new SharedRound(exchange, placement, Lists.transform(entries, RoundEntry::input))
-            .runRound(totals);
-    pace.recordRound(totals, result.totals(), placement.getHostCount());
+            .runRound(
+                RoundTotals.newBuilder()
+                    .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())
+                    .setBusyNanos(busyNanos)
+                    .setDroppedLogCount(host.log().isDropped() ? 1 : 0)
+                    .build());
     if (isLast) {
       return Optional.of(result.reduced());
     }
-    for (int index = 0; index < localWorkers.size(); index++) {
-      localWorkers
+    logResult(round, result);
+    pace.recordRound(round, busyNanos, result.totals().getBusyNanos() / placement.getHostCount());
+    host.state().finishRound();
+    for (int index = 0; index < entries.size(); index++) {
+      entries
           .get(index)
-          .completeRound(
-              new RoundResult(result.incoming()[index], result.reduced()),
-              result.totals().getDigest());
+          .result()
+          .complete(new RoundResult(result.incoming()[index], result.reduced()));
     }
-    hasDroppedLog = result.totals().getDroppedLogCount() > 0;
-    if (pace.pollDelay()) {
-      leaveIfSlow(exchange);
+    if (result.totals().getDroppedLogCount() > 0) {
+      hedger.stop("a node has kept no log");
     }
     return Optional.empty();
   }
 
-  private List<RoundEntry> awaitEntries(
-      NetworkExchange exchange, List<LogicalExchange> localWorkers) {
-    CompletableFuture<List<RoundEntry>> entries =
-        Futures.collectResults(localWorkers.stream().map(LogicalExchange::getEntry).toList());
-    while (true) {
-      CompletableFuture<Boolean> isEntered =
-          host.scheduler()
-              .withTimeout(entries, LONG_STEP_TIME, "the step")
-              .handle((_, failure) -> failure == null);
-      if (exchange.awaitLocalStep(isEntered)) {
-        return entries.resultNow();
-      }
-      leaveIfSlow(exchange);
+  /** A new epoch repeats a round that only some hosts have completed. */
+  private void logResult(int round, SharedRound.Result result) {
+    long digest = result.totals().getDigest();
+    if (host.log().findResult(round).filter(old -> old.getTotalDigest() != digest).isPresent()) {
+      FdRepairException mismatch =
+          Replay.createMismatch("a worker sends other bytes in round " + round);
+      job.abort(mismatch);
+      throw mismatch;
     }
-  }
-
-  /**
-   * More work, such as a large group, also causes a delay, but would do so on any node. Every
-   * replay stops all hosts, so none leaves after a loss, which can also occur during the test.
-   */
-  private void leaveIfSlow(NetworkExchange exchange) {
-    if (!hasDroppedLog
-        && countLostNodes() == 0
-        && canReplayElsewhere(exchange.listNodes())
-        && host.plan().slowdownTest().getAsBoolean()
-        && countLostNodes() == 0) {
-      LOGGER.info("This node leaves its job, because its machine has become slow");
-      job.abort(new SlowHostException(host.localNode()));
-    }
-  }
-
-  private boolean canReplayElsewhere(List<Integer> nodes) {
-    return workers.keySet().stream()
-        .allMatch(worker ->
-            host.plan().nodesByWorker().get(worker).stream()
-                .anyMatch(node -> node != host.localNode() && nodes.contains(node)));
+    host.log()
+        .addResult(
+            round,
+            LoggedResult.newBuilder()
+                .setReduced(UnsafeByteOperations.unsafeWrap(result.reduced()))
+                .setTotalDigest(digest)
+                .build());
   }
 }

@@ -27,13 +27,11 @@ import org.jspecify.annotations.Nullable;
  * only the worker's task may call the methods that block, except {@link #awaitConcurrently}.
  */
 final class Mailbox {
-  /** Takes the place of a logical worker's index, for the worker that owns the mailbox. */
-  static final int HOST = -1;
-
   private final Scheduler scheduler;
   private final MemoryAccount memory;
   private final CompletableFuture<FdRepairException> closure = new CompletableFuture<>();
-  private final Map<Integer, RequestServer> serversByWorker = new HashMap<>();
+  private final RequestServer server;
+  private CompletableFuture<LogicalWorkers> workerHost = new CompletableFuture<>();
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
   private int minimumTag;
   private boolean isOpened;
@@ -49,16 +47,16 @@ final class Mailbox {
   Mailbox(Scheduler scheduler, MemoryAccount memory) {
     this.memory = memory;
     this.scheduler = scheduler;
+    server = new RequestServer(scheduler, this::close);
   }
 
-  /** Returns the server of a logical worker, or of {@link #HOST}. */
-  synchronized RequestServer getRequestServer(int worker) {
-    RequestServer server =
-        serversByWorker.computeIfAbsent(worker, _ -> new RequestServer(scheduler, this::close));
-    if (closeReason != null) {
-      server.close();
-    }
+  RequestServer getRequestServer() {
     return server;
+  }
+
+  /** Yields the node's logical workers once they have started, and fails after the close. */
+  synchronized CompletableFuture<LogicalWorkers> getWorkerHost() {
+    return workerHost;
   }
 
   /** Calls {@code listener} with the reason, when the mailbox closes. It must not block. */
@@ -189,7 +187,10 @@ final class Mailbox {
     }
     closeReason = reason;
     messages.clear();
-    List.copyOf(serversByWorker.values()).forEach(RequestServer::close);
+    server.close();
+    var refusal = new FdRepairException(ErrorCode.UNAVAILABLE, "the worker has ended");
+    workerHost.completeExceptionally(refusal);
+    workerHost = CompletableFuture.failedFuture(refusal);
     memory.revoke(reason);
     List.copyOf(awaitedFutures.values()).forEach(future -> future.completeExceptionally(reason));
     closure.complete(reason);

@@ -58,6 +58,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private final NetworkRequests requests;
   private final List<NetworkExchange> subsets = new CopyOnWriteArrayList<>();
   private volatile @Nullable LogicalWorkers logicalWorkers;
+  private volatile Membership membership = Membership.INITIAL;
+  private volatile Runnable rebalanceListener = () -> {};
   private final WorkerGroup workers;
   private final MessageSender sender;
   private final BundleRouter router;
@@ -146,14 +148,17 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
    * Calls {@code function} for each logical worker of this node, on a task of its own, and combines
    * the results of all workers in order. The first failure aborts this exchange, and is thrown once
    * all tasks have ended. The nodes on which a worker starts call it, instead of a further round.
+   * If the plan has logs, so do the others, on which it blocks until they get a worker or are
+   * closed.
    *
-   * @param function may run again on another node after a {@linkplain #excludeNodes loss}. That
-   *     saves the job only if what it sends is a function of what it has received.
+   * @param function may run again on another node, if its own is lost or late. That helps only if
+   *     what it sends is a function of what it has received.
    */
   public byte[] runLogicalWorkers(
-      WorkerPlan plan, Function<Exchange, byte[]> function, BinaryOperator<byte[]> combiner) {
-    var started = new LogicalWorkers(this, plan, function, combiner);
+      WorkerPlan plan, Function<LogicalWorker, byte[]> function, BinaryOperator<byte[]> combiner) {
+    var started = new LogicalWorkers(this, plan, function, combiner, () -> rebalanceListener.run());
     logicalWorkers = started;
+    started.mergeMembership(membership);
     return started.runWorkers();
   }
 
@@ -163,30 +168,36 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   /**
-   * Replays the logical workers of the lost {@code nodes} on the others, or else aborts this
-   * exchange. Every remaining node must be told of each loss. Any thread may call it.
+   * Moves logical workers as {@code latest} requires, or else aborts this exchange after a loss.
+   * Every remaining node must be told of each change. Any one thread at a time may call it.
    */
-  public void excludeNodes(Collection<Integer> nodes) {
+  public void setMembership(Membership latest) {
+    membership = latest;
     LogicalWorkers current = logicalWorkers;
     if (current != null) {
-      current.excludeNodes(nodes);
-    } else if (!Collections.disjoint(nodes, listNodes())) {
+      current.mergeMembership(latest);
+    } else if (!latest.listLostNodes().isEmpty()) {
       abort(new FdRepairException(ErrorCode.UNAVAILABLE, "its work cannot be replayed"));
     }
   }
 
+  /** Calls {@code listener}, which must not block, for as long as this node needs a rebalance. */
+  public void setRebalanceListener(Runnable listener) {
+    rebalanceListener = listener;
+  }
+
   /** Calls {@code listener}, which must not block, with the reason for an abort or the close. */
-  public void addCloseListener(Consumer<FdRepairException> listener) {
+  void addCloseListener(Consumer<FdRepairException> listener) {
     mailbox.addCloseListener(listener);
   }
 
-  /** Returns the number of nodes that have been excluded so far. Any thread may call it. */
-  public int countLostNodes() {
+  /** Returns the nodes that have no logical worker, and so do not learn of the job's end. */
+  public List<Integer> listSpareNodes() {
     LogicalWorkers current = logicalWorkers;
-    return current == null ? 0 : current.countLostNodes();
+    return current == null ? List.of() : current.listSpareNodes();
   }
 
-  HostContext createHostContext(WorkerPlan plan, WorkerLocations locations, IntConsumer pinger) {
+  HostContext createHostContext(WorkerPlan plan, HostState state, IntConsumer pinger) {
     return new HostContext(
         scheduler,
         transport,
@@ -196,19 +207,17 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
         workers.exchangeId(),
         getNodeId(getWorkerIndex()),
         plan,
-        locations,
+        state,
+        new HostLog(plan.logLimits()),
         pinger);
   }
 
   /**
    * Opens an exchange among some of the nodes, which closes with this one. Each of them calls it,
-   * at most once for the same {@code nodes}.
+   * at most once for the same {@code subsetId}.
    */
-  NetworkExchange openSubset(List<Integer> nodes, IntToDoubleFunction speedsByNode) {
-    long exchangeId = workers.exchangeId();
-    for (int node : nodes) {
-      exchangeId = Hashes.combineHashes(exchangeId, node + 1L);
-    }
+  NetworkExchange openSubset(long subsetId, List<Integer> nodes, IntToDoubleFunction speedsByNode) {
+    long exchangeId = Hashes.combineHashes(workers.exchangeId(), subsetId);
     NetworkExchange subset =
         service.openExchange(
             exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())), speedsByNode, trace);

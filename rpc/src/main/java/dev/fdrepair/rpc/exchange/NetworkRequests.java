@@ -29,7 +29,7 @@ final class NetworkRequests extends EncodedRequests {
       PayloadCodec codec,
       RoundTrace trace,
       MessageSender sender) {
-    super(scheduler, mailbox, codec, trace, Mailbox.HOST);
+    super(scheduler, mailbox, codec, trace);
     this.scheduler = scheduler;
     this.transport = transport;
     this.mailbox = mailbox;

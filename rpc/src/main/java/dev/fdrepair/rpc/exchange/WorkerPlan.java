@@ -2,7 +2,6 @@ package dev.fdrepair.rpc.exchange;
 
 import dev.fdrepair.core.env.ScratchSpace;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -11,17 +10,17 @@ import java.util.function.IntToDoubleFunction;
  * @param nodesByWorker for each worker the node on which it starts, and then those that can replay
  *     it
  * @param speedsByNode the fastest nodes forward the small rounds
- * @param slowdownTest blocks briefly, and returns whether this node's machine has become slow
+ * @param hedges whether a worker that is late gets a standby, which may replace it
  */
 public record WorkerPlan(
     List<List<Integer>> nodesByWorker,
     IntToDoubleFunction speedsByNode,
     LogLimits logLimits,
-    BooleanSupplier slowdownTest) {
+    boolean hedges) {
   /**
-   * Where each worker keeps what it has sent.
+   * Where a node keeps what its workers have sent.
    *
-   * @param maxHeapBytes for its large rounds, and as much again for its calls
+   * @param maxHeapBytes for the large rounds, and as much again for the calls
    * @param space takes the further rounds. It may refuse them.
    */
   public record LogLimits(long maxHeapBytes, ScratchSpace space) {

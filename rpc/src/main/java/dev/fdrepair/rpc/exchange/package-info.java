@@ -7,6 +7,7 @@
  * worker's payloads if they are small in total. {@code BundleRouter} combines larger ones into few
  * messages, and the largest travel directly. {@code rpc.proto} specifies the messages.
  *
- * <p>A worker can host {@code LogicalWorkers}, which share its rounds.
+ * <p>A worker can host {@code LogicalWorkers}, which share its rounds. What they send is kept in a
+ * {@code HostLog}, from which another node can {@code Replay} one that is lost or late.
  */
 package dev.fdrepair.rpc.exchange;

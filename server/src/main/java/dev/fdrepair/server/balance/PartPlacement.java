@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -66,8 +65,7 @@ public final class PartPlacement {
   }
 
   /** Returns this placement in terms of the nodes of {@code hosts}. */
-  WorkerPlan createPlan(
-      NetworkExchange hosts, WorkerPlan.LogLimits logLimits, BooleanSupplier slowdownTest) {
+  WorkerPlan createPlan(NetworkExchange hosts, WorkerPlan.LogLimits logLimits, boolean hedges) {
     Map<Integer, Double> speedsByNode = new HashMap<>();
     for (int host = 0; host < speeds.length; host++) {
       speedsByNode.put(hosts.getNodeId(host), speeds[host]);
@@ -82,7 +80,7 @@ public final class PartPlacement {
             .toList(),
         node -> requireNonNull(speedsByNode.get(node)),
         logLimits,
-        slowdownTest);
+        hedges);
   }
 
   public PartSurvey getSurvey() {

@@ -26,9 +26,6 @@ public final class WorkBalancer {
 
   private static final int START_PROBE_COUNT = 2;
 
-  /** A node cannot return to the attempt, so a burst of another process must not make it leave. */
-  private static final int LEAVE_PROBE_COUNT = 4;
-
   private final Scheduler scheduler;
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
@@ -78,16 +75,9 @@ public final class WorkBalancer {
 
   /** Returns the plan of this node's logical workers. */
   public WorkerPlan planWorkers(
-      JobContext job, PartPlacement placement, WorkerPlan.LogLimits logLimits, boolean mayLeave) {
-    PartSurvey survey = placement.getSurvey();
+      JobContext job, PartPlacement placement, WorkerPlan.LogLimits logLimits, boolean hedges) {
     hasRunLargePass |= !logLimits.equals(WorkerPlan.LogLimits.NONE);
-    return placement.createPlan(
-        job.exchange(),
-        logLimits,
-        () ->
-            mayLeave
-                && survey.isSlow(scheduler.measureSpeed(SHORT_PROBE_DURATION))
-                && survey.isSlow(confirmSlowProbe(survey, LEAVE_PROBE_COUNT)));
+    return placement.createPlan(job.exchange(), logLimits, hedges);
   }
 
   /** Returns a speed that is low only if {@code probeCount} long probes in a row are. */

@@ -6,8 +6,10 @@ import com.google.protobuf.Parser;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.exchange.Membership;
 import dev.fdrepair.server.job.proto.Incarnation;
 import dev.fdrepair.server.job.proto.JobId;
+import dev.fdrepair.server.job.proto.JobMembership;
 import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.UnreachableHost;
@@ -54,6 +56,17 @@ final class JobMethods {
       String name, Parser<Q> requestParser, Parser<R> responseParser) {
     return Method.of(name, Role.NODE, requestParser, responseParser)
         .withTrafficClass(TrafficClass.PASS);
+  }
+
+  static JobMembership toMessage(Membership membership) {
+    return JobMembership.newBuilder()
+        .addAllChangedNodes(membership.changedNodes())
+        .setRebalanceCount(membership.rebalanceCount())
+        .build();
+  }
+
+  static Membership fromMessage(JobMembership message) {
+    return Membership.of(message.getChangedNodesList(), message.getRebalanceCount());
   }
 
   /** Returns the node of each worker, in order of worker index. */

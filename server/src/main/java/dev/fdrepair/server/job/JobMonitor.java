@@ -5,10 +5,10 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.exchange.Membership;
 import dev.fdrepair.server.controller.NodeLostException;
 import dev.fdrepair.server.job.proto.WorkerOutput;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,8 +26,8 @@ final class JobMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobMonitor.class);
 
   /**
-   * A node that is lost in the last round can leave some workers with the whole result, and the
-   * others waiting for them. Otherwise all end within this time.
+   * A new membership in the last round can leave some workers with the whole result, and the others
+   * waiting for them. Otherwise all end within this time.
    */
   private static final Duration LAST_OUTPUT_TIMEOUT = Duration.ofMillis(500);
 
@@ -37,7 +37,7 @@ final class JobMonitor {
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
   @GuardedBy("this")
-  private final Set<Integer> lostNodes = new TreeSet<>();
+  private Membership membership = Membership.INITIAL;
 
   @GuardedBy("this")
   private final Set<Integer> runningNodes;
@@ -73,16 +73,25 @@ final class JobMonitor {
     return end;
   }
 
-  synchronized List<Integer> listLostNodes() {
-    return new ArrayList<>(lostNodes);
+  synchronized Membership getMembership() {
+    return membership;
   }
 
-  /** Records the losses that an earlier coordinator has reported to a worker. */
-  void addLostNodes(List<Integer> nodes) {
-    for (int node : nodes) {
+  /** Records a worker's request for a rebalance, or what an earlier coordinator has told it. */
+  void mergeMembership(Membership other) {
+    for (int node : other.listLostNodes()) {
       recordLoss(
           node, new FdRepairException(ErrorCode.UNAVAILABLE, "node " + node + " is unreachable"));
     }
+    synchronized (this) {
+      Membership merged = membership.merge(other);
+      if (end.isDone() || merged.equals(membership)) {
+        return;
+      }
+      membership = merged;
+    }
+    monitors.forEach(WorkerMonitor::sendMembership);
+    checkEnd();
   }
 
   private void recordEnd(
@@ -90,6 +99,7 @@ final class JobMonitor {
     if (failure == null) {
       synchronized (this) {
         runningNodes.remove(monitor.getNodeId());
+        output.getSpareNodesList().forEach(runningNodes::remove);
         hasWholeResult |= output.getIsWhole();
       }
       checkEnd();
@@ -102,9 +112,10 @@ final class JobMonitor {
 
   private void recordLoss(int node, FdRepairException cause) {
     synchronized (this) {
-      if (end.isDone() || !lostNodes.add(node)) {
+      if (end.isDone() || membership.isLost(node)) {
         return;
       }
+      membership = membership.withChange(node);
       runningNodes.remove(node);
       firstLoss = firstLoss == null ? cause : firstLoss;
     }
@@ -117,7 +128,7 @@ final class JobMonitor {
       if (monitor.getNodeId() == node) {
         monitor.cancelWorker();
       } else {
-        monitor.sendLostNodes();
+        monitor.sendMembership();
       }
     }
     checkEnd();
@@ -127,13 +138,15 @@ final class JobMonitor {
     FdRepairException loss;
     boolean isRunning;
     boolean isWhole;
+    boolean hasChanged;
     synchronized (this) {
       loss = firstLoss;
       isRunning = !runningNodes.isEmpty();
       isWhole = hasWholeResult;
+      hasChanged = membership.getEpoch() > 0;
     }
     if (isRunning) {
-      if (loss != null && isWhole) {
+      if (hasChanged && isWhole) {
         scheduler.schedule(LAST_OUTPUT_TIMEOUT, () -> end.complete(true));
       }
     } else if (loss == null || isWhole) {
@@ -152,7 +165,8 @@ final class JobMonitor {
   }
 
   private synchronized FdRepairException describeLoss(FdRepairException loss, String suffix) {
-    boolean isMinority = lostNodes.size() == 1 || 2 * lostNodes.size() < monitors.size();
+    int lostCount = membership.listLostNodes().size();
+    boolean isMinority = lostCount == 1 || 2 * lostCount < monitors.size();
     return loss.getCode() == ErrorCode.UNAVAILABLE && isMinority
         ? new NodeLostException(loss.getMessage() + suffix)
         : new FdRepairException(loss.getCode(), loss.getMessage() + suffix, loss);

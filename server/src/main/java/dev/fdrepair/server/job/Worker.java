@@ -11,8 +11,8 @@ import dev.fdrepair.core.env.Trace;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.exchange.Membership;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
-import dev.fdrepair.rpc.exchange.SlowHostException;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerFailure;
@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,10 +48,15 @@ final class Worker {
   private final Cancellation cancellation;
   private final PhaseTimer phaseTimer;
   private final CompletableFuture<WorkerStatus> finalStatus = new CompletableFuture<>();
-  private final Set<Integer> lostNodes = new ConcurrentSkipListSet<>();
 
-  /** The final status, or earlier that of a slow node, whose task can take long to end. */
-  private final CompletableFuture<WorkerStatus> reportedStatus = finalStatus.copy();
+  /** Completes when the coordinator should get the status before the end of its poll. */
+  private final AtomicReference<CompletableFuture<WorkerStatus>> statusChange =
+      new AtomicReference<>(finalStatus.copy());
+
+  private volatile Membership membership = Membership.INITIAL;
+
+  /** The latest membership that this node has asked the coordinator for. */
+  private volatile Membership proposal = Membership.INITIAL;
 
   private final PollLease lease;
   private final NeighborMonitor neighbors;
@@ -77,11 +82,7 @@ final class Worker {
                     exchange.getWaitNanos(),
                     transport.getTrafficCount(TrafficClass.PASS).sentBytes(),
                     exchange.getRoundCount()));
-    exchange.addCloseListener(reason -> {
-      if (reason instanceof SlowHostException) {
-        reportedStatus.complete(createLossStatus(reason.getCode(), reason.getMessage()));
-      }
-    });
+    exchange.setRebalanceListener(this::proposeRebalance);
   }
 
   static WorkerStatus createFailureStatus(ErrorCode code, String message) {
@@ -124,7 +125,11 @@ final class Worker {
           Lists.transform(phases, Worker::formatPhase),
           exchange.formatRoundTimes());
     }
-    return output.addAllPhases(phases).setIsWhole(exchange.hasLogicalWorkers()).build();
+    return output
+        .addAllPhases(phases)
+        .addAllSpareNodes(exchange.listSpareNodes())
+        .setIsWhole(exchange.hasLogicalWorkers())
+        .build();
   }
 
   private void startTrace() {
@@ -176,28 +181,38 @@ final class Worker {
 
   CompletableFuture<WorkerStatus> pollStatus(Scheduler scheduler, Duration holdTime) {
     lease.renew();
-    if (holdTime.isZero()) {
+    if (holdTime.isZero() || proposal.getEpoch() > membership.getEpoch()) {
       return CompletableFuture.completedFuture(getStatus());
     }
     return scheduler
-        .withTimeout(reportedStatus, holdTime, "the worker poll")
+        .withTimeout(statusChange.get(), holdTime, "the worker poll")
         .exceptionally(_ -> getStatus());
   }
 
   private WorkerStatus getStatus() {
-    return reportedStatus.getNow(
+    return finalStatus.getNow(
         WorkerStatus.newBuilder()
             .setPhase(phaseTimer.getCurrentPhase().name())
-            .addAllLostNodes(lostNodes)
+            .setMembership(JobMethods.toMessage(membership.merge(proposal)))
             .build());
   }
 
-  /** Continues without {@code nodes}, or fails. Earlier calls may have had some of them. */
-  void excludeNodes(List<Integer> nodes) {
-    if (lostNodes.addAll(nodes) && !finalStatus.isDone()) {
-      neighbors.excludeNodes(lostNodes);
-      exchange.excludeNodes(nodes);
+  /** Continues with the nodes of {@code other}, or fails. One thread at a time calls it. */
+  void mergeMembership(Membership other) {
+    Membership merged = membership.merge(other);
+    if (!merged.equals(membership)) {
+      membership = merged;
+      if (!finalStatus.isDone()) {
+        neighbors.excludeNodes(Set.copyOf(merged.listLostNodes()));
+        exchange.setMembership(merged);
+      }
     }
+  }
+
+  /** The proposal takes effect once the coordinator has sent it to all nodes. */
+  private void proposeRebalance() {
+    proposal = membership.withRebalance();
+    statusChange.getAndSet(finalStatus.copy()).complete(getStatus());
   }
 
   NeighborMonitor getNeighbors() {

@@ -112,8 +112,8 @@ final class WorkerMonitor {
     return isNodeLost;
   }
 
-  /** Reports a loss before the next poll does. */
-  void sendLostNodes() {
+  /** Reports a new membership before the next poll does. */
+  void sendMembership() {
     if (!output.isDone()) {
       context.transport().send(nodeId, JobMethods.POLL, createPoll(Duration.ZERO));
     }
@@ -192,7 +192,7 @@ final class WorkerMonitor {
         .setJobId(jobId.getId())
         .setCoordinatorNode(context.coordinatorNode())
         .setHoldMillis(pollHoldTime.toMillis())
-        .addAllLostNodes(context.job().listLostNodes())
+        .setMembership(JobMethods.toMessage(context.job().getMembership()))
         .build();
   }
 
@@ -243,7 +243,7 @@ final class WorkerMonitor {
       if (!output.isDone()) {
         progressListener.accept(Phase.valueOf(status.getPhase()));
       }
-      context.job().addLostNodes(status.getLostNodesList());
+      context.job().mergeMembership(JobMethods.fromMessage(status.getMembership()));
       pollWorker(holdTime);
     }
   }

@@ -201,7 +201,7 @@ public final class WorkerService {
           Worker.createLossStatus(ErrorCode.UNAVAILABLE, "the disk of node " + nodeId + " hangs"));
     }
     worker.getNeighbors().setCoordinatorNode(poll.getCoordinatorNode());
-    worker.excludeNodes(poll.getLostNodesList());
+    worker.mergeMembership(JobMethods.fromMessage(poll.getMembership()));
     return worker.pollStatus(scheduler, Duration.ofMillis(poll.getHoldMillis()));
   }
 

@@ -18,6 +18,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.exchange.LogicalWorker;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan.LogLimits;
 import dev.fdrepair.server.balance.PartPlacement;
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
@@ -66,9 +68,17 @@ public final class LocalSnapshots {
   private final SegmentTupleCache tupleCache;
   private final WorkBalancer balancer;
 
-  /** {@code context.batches()} is the concatenation of the batches of the parts. */
+  /**
+   * {@code context.batches()} is the concatenation of the batches of the parts.
+   *
+   * @param promotionWaiter see {@link LogicalWorker#awaitPromotion}
+   */
   record WorkerInput(
-      WorkerContext context, WorkerShare share, JobContext job, long referenceFingerprint) {
+      WorkerContext context,
+      WorkerShare share,
+      JobContext job,
+      long referenceFingerprint,
+      IntSupplier promotionWaiter) {
     List<Part> parts() {
       return share.parts();
     }
@@ -88,10 +98,10 @@ public final class LocalSnapshots {
    *
    * @param combiner associative
    * @param isReplayable whether the job is worth the logs from which a lost node is replayed
-   * @param mayLeave whether a node that becomes slow has itself replayed
+   * @param hedges whether a worker that is late may move
    */
   record PartJob<R extends MessageLite>(
-      Parser<R> parser, BinaryOperator<R> combiner, boolean isReplayable, boolean mayLeave) {
+      Parser<R> parser, BinaryOperator<R> combiner, boolean isReplayable, boolean hedges) {
     static <R extends MessageLite> PartJob<R> ofEqualResults(Parser<R> parser) {
       return new PartJob<>(parser, (first, _) -> first, false, false);
     }
@@ -147,7 +157,7 @@ public final class LocalSnapshots {
       JobContext job, TableInput input, List<Part> parts, Function<WorkerInput, R> reader) {
     var share = new WorkerShare(job.exchange(), parts);
     return readShare(
-        job, input, share, readRules(input, job.exchange()), memoryBudgetBytes, reader);
+        job, input, share, readRules(input, job.exchange()), memoryBudgetBytes, () -> 0, reader);
   }
 
   static long estimateRowCount(List<Part> parts) {
@@ -186,12 +196,12 @@ public final class LocalSnapshots {
     int hostIndex = hosts.getWorkerIndex();
     List<PartDescriptor> localParts = placement.listParts(hostIndex);
     JobRules rules = readRules(input, hosts);
-    if (localParts.isEmpty()) {
-      return Optional.empty();
-    }
     // Another attempt of a small job costs less than its logs.
     boolean isReplayable = partJob.isReplayable && placement.getSurvey().hasProbes();
-    Function<Exchange, R> worker =
+    if (localParts.isEmpty() && !isReplayable) {
+      return Optional.empty();
+    }
+    Function<LogicalWorker, R> worker =
         exchange -> {
           PartDescriptor part = placement.getPart(exchange.getWorkerIndex());
           List<Part> shards =
@@ -199,21 +209,21 @@ public final class LocalSnapshots {
                   .map(shard -> isReplayable ? shard.withCommonOrder() : shard)
                   .toList();
           return readShare(
-              part.equals(localParts.getFirst()) ? job : job.withoutPhaseListener(),
+              localParts.indexOf(part) == 0 ? job : job.withoutPhaseListener(),
               input,
               new WorkerShare(placement.weightKeys(exchange), shards),
               rules,
               memoryBudgetBytes / placement.countSiblings(part),
+              exchange::awaitPromotion,
               local -> reader.apply(part, local));
         };
     long logBytes = client.getEnvironment().memory().getHeapBytes() / LOG_HEAP_DIVISOR;
     ScratchDirectory.Space logSpace = scratchDirectory.openOptionalSpace();
-    LogLimits logLimits =
-        isReplayable ? new LogLimits(logBytes / localParts.size(), logSpace) : LogLimits.NONE;
+    LogLimits logLimits = isReplayable ? new LogLimits(logBytes, logSpace) : LogLimits.NONE;
     try {
       byte[] result =
           hosts.runLogicalWorkers(
-              balancer.planWorkers(job, placement, logLimits, partJob.mayLeave),
+              balancer.planWorkers(job, placement, logLimits, partJob.hedges),
               exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
               partJob::combineResults);
       return Optional.of(partJob.parseResult(result));
@@ -237,11 +247,13 @@ public final class LocalSnapshots {
       WorkerShare share,
       JobRules rules,
       long budgetBytes,
+      IntSupplier promotionWaiter,
       Function<WorkerInput, R> reader) {
     ScratchDirectory.Space scratchSpace = scratchDirectory.openSpace();
     try {
       WorkerContext context = openContext(job, input, share, rules, budgetBytes, scratchSpace);
-      return reader.apply(new WorkerInput(context, share, job, rules.referenceFingerprint()));
+      return reader.apply(
+          new WorkerInput(context, share, job, rules.referenceFingerprint(), promotionWaiter));
     } finally {
       try {
         verifyReads(share.parts());

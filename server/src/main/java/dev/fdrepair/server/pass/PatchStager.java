@@ -104,11 +104,7 @@ public final class PatchStager {
               });
       boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
       if (passesGuards || parameters.getOptions().getDryRun()) {
-        OperationAttempt operation =
-            parameters.getOperation().toBuilder()
-                .setLostNodeCount(input.job().exchange().countLostNodes())
-                .build();
-        replication = stagePatches(input, operation, result, decisions, records);
+        replication = stagePatches(input, parameters.getOperation(), result, decisions, records);
       }
       statistics = counts.describeResult(context, result);
     }
@@ -166,7 +162,11 @@ public final class PatchStager {
       Supplier<CompletableFuture<?>> staging =
           () -> {
             try {
-              return stageFile(part, operation, content.writeFile(shardRecords));
+              OperationAttempt fenced =
+                  operation.toBuilder()
+                      .setWorkerGeneration(input.promotionWaiter().getAsInt())
+                      .build();
+              return stageFile(part, fenced, content.writeFile(shardRecords));
             } finally {
               firstWrite.complete(true);
             }

@@ -122,7 +122,7 @@ public final class RepairWorker {
               (left, right) -> RewriteStatistics.addCounts(List.of(left, right)).build(),
               /* isReplayable= */ !parameters.getOptions().getRequireAllNodes(),
               // A replay can fail, and would then end one attempt after another.
-              /* mayLeave= */ parameters.getOperation().getAttempt() == 1
+              /* hedges= */ parameters.getOperation().getAttempt() == 1
                   && EngineOptions.allowsMoves(parameters.getOptions())),
           (part, local) -> repairShare(parameters, local, indexFinder.apply(part)));
     } catch (FdRepairException failure) {

@@ -43,6 +43,7 @@ public final class SimulatedScheduler implements Scheduler {
   private OptionalDouble speed = OptionalDouble.empty();
   private final Map<String, Duration> durationsByTaskName = new HashMap<>();
   private Duration taskDuration = Duration.ZERO;
+  private Runnable yieldListener = () -> {};
   private boolean isPaused;
   private boolean areSerialExecutorsBlocked;
   private boolean isClosed;
@@ -92,8 +93,14 @@ public final class SimulatedScheduler implements Scheduler {
     durationsByTaskName.put(name, duration);
   }
 
+  /** Calls {@code listener} in each later {@link #yieldTask}. */
+  public void setYieldListener(Runnable listener) {
+    yieldListener = listener;
+  }
+
   @Override
   public void yieldTask() {
+    yieldListener.run();
     if (taskDuration.isPositive()) {
       sleep(taskDuration);
     }

@@ -4,27 +4,31 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
-import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.registry.Workloads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes are lost during an indexed pass, which must end in its first attempt with the rewrite log
@@ -43,32 +47,17 @@ class ReplayTest {
   @AutoClose private final ClusterFixture fixture = new ClusterFixture(38, NODE_COUNT);
   private List<String> expectedLog;
 
-  /** The messages of a pass without faults. */
-  private int passMessageCount;
+  /** The steps of the last pass without faults. A step is a task, or one worker's round. */
+  private int passStepCount;
 
-  private int messageCount;
+  /** An action at a share of the steps of a pass without faults. */
+  private record Fault(double stepShare, Runnable action) {}
 
-  /** An action at a share of the messages of a pass without faults. */
-  private record Fault(double messageShare, Runnable action) {}
-
+  /** With {@code random}, a node leads no shard during the index's build, and starts as a spare. */
   @ParameterizedTest
-  @CsvSource({"insurer, 0", "random, 20"})
-  void nodeIsReplayedFromAnyRound(String workloadName, int clusterAgeSeconds) {
-    fixture.simulation.runFor(Duration.ofSeconds(clusterAgeSeconds));
+  @ValueSource(strings = {"insurer", "random"})
+  void nodeIsReplayedFromAnyRound(String workloadName) {
     loadWorkload(workloadName, 1000);
-
-    assertOneAttemptInAnyRound();
-  }
-
-  /** Here a node leads no shard during the index's build, and so starts with no worker. */
-  @Test
-  void nodeWithoutAWorkerTakesOneOver() {
-    loadWorkload("random", 1000);
-
-    ExpectedFailure.expectFailure("attempts with", this::assertOneAttemptInAnyRound);
-  }
-
-  private void assertOneAttemptInAnyRound() {
     int node = 0;
     for (double share : new double[] {0.1, 0.4, 0.7, 0.95}) {
       int lostNode = node++ % NODE_COUNT;
@@ -84,11 +73,10 @@ class ReplayTest {
     runReferencePasses();
     int hub = NODE_COUNT - 1;
 
-    for (int remainingCount : new int[] {0, 2, 6}) {
+    for (int delayMicros : new int[] {0, 500, 1000, 2000}) {
       assertOneAttempt();
-      passMessageCount = messageCount;
-      double share = (double) (passMessageCount - remainingCount) / passMessageCount;
-      assertOneAttempt(new Fault(share, () -> killNode(hub)));
+      Duration delay = Duration.ofNanos(1000L * delayMicros);
+      assertOneAttempt(new Fault(1, () -> fixture.simulation.schedule(delay, () -> killNode(hub))));
       fixture.simulation.runFor(Duration.ofSeconds(3));
     }
   }
@@ -98,6 +86,7 @@ class ReplayTest {
     loadWorkload("insurer", 1000);
     PassOptions.Builder options = DRY_RUN.toBuilder().setFull(true).putTuning("balance", "true");
 
+    var _ = runPass(options);
     for (double share : new double[] {0.3, 0.9}) {
       Pass pass = runPass(options, new Fault(share, () -> killNode(3)));
 
@@ -141,25 +130,66 @@ class ReplayTest {
     }
   }
 
-  /** Only the probe tells a slow machine from a node that has more work. */
+  /** A step that is long on every node is no reason for a move. */
   @ParameterizedTest
-  @CsvSource({"0.25, 4", "1, 5"})
-  void nodeThatBecomesSlowIsReplayed(double speed, int expectedNodeCount) {
+  @CsvSource({"0.1, 1, 4", "0.7, 1, 4", "0.1, 5, 5"})
+  void workersLeaveANodeThatBecomesSlow(double share, int slowNodeCount, int expectedNodeCount) {
     loadWorkload("insurer", 1000);
-    var slowNode = fixture.cluster.getProcess(3).getScheduler();
-    IntStream.range(0, NODE_COUNT)
-        .forEach(node -> fixture.cluster.getProcess(node).getScheduler().setSpeed(1));
     Runnable slowdown =
-        () -> {
-          slowNode.setSpeed(speed);
-          slowNode.setTaskDuration(Duration.ofSeconds(1));
-        };
+        () ->
+            IntStream.range(NODE_COUNT - slowNodeCount, NODE_COUNT)
+                .forEach(node -> setStepMillis(node, 1000));
 
-    Pass pass = runPass(DRY_RUN.toBuilder().putTuning("balance", "true"), new Fault(0.1, slowdown));
+    Pass pass = assertOneAttempt(new Fault(share, slowdown));
 
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(expectedNodeCount);
-    assertThat(pass.getAttemptCount()).isOne();
-    assertThat(readLog(pass)).isEqualTo(expectedLog);
+  }
+
+  @Test
+  void slowNodeTakesItsWorkerBackFromALostNeighbor() {
+    loadWorkload("insurer", 1000);
+
+    assertOneAttempt(
+        new Fault(0.1, () -> setStepMillis(3, 500)),
+        new Fault(
+            0.9,
+            () -> {
+              setStepMillis(3, 0);
+              killNode(4);
+            }));
+  }
+
+  /** {@code -Dfdrepair.replay.passes} runs more of them. */
+  @Test
+  void randomSlowdownsAndALossCostNoAttempt() {
+    fixture.loadDirtyTable(4000);
+    fixture.awaitRetainedIndex();
+    runReferencePasses();
+    var random = new SplittableRandom(Long.getLong("fdrepair.replay.seed", 1));
+    for (int index = 0; index < Integer.getInteger("fdrepair.replay.passes", 6); index++) {
+      List<Fault> faults = new ArrayList<>();
+      for (double share : random.doubles(4, 0, 0.9).toArray()) {
+        int node = random.nextInt(NODE_COUNT);
+        int millis = random.nextInt(4) * random.nextInt(300);
+        faults.add(new Fault(share, () -> setStepMillis(node, millis)));
+      }
+      int lostNode = random.nextInt(2 * NODE_COUNT);
+      if (lostNode < NODE_COUNT) {
+        faults.add(new Fault(random.nextDouble(0.05, 0.9), () -> killNode(lostNode)));
+      }
+      faults.sort(Comparator.comparingDouble(Fault::stepShare));
+      fixture.simulation.getNetwork().setLossRate(random.nextBoolean() ? 0 : 0.01);
+
+      assertOneAttempt(faults.toArray(Fault[]::new));
+
+      fixture.simulation.getNetwork().setLossRate(0);
+      IntStream.range(0, NODE_COUNT).forEach(node -> setStepMillis(node, 0));
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+    }
+  }
+
+  private void setStepMillis(int node, int millis) {
+    fixture.cluster.getProcess(node).getScheduler().setTaskDuration(Duration.ofMillis(millis));
   }
 
   /** The pass takes longer than supervisors commonly wait, because each round is delayed. */
@@ -242,40 +272,41 @@ class ReplayTest {
     expectedLog = readLog(runPass(DRY_RUN.toBuilder().setFull(true)));
     assertThat(expectedLog).hasSizeGreaterThan(50);
     assertOneAttempt();
-    passMessageCount = messageCount;
   }
 
-  private void assertOneAttempt(Fault... faults) {
+  @CanIgnoreReturnValue
+  private Pass assertOneAttempt(Fault... faults) {
     Pass pass = runPass(DRY_RUN.toBuilder(), faults);
     assertThat(pass.getAbortReason()).isEmpty();
     assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertThat(pass.getAttemptCount()).as("attempts with %s", List.of(faults)).isOne();
     assertThat(readLog(pass)).isEqualTo(expectedLog);
+    return pass;
   }
 
   private Pass runPass(PassOptions.Builder options, Fault... faults) {
     List<Fault> pendingFaults = new ArrayList<>(List.of(faults));
-    messageCount = 0;
-    fixture
-        .simulation
-        .getNetwork()
-        .setRequestListener(method -> {
-          messageCount += method.equals("exchange.deliver") ? 1 : 0;
-          if (!pendingFaults.isEmpty()
-              && messageCount >= pendingFaults.getFirst().messageShare * passMessageCount) {
-            fixture.simulation.schedule(Duration.ZERO, pendingFaults.removeFirst().action);
-          }
-        });
+    var stepCount = new AtomicInteger();
+    setYieldListeners(() -> {
+      stepCount.incrementAndGet();
+      while (!pendingFaults.isEmpty()
+          && stepCount.get() >= pendingFaults.getFirst().stepShare * passStepCount) {
+        fixture.simulation.schedule(Duration.ZERO, pendingFaults.removeFirst().action);
+      }
+    });
     Pass pass = fixture.passes.repairTable(TABLE, options.build());
-    fixture.simulation.getNetwork().setRequestListener(_ -> {});
-    if (faults.length > 0 && pendingFaults.size() == faults.length) {
-      // The number of messages depends on the leaders and on other jobs.
-      assertThat(messageCount).isLessThan(passMessageCount);
-      passMessageCount = messageCount;
-      return runPass(options, faults);
+    setYieldListeners(() -> {});
+    if (faults.length == 0) {
+      passStepCount = stepCount.get();
     }
     assertThat(pendingFaults).isEmpty();
     return pass;
+  }
+
+  private void setYieldListeners(Runnable listener) {
+    IntStream.range(0, NODE_COUNT)
+        .forEach(
+            node -> fixture.cluster.getProcess(node).getScheduler().setYieldListener(listener));
   }
 
   /** Restarts the node at once, so that its shards keep their quorums in the next fault. */

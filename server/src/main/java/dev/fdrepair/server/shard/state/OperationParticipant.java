@@ -273,9 +273,9 @@ public final class OperationParticipant {
         store.stageLoad(operation.getOperationId(), file.getName());
       }
       case PATCH -> {
-        boolean isFromLostNode =
-            operation.getLostNodeCount() < latest.getOperation().getLostNodeCount();
-        if ((isPrepared || isFromLostNode) && isPatchStaged(operation.getAttempt())) {
+        boolean isFromReplacedWorker =
+            operation.getWorkerGeneration() < latest.getOperation().getWorkerGeneration();
+        if ((isPrepared || isFromReplacedWorker) && isPatchStaged(operation.getAttempt())) {
           return CommandResult.ACCEPTED;
         }
         store.stagePatch(operation.getOperationId(), file.getName());

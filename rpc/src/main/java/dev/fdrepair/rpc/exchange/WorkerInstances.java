@@ -1,0 +1,202 @@
+package dev.fdrepair.rpc.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.MapMaker;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The instances of logical workers on one host, each with a task of its own. The failure of a
+ * primary fails the job, and that of a standby only ends it. Thread-safe.
+ */
+final class WorkerInstances {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerInstances.class);
+
+  private final HostContext host;
+  private final Function<LogicalWorker, byte[]> function;
+  private final BinaryOperator<byte[]> combiner;
+  private final ConcurrentMap<Object, Object> sharedObjects = new MapMaker().weakValues().makeMap();
+
+  @GuardedBy("this")
+  private final SortedMap<Integer, LogicalExchange> instancesByWorker = new TreeMap<>();
+
+  /** That of the latest instance. It starts after the previous one, whose files it uses. */
+  @GuardedBy("this")
+  private final Map<Integer, CompletableFuture<?>> tasksByWorker = new TreeMap<>();
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  WorkerInstances(
+      HostContext host, Function<LogicalWorker, byte[]> function, BinaryOperator<byte[]> combiner) {
+    this.host = host;
+    this.function = function;
+    this.combiner = combiner;
+  }
+
+  /** Returns the primaries in order. */
+  synchronized List<LogicalExchange> listPrimaries() {
+    return instancesByWorker.values().stream().filter(LogicalExchange::isPrimary).toList();
+  }
+
+  synchronized Optional<LogicalExchange> findStandby() {
+    return instancesByWorker.values().stream().filter(worker -> !worker.isPrimary()).findFirst();
+  }
+
+  synchronized Optional<LogicalExchange> findInstance(int worker) {
+    return Optional.ofNullable(instancesByWorker.get(worker));
+  }
+
+  /** Whether this host has ever had an instance of {@code worker}. */
+  synchronized boolean hasStarted(int worker) {
+    return tasksByWorker.containsKey(worker);
+  }
+
+  /** Starts, promotes and ends instances. The host's state must have {@code assignment}. */
+  void applyAssignment(WorkerAssignment assignment) {
+    List<LogicalExchange> replaced = new ArrayList<>();
+    List<LogicalExchange> promoted = new ArrayList<>();
+    synchronized (this) {
+      for (int worker = 0; worker < host.plan().getWorkerCount() && !isClosed; worker++) {
+        int generation = assignment.getGeneration(worker);
+        LogicalExchange instance = instancesByWorker.get(worker);
+        if (instance != null && instance.isPrimary() && instance.getGeneration() != generation) {
+          replaced.add(instancesByWorker.remove(worker));
+          instance = null;
+        }
+        if (assignment.getNode(worker) == host.localNode()
+            && (instance == null || !instance.isPrimary())) {
+          promoted.add(
+              instance != null ? instance : startInstance(worker, generation == 0, () -> true));
+          promoted.getLast().promote(generation);
+        }
+      }
+    }
+    replaced.forEach(instance -> instance.abort(createEnd("another instance has replaced it")));
+    for (LogicalExchange instance :
+        assignment.epoch() > 0 ? promoted : List.<LogicalExchange>of()) {
+      LOGGER.info(
+          "This node takes over worker {} in round {}, having replayed {} rounds",
+          instance.getWorkerIndex(),
+          assignment.firstRound(),
+          instance.getRoundCount());
+    }
+    host.trace().setWorkerCount(Math.max(1, listPrimaries().size()));
+    host.state().signalChange();
+  }
+
+  /** Does nothing if the host has had an instance of {@code worker}. */
+  synchronized void startStandby(int worker, BooleanSupplier permit) {
+    if (!isClosed && !hasStarted(worker)) {
+      var _ = startInstance(worker, false, permit);
+    }
+  }
+
+  void stopStandby(LogicalExchange standby, String reason) {
+    synchronized (this) {
+      if (standby.isPrimary() || !instancesByWorker.remove(standby.getWorkerIndex(), standby)) {
+        return;
+      }
+    }
+    LOGGER.info("The standby of worker {} ends: {}", standby.getWorkerIndex(), reason);
+    standby.abort(createEnd(reason));
+  }
+
+  /** Makes every instance throw {@code reason}, and starts no further one. */
+  void abortAll(FdRepairException reason) {
+    List<LogicalExchange> instances;
+    synchronized (this) {
+      isClosed = true;
+      instances = List.copyOf(instancesByWorker.values());
+    }
+    instances.forEach(instance -> instance.abort(reason));
+  }
+
+  /**
+   * Follows {@link #abortAll}, and waits for the end of all tasks. Damaged data, which a primary
+   * finds only at its end, can have made another worker fail, so that failure is thrown.
+   */
+  void awaitTasks() {
+    Map<Integer, CompletableFuture<?>> tasks;
+    synchronized (this) {
+      tasks = new TreeMap<>(tasksByWorker);
+    }
+    host.scheduler()
+        .await(
+            CompletableFuture.allOf(tasks.values().toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true));
+    List<LogicalExchange> primaries = listPrimaries();
+    synchronized (this) {
+      // Timers keep the exchange reachable, and no account covers the logged rounds.
+      instancesByWorker.clear();
+    }
+    for (LogicalExchange primary : primaries) {
+      CompletableFuture<?> task = requireNonNull(tasks.get(primary.getWorkerIndex()));
+      if (task.state() == Future.State.FAILED
+          && FdRepairException.from(task.exceptionNow()).getCode() == ErrorCode.CORRUPT_DATA) {
+        host.scheduler().await(task);
+      }
+    }
+  }
+
+  @GuardedBy("this")
+  private LogicalExchange startInstance(int worker, boolean isOriginal, BooleanSupplier permit) {
+    var instance = new LogicalExchange(host, worker, isOriginal, permit, sharedObjects);
+    instancesByWorker.put(worker, instance);
+    tasksByWorker.put(
+        worker,
+        tasksByWorker
+            .getOrDefault(worker, CompletableFuture.allOf())
+            .handle((_, _) -> true)
+            .thenCompose(_ ->
+                host.scheduler()
+                    .startBackgroundTask(
+                        "logical-worker", Executors.callable(() -> runInstance(instance)))));
+    return instance;
+  }
+
+  private void runInstance(LogicalExchange instance) {
+    try {
+      instance.enterLastRound(function.apply(instance), combiner);
+    } catch (RuntimeException | Error failure) {
+      FdRepairException reason = FdRepairException.from(failure);
+      boolean wasClosed;
+      synchronized (this) {
+        wasClosed = isClosed;
+      }
+      if (!wasClosed) {
+        // Another message could contain cell values.
+        stopStandby(
+            instance,
+            reason.getCode() == ErrorCode.UNAVAILABLE
+                ? reason.getMessage()
+                : reason.getCode().name());
+      }
+      if (listPrimaries().contains(instance)) {
+        host.mailbox().close(reason);
+      }
+      throw failure;
+    }
+  }
+
+  private static FdRepairException createEnd(String reason) {
+    return new FdRepairException(ErrorCode.ABORTED, "the worker's instance has ended: " + reason);
+  }
+}
