@@ -1,5 +1,8 @@
 package dev.fdrepair.rpc.exchange;
 
+import java.time.Duration;
+import dev.fdrepair.core.env.Futures;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MapMaker;
@@ -160,39 +163,33 @@ final class WorkerInstances {
   private LogicalExchange startInstance(int worker, boolean isOriginal, BooleanSupplier permit) {
     var instance = new LogicalExchange(host, worker, isOriginal, permit, sharedObjects);
     instancesByWorker.put(worker, instance);
-    tasksByWorker.put(
-        worker,
+    CompletableFuture<?> task =
         tasksByWorker
             .getOrDefault(worker, CompletableFuture.allOf())
             .handle((_, _) -> true)
             .thenCompose(_ ->
-                host.scheduler()
-                    .startBackgroundTask(
-                        "logical-worker", Executors.callable(() -> runInstance(instance)))));
+                host.scheduler().startBackgroundTask("logical-worker", Executors.callable(() -> instance.enterLastRound(function.apply(instance), combiner))));
+    tasksByWorker.put(worker, task);
+    Futures.onCompletion(
+        task,
+        (_, failure) -> {
+          // The task can end before this call, which holds the lock.
+          if (failure != null) {
+            host.scheduler().schedule(Duration.ZERO, () -> handleFailure(instance, failure));
+          }
+        });
     return instance;
   }
 
-  private void runInstance(LogicalExchange instance) {
-    try {
-      instance.enterLastRound(function.apply(instance), combiner);
-    } catch (RuntimeException | Error failure) {
-      FdRepairException reason = FdRepairException.from(failure);
-      boolean wasClosed;
-      synchronized (this) {
-        wasClosed = isClosed;
-      }
-      if (!wasClosed) {
-        // Another message could contain cell values.
-        stopStandby(
-            instance,
-            reason.getCode() == ErrorCode.UNAVAILABLE
-                ? reason.getMessage()
-                : reason.getCode().name());
-      }
-      if (listPrimaries().contains(instance)) {
-        host.mailbox().close(reason);
-      }
-      throw failure;
+  private void handleFailure(LogicalExchange instance, FdRepairException failure) {
+    // Another message could contain cell values.
+    stopStandby(
+        instance,
+        failure.getCode() == ErrorCode.UNAVAILABLE ? failure.getMessage() : failure.getCode().name());
+    if (listPrimaries().contains(instance)) {
+      host.mailbox().close(failure);
+    } else if (failure.getCode() == ErrorCode.INTERNAL) {
+      LOGGER.warn("An instance of worker {} failed", instance.getWorkerIndex(), failure);
     }
   }
 
