@@ -17,6 +17,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.ExchangeAcknowledgement;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import dev.fdrepair.rpc.proto.HostTimes;
+import dev.fdrepair.rpc.proto.JobSetup;
 import dev.fdrepair.rpc.proto.LogChunk;
 import dev.fdrepair.rpc.proto.LogRequest;
 import dev.fdrepair.rpc.proto.PeerRequest;
@@ -61,6 +62,11 @@ public final class ExchangeService {
       Method.of("exchange.getTimes", Role.NODE, Int64Value.parser(), HostTimes.parser())
           .withTrafficClass(TrafficClass.PASS);
 
+  /** Takes the id of an exchange. */
+  static final Method<Int64Value, JobSetup> GET_SETUP =
+      Method.of("exchange.getSetup", Role.NODE, Int64Value.parser(), JobSetup.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
   /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
   private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(10);
 
@@ -98,6 +104,8 @@ public final class ExchangeService {
             getWorkerHost(request.getExchangeId()).thenCompose(host -> host.readLog(request)));
     dispatcher.register(
         GET_TIMES, id -> getWorkerHost(id.getValue()).thenApply(LogicalWorkers::describeTimes));
+    dispatcher.register(
+        GET_SETUP, id -> getWorkerHost(id.getValue()).thenApply(LogicalWorkers::getSetup));
   }
 
   /**
@@ -109,6 +117,12 @@ public final class ExchangeService {
   public NetworkExchange openExchange(
       long exchangeId, List<Integer> workerNodeIds, int workerIndex) {
     return openExchange(exchangeId, workerNodeIds, workerIndex, _ -> 0, new RoundTrace());
+  }
+
+  /** Whether this process has opened the exchange, which it can do only once. */
+  public boolean hasOpened(long exchangeId) {
+    Mailbox mailbox = mailboxes.get(exchangeId);
+    return mailbox != null && mailbox.isOpened();
   }
 
   /** All workers pass the same {@code speedsByNode}. The fastest nodes forward small rounds. */

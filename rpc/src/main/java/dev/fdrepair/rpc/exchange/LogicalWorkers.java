@@ -15,14 +15,17 @@ import dev.fdrepair.rpc.exchange.LogicalExchange.RoundEntry;
 import dev.fdrepair.rpc.proto.HostPosition;
 import dev.fdrepair.rpc.proto.HostPositions;
 import dev.fdrepair.rpc.proto.HostTimes;
+import dev.fdrepair.rpc.proto.JobSetup;
 import dev.fdrepair.rpc.proto.LogChunk;
 import dev.fdrepair.rpc.proto.LogRequest;
 import dev.fdrepair.rpc.proto.LoggedResult;
 import dev.fdrepair.rpc.proto.RoundTotals;
 import dev.fdrepair.rpc.proto.WorkerRequest;
 import dev.fdrepair.rpc.proto.WorkerResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -41,12 +44,18 @@ import java.util.function.IntPredicate;
  * other than {@link #runWorkers}.
  */
 final class LogicalWorkers {
+  /** Longer than the time in which a new coordinator learns which nodes are up. */
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration REJOIN_REQUEST_INTERVAL = Duration.ofMillis(250);
   private final NetworkExchange job;
   private final HostContext host;
   private final WorkerInstances instances;
   private final HostPace pace = new HostPace();
   private final Hedger hedger;
   private final LogServer logServer;
+  private final MembershipListener listener;
+  private final JobSetup setup;
 
   /** The exchanges of the latest membership that the host's task has seen. */
   private final Queue<Subset> subsets = new ConcurrentLinkedQueue<>();
@@ -61,13 +70,21 @@ final class LogicalWorkers {
       WorkerPlan plan,
       Function<LogicalWorker, byte[]> function,
       BinaryOperator<byte[]> combiner,
-      Runnable rebalanceRequester) {
+      MembershipListener listener,
+      JobSetup setup) {
+    this.listener = listener;
+    this.setup = setup;
     this.job = job;
     int localNode = job.getNodeId(job.getWorkerIndex());
     var state = new HostState(WorkerAssignment.createInitial(plan, job.listNodes(), localNode));
     host = job.createHostContext(plan, state, this::pingNode);
     instances = new WorkerInstances(host, function, combiner);
-    hedger = new Hedger(host, instances, pace, rebalanceRequester);
+    hedger =
+        new Hedger(
+            host,
+            instances,
+            pace,
+            () -> listener.requestChange(MembershipListener.Request.REBALANCE));
     logServer = new LogServer(host, instances);
   }
 
@@ -75,7 +92,9 @@ final class LogicalWorkers {
   byte[] runWorkers() {
     try {
       job.addCloseListener(instances::abortAll);
-      instances.applyAssignment(host.state().getAssignment());
+      if (!host.state().getMembership().changedNodes().contains(host.localNode())) {
+        instances.applyAssignment(host.state().getAssignment());
+      }
       host.mailbox().getWorkerHost().complete(this);
       if (host.plan().hedges() && !host.log().isDropped()) {
         hedger.start();
@@ -120,6 +139,10 @@ final class LogicalWorkers {
 
   CompletableFuture<LogChunk> readLog(LogRequest request) {
     return logServer.readLog(request);
+  }
+
+  JobSetup getSetup() {
+    return setup;
   }
 
   HostTimes describeTimes() {
@@ -197,25 +220,51 @@ final class LogicalWorkers {
   private void reassignWorkers(Membership membership) {
     List<Integer> nodes =
         job.listNodes().stream().filter(node -> !membership.isLost(node)).toList();
-    byte[] positions =
+    byte[] message =
         openSubset(membership, 0, nodes)
             .reduceAll(
                 HostPositions.newBuilder().addPositions(describePosition()).build().toByteArray(),
                 Bytes::concat);
+    List<HostPosition> positions =
+        Messages.parseMessage(HostPositions.parser(), UnsafeByteOperations.unsafeWrap(message))
+            .getPositionsList();
+    OptionalInt worker = WorkerAssignment.findUnplaceableWorker(host.plan(), positions);
+    if (worker.isPresent()) {
+      // A part that had only one copy is rebuilt sooner than its node restarts.
+      if (host.plan().nodesByWorker().get(worker.getAsInt()).size() > 1) {
+        awaitRejoin(membership, nodes.getFirst() == host.localNode());
+      }
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "no node can replay worker " + worker.getAsInt());
+    }
     WorkerAssignment assignment =
         WorkerAssignment.fromPositions(
-            host.plan(),
-            membership.getEpoch(),
-            Messages.parseMessage(
-                    HostPositions.parser(), UnsafeByteOperations.unsafeWrap(positions))
-                .getPositionsList(),
-            host.localNode());
+            host.plan(), membership.getEpoch(), positions, host.localNode());
     List<LogicalExchange> oldPrimaries = instances.listPrimaries();
     host.state().setAssignment(assignment);
     instances.applyAssignment(assignment);
     hedger.recordRebalance();
     if (!instances.listPrimaries().equals(oldPrimaries)) {
       pace.restartComparison(assignment.firstRound() + 1);
+    }
+  }
+
+  /** Returns once the membership has changed, or after the timeout. */
+  private void awaitRejoin(Membership membership, boolean isRequester) {
+    long deadlineNanos = host.scheduler().getNanoTime() + REJOIN_TIMEOUT.toNanos();
+    while (host.scheduler().getNanoTime() - deadlineNanos < 0) {
+      CompletableFuture<?> change = host.state().getNextChange();
+      if (isOutdated(membership)) {
+        return;
+      }
+      if (isRequester) {
+        listener.requestChange(MembershipListener.Request.REJOIN);
+      }
+      host.mailbox()
+          .awaitUnlessClosed(
+              host.scheduler()
+                  .withTimeout(change, REJOIN_REQUEST_INTERVAL, "the rejoin")
+                  .handle((_, _) -> true));
     }
   }
 

@@ -169,6 +169,10 @@ final class Mailbox {
     }
   }
 
+  synchronized boolean isOpened() {
+    return isOpened;
+  }
+
   synchronized void markOpened() {
     isOpened = true;
   }

@@ -16,8 +16,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +58,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private final List<NetworkExchange> subsets = new CopyOnWriteArrayList<>();
   private volatile @Nullable LogicalWorkers logicalWorkers;
   private volatile Membership membership = Membership.INITIAL;
-  private volatile Runnable rebalanceListener = () -> {};
+  private volatile MembershipListener membershipListener = MembershipListener.NONE;
+  private final SetupResults setup = new SetupResults();
   private final WorkerGroup workers;
   private final MessageSender sender;
   private final BundleRouter router;
@@ -156,7 +156,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
    */
   public byte[] runLogicalWorkers(
       WorkerPlan plan, Function<LogicalWorker, byte[]> function, BinaryOperator<byte[]> combiner) {
-    var started = new LogicalWorkers(this, plan, function, combiner, () -> rebalanceListener.run());
+    var started =
+        new LogicalWorkers(this, plan, function, combiner, membershipListener, setup.toMessage());
     logicalWorkers = started;
     started.mergeMembership(membership);
     return started.runWorkers();
@@ -176,14 +177,35 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     LogicalWorkers current = logicalWorkers;
     if (current != null) {
       current.mergeMembership(latest);
-    } else if (!latest.listLostNodes().isEmpty()) {
+    } else if (!latest.listLostNodes().isEmpty() && !hasRejoined()) {
       abort(new FdRepairException(ErrorCode.UNAVAILABLE, "its work cannot be replayed"));
     }
   }
 
-  /** Calls {@code listener}, which must not block, for as long as this node needs a rebalance. */
-  public void setRebalanceListener(Runnable listener) {
-    rebalanceListener = listener;
+  /** Precedes {@link #runLogicalWorkers}. */
+  public void setMembershipListener(MembershipListener listener) {
+    membershipListener = listener;
+  }
+
+  /**
+   * Like {@link #reduceAll}, but also works on a node that has rejoined the job, where it returns
+   * the original result. A job that can replay its logical workers runs no other round before them.
+   */
+  public byte[] reduceForSetup(byte[] contribution, BinaryOperator<byte[]> combiner) {
+    if (!hasRejoined()) {
+      return setup.addResult(reduceAll(contribution, combiner));
+    }
+    List<Integer> nodes =
+        listNodes().stream()
+            .filter(node -> !membership.isLost(node) && node != getNodeId(getWorkerIndex()))
+            .sorted(Comparator.comparingInt(membership.changedNodes()::count))
+            .toList();
+    return setup.takeResult(transport, mailbox, workers.exchangeId(), nodes);
+  }
+
+  private boolean hasRejoined() {
+    int localNode = getNodeId(getWorkerIndex());
+    return membership.changedNodes().contains(localNode) && !membership.isLost(localNode);
   }
 
   /** Calls {@code listener}, which must not block, with the reason for an abort or the close. */

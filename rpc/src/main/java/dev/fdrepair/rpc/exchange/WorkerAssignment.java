@@ -13,6 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The node of each logical worker's primary instance, in one epoch of a {@link Membership}. It is a
@@ -39,6 +42,14 @@ record WorkerAssignment(
         Collections.nCopies(plan.getWorkerCount(), 0),
         0,
         localNode);
+  }
+
+  /** Returns a worker that none of the nodes of {@code positions} can run. */
+  static OptionalInt findUnplaceableWorker(WorkerPlan plan, List<HostPosition> positions) {
+    Set<Integer> nodes = Set.copyOf(Lists.transform(positions, HostPosition::getNode));
+    return IntStream.range(0, plan.getWorkerCount())
+        .filter(worker -> Collections.disjoint(nodes, plan.nodesByWorker().get(worker)))
+        .findFirst();
   }
 
   /** Moves the workers that have a ready standby, and places those that have no primary. */
@@ -131,8 +142,7 @@ record WorkerAssignment(
                 .thenComparingDouble(host ->
                     (Collections.frequency(nodesByWorker, host.getNode()) + 1)
                         / plan.speedsByNode().applyAsDouble(host.getNode())))
-        .orElseThrow(() ->
-            new FdRepairException(ErrorCode.UNAVAILABLE, "no node can replay worker " + worker))
+        .orElseThrow()
         .getNode();
   }
 }

@@ -1,14 +1,13 @@
 package dev.fdrepair.rpc.exchange;
 
-import java.time.Duration;
-import dev.fdrepair.core.env.Futures;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MapMaker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -168,7 +167,11 @@ final class WorkerInstances {
             .getOrDefault(worker, CompletableFuture.allOf())
             .handle((_, _) -> true)
             .thenCompose(_ ->
-                host.scheduler().startBackgroundTask("logical-worker", Executors.callable(() -> instance.enterLastRound(function.apply(instance), combiner))));
+                host.scheduler()
+                    .startBackgroundTask(
+                        "logical-worker",
+                        Executors.callable(
+                            () -> instance.enterLastRound(function.apply(instance), combiner))));
     tasksByWorker.put(worker, task);
     Futures.onCompletion(
         task,
@@ -185,7 +188,9 @@ final class WorkerInstances {
     // Another message could contain cell values.
     stopStandby(
         instance,
-        failure.getCode() == ErrorCode.UNAVAILABLE ? failure.getMessage() : failure.getCode().name());
+        failure.getCode() == ErrorCode.UNAVAILABLE
+            ? failure.getMessage()
+            : failure.getCode().name());
     if (listPrimaries().contains(instance)) {
       host.mailbox().close(failure);
     } else if (failure.getCode() == ErrorCode.INTERNAL) {

@@ -91,7 +91,7 @@ public final class WorkBalancer {
   private static PartSurvey gatherReports(
       NetworkExchange exchange, PartReports.Report.Builder report) {
     byte[] reports =
-        exchange.reduceAll(
+        exchange.reduceForSetup(
             PartReports.newBuilder().addReports(report).build().toByteArray(), Bytes::concat);
     return new PartSurvey(
         Messages.parseMessage(PartReports.parser(), UnsafeByteOperations.unsafeWrap(reports))

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs jobs from the controller's leader. It sends and receives a constant amount of data per
@@ -52,7 +53,7 @@ public final class JobCoordinator {
   private final int nodeId;
   private final JobAdmission admission = new JobAdmission();
   private final FullNodes fullNodes = new FullNodes();
-  private final Map<Long, List<WorkerMonitor>> monitorsByJob = new ConcurrentHashMap<>();
+  private final Map<Long, JobMonitor> monitorsByJob = new ConcurrentHashMap<>();
 
   public JobCoordinator(
       Scheduler scheduler, Transport transport, Supplier<ShardMap> shardMaps, int nodeId) {
@@ -66,7 +67,8 @@ public final class JobCoordinator {
     dispatcher.register(
         JobMethods.REPORT_UNREACHABLE,
         report -> {
-          monitorsByJob.getOrDefault(report.getJobId(), List.of()).stream()
+          Stream.ofNullable(monitorsByJob.get(report.getJobId()))
+              .flatMap(job -> job.getMonitors().stream())
               .filter(monitor -> monitor.getNodeId() == report.getNode())
               .forEach(monitor -> monitor.recordUnreachable(report.getReporterNode()));
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
@@ -106,7 +108,7 @@ public final class JobCoordinator {
             .setBuild(assignment.build())
             .setParameters(parameters.toByteString())
             .build();
-    JobMonitor job = createMonitor(type, List.copyOf(shardsByNode.keySet()), attempt);
+    JobMonitor job = createMonitor(type, sharedRequest, attempt);
     List<WorkerMonitor> monitors = job.getMonitors();
     List<List<Integer>> shards = List.copyOf(shardsByNode.values());
     FanOut.startCalls(
@@ -145,7 +147,7 @@ public final class JobCoordinator {
 
   private <R extends MessageLite> JobResult<R> adoptWorkers(
       JobType<?, R> type, StartJobRequest request, JobAttempt attempt) {
-    JobMonitor job = createMonitor(type, JobMethods.listWorkerNodes(request), attempt);
+    JobMonitor job = createMonitor(type, request, attempt);
     List<WorkerMonitor> monitors = job.getMonitors();
     FanOut.startCalls(monitors.size(), index -> monitors.get(index).startPolling());
     return awaitWorkers(type, job, attempt);
@@ -170,11 +172,11 @@ public final class JobCoordinator {
 
   private <R extends MessageLite> JobResult<R> awaitWorkers(
       JobType<?, R> type, JobMonitor job, JobAttempt attempt) {
-    List<WorkerMonitor> monitors = job.getMonitors();
     Cancellation cancellation = attempt.cancellation();
-    monitorsByJob.put(attempt.getJobId(), monitors);
+    monitorsByJob.put(attempt.getJobId(), job);
     try {
       cancellation.await(job.getEnd());
+      List<WorkerMonitor> monitors = job.getMonitors();
       List<WorkerMonitor> ended =
           monitors.stream()
               .filter(monitor -> monitor.getOutput().state() == Future.State.SUCCESS)
@@ -188,6 +190,8 @@ public final class JobCoordinator {
           cancellation.awaitAll(ended.stream().map(WorkerMonitor::finishWorker).toList());
       return JobResult.combineOutputs(type.resultParser(), outputs, traffic);
     } catch (FdRepairException failure) {
+      job.getEnd().cancel(false);
+      List<WorkerMonitor> monitors = job.getMonitors();
       monitors.stream()
           .filter(monitor -> monitor.hasFailedWith(ErrorCode.IO_ERROR))
           .forEach(monitor -> fullNodes.recordFailure(attempt.seriesId(), monitor.getNodeId()));
@@ -199,7 +203,7 @@ public final class JobCoordinator {
       monitors.forEach(isDeposed ? WorkerMonitor::stopPolling : WorkerMonitor::cancelWorker);
       throw failure;
     } finally {
-      monitorsByJob.remove(attempt.getJobId(), monitors);
+      monitorsByJob.remove(attempt.getJobId(), job);
     }
   }
 
@@ -256,17 +260,13 @@ public final class JobCoordinator {
     return Futures.findFirstResult(calls);
   }
 
-  private JobMonitor createMonitor(JobType<?, ?> type, List<Integer> nodes, JobAttempt attempt) {
+  private JobMonitor createMonitor(
+      JobType<?, ?> type, StartJobRequest request, JobAttempt attempt) {
     NodeLiveness liveness = attempt.leadership().getLiveness();
     return new JobMonitor(
-        scheduler,
-        type.kind() == JobType.Kind.ANY_REPLICA && !attempt.availability().requireAllNodes(),
-        nodes,
-        job -> {
-          var context = new WorkerMonitor.Context(scheduler, transport, liveness, nodeId, job);
-          return nodes.stream()
-              .map(node -> new WorkerMonitor(context, node, attempt, node.equals(nodes.getFirst())))
-              .toList();
-        });
+        job -> new WorkerMonitor.Context(scheduler, transport, liveness, nodeId, job),
+        attempt,
+        request,
+        type.kind() == JobType.Kind.ANY_REPLICA && !attempt.availability().requireAllNodes());
   }
 }

@@ -1,16 +1,25 @@
 package dev.fdrepair.server.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.exchange.Membership;
 import dev.fdrepair.server.controller.NodeLostException;
+import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerOutput;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -20,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides from the {@link WorkerMonitor}s when a job has ended. If the job may survive a lost node,
- * it tells the other workers, which either replay that node's work or fail. Thread-safe.
+ * it sends each new {@link Membership} to the workers, which either continue with it or fail.
+ * Thread-safe.
  */
 final class JobMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobMonitor.class);
@@ -31,16 +41,28 @@ final class JobMonitor {
    */
   private static final Duration LAST_OUTPUT_TIMEOUT = Duration.ofMillis(500);
 
-  private final Scheduler scheduler;
+  private final WorkerMonitor.Context context;
+  private final JobAttempt attempt;
+  private final StartJobRequest request;
   private final boolean toleratesLoss;
-  private final List<WorkerMonitor> monitors;
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
   @GuardedBy("this")
-  private Membership membership = Membership.INITIAL;
+  private final SortedMap<Integer, WorkerMonitor> monitorsByNode = new TreeMap<>();
+
+  /** The start time of the last process of each node that was asked to rejoin. */
+  @GuardedBy("this")
+  private final Map<Integer, Long> rejoinedProcesses = new HashMap<>();
+
+  /** Those whose monitors have failed or been cancelled. The membership has lost all of them. */
+  @GuardedBy("this")
+  private final Set<Integer> lostNodes = new TreeSet<>();
 
   @GuardedBy("this")
-  private final Set<Integer> runningNodes;
+  private final Set<Integer> runningNodes = new TreeSet<>();
+
+  @GuardedBy("this")
+  private Membership membership = Membership.INITIAL;
 
   @GuardedBy("this")
   private @Nullable FdRepairException firstLoss;
@@ -48,24 +70,24 @@ final class JobMonitor {
   @GuardedBy("this")
   private boolean hasWholeResult;
 
-  /** {@code monitorFactory} returns the monitor of each of {@code nodes}. */
+  /** {@code request} is that of any worker. */
   JobMonitor(
-      Scheduler scheduler,
-      boolean toleratesLoss,
-      List<Integer> nodes,
-      Function<JobMonitor, List<WorkerMonitor>> monitorFactory) {
-    this.scheduler = scheduler;
+      Function<JobMonitor, WorkerMonitor.Context> contextFactory,
+      JobAttempt attempt,
+      StartJobRequest request,
+      boolean toleratesLoss) {
+    this.attempt = attempt;
+    this.request = request;
     this.toleratesLoss = toleratesLoss;
-    runningNodes = new TreeSet<>(nodes);
-    monitors = monitorFactory.apply(this);
-    for (WorkerMonitor monitor : monitors) {
-      Futures.onCompletion(
-          monitor.getOutput(), (output, failure) -> recordEnd(monitor, output, failure));
+    context = contextFactory.apply(this);
+    for (int node : JobMethods.listWorkerNodes(request)) {
+      var _ = addMonitor(node);
     }
   }
 
-  List<WorkerMonitor> getMonitors() {
-    return monitors;
+  /** Returns the latest monitor of each node, in order. */
+  synchronized List<WorkerMonitor> getMonitors() {
+    return List.copyOf(monitorsByNode.values());
   }
 
   /** Completes once the outputs that have arrived are the job's result. */
@@ -77,21 +99,49 @@ final class JobMonitor {
     return membership;
   }
 
-  /** Records a worker's request for a rebalance, or what an earlier coordinator has told it. */
-  void mergeMembership(Membership other) {
-    for (int node : other.listLostNodes()) {
-      recordLoss(
-          node, new FdRepairException(ErrorCode.UNAVAILABLE, "node " + node + " is unreachable"));
-    }
+  /** Starts a worker without shards on each lost node that is up again. */
+  void rejoinNodes() {
+    List<NodeStatus> statuses = context.liveness().getStatuses();
+    List<WorkerMonitor> monitors = new ArrayList<>();
+    Membership rejoined;
     synchronized (this) {
-      Membership merged = membership.merge(other);
-      if (end.isDone() || merged.equals(membership)) {
-        return;
+      rejoined = membership;
+      for (NodeStatus node : statuses) {
+        if (!end.isDone()
+            && lostNodes.contains(node.getId())
+            && node.getState() == NodeStatus.State.UP
+            && !Objects.equals(
+                rejoinedProcesses.put(node.getId(), node.getStartNanos()), node.getStartNanos())) {
+          LOGGER.info("Node {} rejoins a job", node.getId());
+          lostNodes.remove(node.getId());
+          rejoined = rejoined.withChange(node.getId());
+          monitors.add(addMonitor(node.getId()));
+        }
       }
-      membership = merged;
+      membership = rejoined;
     }
-    monitors.forEach(WorkerMonitor::sendMembership);
-    checkEnd();
+    StartJobRequest start =
+        request.toBuilder()
+            .clearShards()
+            .clearIncarnation()
+            .setCoordinatorNode(context.coordinatorNode())
+            .setMembership(JobMethods.toMessage(rejoined))
+            .build();
+    for (WorkerMonitor monitor : monitors) {
+      var _ = monitor.startWorker(start);
+    }
+    if (!monitors.isEmpty()) {
+      getMonitors().forEach(WorkerMonitor::sendMembership);
+    }
+  }
+
+  private synchronized WorkerMonitor addMonitor(int node) {
+    var monitor = new WorkerMonitor(context, node, attempt, monitorsByNode.isEmpty());
+    monitorsByNode.put(node, monitor);
+    runningNodes.add(node);
+    Futures.onCompletion(
+        monitor.getOutput(), (output, failure) -> recordEnd(monitor, output, failure));
+    return monitor;
   }
 
   private void recordEnd(
@@ -104,33 +154,59 @@ final class JobMonitor {
       }
       checkEnd();
     } else if (monitor.isNodeLost()) {
-      recordLoss(monitor.getNodeId(), failure);
+      if (recordLoss(monitor.getNodeId(), failure)) {
+        mergeMembership(Membership.INITIAL);
+      }
     } else if (!monitor.getOutput().isCancelled()) {
       end.completeExceptionally(explainFailure(failure));
     }
   }
 
-  private void recordLoss(int node, FdRepairException cause) {
+  /** Returns whether the job continues, and has not yet lost {@code node}. */
+  private boolean recordLoss(int node, FdRepairException cause) {
+    WorkerMonitor monitor;
     synchronized (this) {
-      if (end.isDone() || membership.isLost(node)) {
-        return;
+      if (end.isDone() || !lostNodes.add(node)) {
+        return false;
       }
-      membership = membership.withChange(node);
+      monitor = requireNonNull(monitorsByNode.get(node));
       runningNodes.remove(node);
       firstLoss = firstLoss == null ? cause : firstLoss;
     }
     if (!toleratesLoss) {
       end.completeExceptionally(describeLoss(cause, ""));
-      return;
+      return false;
     }
     LOGGER.info("A job has lost node {}: {}", node, cause.getMessage());
-    for (WorkerMonitor monitor : monitors) {
-      if (monitor.getNodeId() == node) {
-        monitor.cancelWorker();
-      } else {
-        monitor.sendMembership();
+    monitor.cancelWorker();
+    return true;
+  }
+
+  /**
+   * Adds the lost nodes and a worker's membership to that of the job. The worker may have asked for
+   * a rebalance, or learned of a loss or a rejoin from an earlier coordinator.
+   */
+  void mergeMembership(Membership other) {
+    List<Integer> reportedNodes;
+    synchronized (this) {
+      Membership merged = membership.merge(other);
+      for (int node : lostNodes) {
+        merged = merged.isLost(node) ? merged : merged.withChange(node);
       }
+      if (end.isDone() || merged.equals(membership)) {
+        return;
+      }
+      membership = merged;
+      reportedNodes =
+          merged.listLostNodes().stream().filter(node -> !lostNodes.contains(node)).toList();
     }
+    for (int node : reportedNodes) {
+      var _ =
+          recordLoss(
+              node,
+              new FdRepairException(ErrorCode.UNAVAILABLE, "node " + node + " is unreachable"));
+    }
+    getMonitors().forEach(WorkerMonitor::sendMembership);
     checkEnd();
   }
 
@@ -147,7 +223,7 @@ final class JobMonitor {
     }
     if (isRunning) {
       if (hasChanged && isWhole) {
-        scheduler.schedule(LAST_OUTPUT_TIMEOUT, () -> end.complete(true));
+        context.scheduler().schedule(LAST_OUTPUT_TIMEOUT, () -> end.complete(true));
       }
     } else if (loss == null || isWhole) {
       end.complete(true);
@@ -165,8 +241,7 @@ final class JobMonitor {
   }
 
   private synchronized FdRepairException describeLoss(FdRepairException loss, String suffix) {
-    int lostCount = membership.listLostNodes().size();
-    boolean isMinority = lostCount == 1 || 2 * lostCount < monitors.size();
+    boolean isMinority = lostNodes.size() <= 1 || 2 * lostNodes.size() < monitorsByNode.size();
     return loss.getCode() == ErrorCode.UNAVAILABLE && isMinority
         ? new NodeLostException(loss.getMessage() + suffix)
         : new FdRepairException(loss.getCode(), loss.getMessage() + suffix, loss);

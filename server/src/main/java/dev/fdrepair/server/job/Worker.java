@@ -12,6 +12,7 @@ import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.Membership;
+import dev.fdrepair.rpc.exchange.MembershipListener;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.proto.StartJobRequest;
@@ -82,7 +83,8 @@ final class Worker {
                     exchange.getWaitNanos(),
                     transport.getTrafficCount(TrafficClass.PASS).sentBytes(),
                     exchange.getRoundCount()));
-    exchange.setRebalanceListener(this::proposeRebalance);
+    exchange.setMembershipListener(this::requestChange);
+    mergeMembership(JobMethods.fromMessage(request.getMembership()));
   }
 
   static WorkerStatus createFailureStatus(ErrorCode code, String message) {
@@ -209,10 +211,17 @@ final class Worker {
     }
   }
 
-  /** The proposal takes effect once the coordinator has sent it to all nodes. */
-  private void proposeRebalance() {
-    proposal = membership.withRebalance();
-    statusChange.getAndSet(finalStatus.copy()).complete(getStatus());
+  /** A change takes effect once the coordinator has sent it to all nodes. */
+  private void requestChange(MembershipListener.Request change) {
+    if (change == MembershipListener.Request.REBALANCE) {
+      proposal = membership.withRebalance();
+    }
+    statusChange
+        .getAndSet(finalStatus.copy())
+        .complete(
+            getStatus().toBuilder()
+                .setNeedsRejoin(change == MembershipListener.Request.REJOIN)
+                .build());
   }
 
   NeighborMonitor getNeighbors() {

@@ -244,6 +244,9 @@ final class WorkerMonitor {
         progressListener.accept(Phase.valueOf(status.getPhase()));
       }
       context.job().mergeMembership(JobMethods.fromMessage(status.getMembership()));
+      if (status.getNeedsRejoin()) {
+        context.job().rejoinNodes();
+      }
       pollWorker(holdTime);
     }
   }

@@ -132,6 +132,15 @@ public final class WorkerService {
           Worker.createFailureStatus(
               ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted with another release"));
     }
+    Worker existing = workers.get(request.getJobId());
+    if (request.hasMembership()
+        && exchanges.hasOpened(request.getJobId())
+        && (existing == null
+            || !existing.getRequest().getMembership().equals(request.getMembership()))) {
+      return CompletableFuture.completedFuture(
+          Worker.createLossStatus(
+              ErrorCode.UNAVAILABLE, "node " + nodeId + " has left the job, and not restarted"));
+    }
     if (isBackground(request) && hasForegroundWorker()) {
       return CompletableFuture.completedFuture(
           Worker.createFailureStatus(

@@ -11,7 +11,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -19,6 +18,7 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.util.HashMap;
@@ -34,7 +34,7 @@ import java.util.Map;
 record JobRules(RuleSet rules, long referenceFingerprint) {
   /** Every worker calls this. The first one scans the reference tables and broadcasts them. */
   static JobRules readRules(
-      FdRepairClient client, TableInput input, Schema schema, Exchange exchange) {
+      FdRepairClient client, TableInput input, Schema schema, NetworkExchange exchange) {
     RuleSet rules =
         RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, input.getRulesText(), schema);
     JobRules referenced = readReferences(client, input, schema, rules, exchange);
@@ -52,7 +52,7 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
     for (Resolution resolution :
         Messages.parseMessage(
                 ReviewState.parser(),
-                ByteString.copyFrom(exchange.reduceAll(message, (first, _) -> first)))
+                ByteString.copyFrom(exchange.reduceForSetup(message, (first, _) -> first)))
             .getResolutionsList()) {
       exchange
           .getMemory()
@@ -70,7 +70,11 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
   }
 
   private static JobRules readReferences(
-      FdRepairClient client, TableInput input, Schema schema, RuleSet rules, Exchange exchange) {
+      FdRepairClient client,
+      TableInput input,
+      Schema schema,
+      RuleSet rules,
+      NetworkExchange exchange) {
     if (rules.listReferenceTables().isEmpty() || input.getOmitsReferenceValues()) {
       return new JobRules(rules, 0);
     }
@@ -87,7 +91,7 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
     JobRules current =
         decodeValues(
             rules,
-            exchange.reduceAll(writer.toByteArray(), (first, _) -> first),
+            exchange.reduceForSetup(writer.toByteArray(), (first, _) -> first),
             exchange.getMemory());
     boolean isOutdated =
         input.hasReferenceFingerprint()

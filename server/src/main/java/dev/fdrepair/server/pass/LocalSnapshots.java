@@ -10,7 +10,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.Determinants;
@@ -236,7 +235,7 @@ public final class LocalSnapshots {
     return openParts(job, shardNumbers, shard -> shard.openLocalSnapshot(view, MARKER_TIMEOUT));
   }
 
-  private JobRules readRules(TableInput input, Exchange exchange) {
+  private JobRules readRules(TableInput input, NetworkExchange exchange) {
     return JobRules.readRules(client, input, Schemas.fromMessage(input.getSchema()), exchange);
   }
 

@@ -97,7 +97,9 @@ public final class RetainedIndexStore {
       return listParts().stream()
           .filter(part -> part.getDescriptor().equals(descriptor))
           .findFirst()
-          .orElseThrow();
+          .orElseThrow(() ->
+              new FdRepairException(
+                  ErrorCode.UNAVAILABLE, "a restarted node has lost its part of the index"));
     }
 
     /** Postpones the expiry of the parts. */

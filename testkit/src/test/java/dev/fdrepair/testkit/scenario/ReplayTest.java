@@ -192,9 +192,13 @@ class ReplayTest {
     fixture.cluster.getProcess(node).getScheduler().setTaskDuration(Duration.ofMillis(millis));
   }
 
-  /** The pass takes longer than supervisors commonly wait, because each round is delayed. */
-  @Test
-  void longPassTakesOneAttemptWhileAllNodesRestartInTurn() {
+  /**
+   * The pass takes longer than supervisors commonly wait, because each round is delayed. A node
+   * that gets SIGTERM finishes its workers, and one that is killed rejoins when its neighbor is.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longPassTakesOneAttemptWhileAllNodesRestartInTurn(boolean kills) {
     loadWorkload("insurer", 1000);
     fixture
         .simulation
@@ -204,9 +208,17 @@ class ReplayTest {
     fixture.simulation.runFor(Duration.ofSeconds(3));
 
     for (int node = 0; node < NODE_COUNT; node++) {
-      fixture.simulation.runUntil(fixture.cluster.stopNode(node)::isDone, Duration.ofMinutes(5));
+      if (kills) {
+        fixture.cluster.getProcess(node).kill();
+      } else {
+        fixture.simulation.runUntil(fixture.cluster.stopNode(node)::isDone, Duration.ofMinutes(5));
+      }
       fixture.cluster.startNode(node);
       fixture.cluster.awaitReady();
+      if (kills) {
+        assertThat(fixture.passes.getPass(TABLE, number).getState()).isEqualTo(Pass.State.RUNNING);
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+      }
     }
 
     Pass pass = fixture.awaitPass(number);
