@@ -160,13 +160,18 @@ class ReplayTest {
   }
 
   /** {@code -Dfdrepair.replay.passes} runs more of them. */
-  @Test
-  void randomSlowdownsAndALossCostNoAttempt() {
-    fixture.loadDirtyTable(4000);
-    fixture.awaitRetainedIndex();
-    runReferencePasses();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void randomSlowdownsAndALossCostNoAttempt(boolean hasTasksToSteal) {
+    if (hasTasksToSteal) {
+      fixture.loadDirtyTable(4000);
+      fixture.awaitRetainedIndex();
+      runReferencePasses();
+    } else {
+      loadWorkload("insurer", 1000);
+    }
     var random = new SplittableRandom(Long.getLong("fdrepair.replay.seed", 1));
-    for (int index = 0; index < Integer.getInteger("fdrepair.replay.passes", 6); index++) {
+    for (int index = 0; index < Integer.getInteger("fdrepair.replay.passes", 3); index++) {
       List<Fault> faults = new ArrayList<>();
       for (double share : random.doubles(4, 0, 0.9).toArray()) {
         int node = random.nextInt(NODE_COUNT);

@@ -64,12 +64,20 @@ final class TupleFetcher {
     private final List<ForwardedLookup> lookups = new ArrayList<>();
     private int[] requestOrder = IntArrays.EMPTY_ARRAY;
     private @Nullable TupleCursor cursor;
+    private int lastTupleRequest = -1;
 
     void addRequest(long entry, int requester, ByteSlice echo) {
       entries.add(entry);
       requesters.add(requester);
       echoedFields.writeRawBytes(echo);
       echoOffsets.add(echoedFields.getSize());
+    }
+
+    /** How often a direct lookup is repeated depends on timing, and must not change a round. */
+    private boolean repeatsLastTupleRequest(int request) {
+      return lastTupleRequest >= 0
+          && entries.getLong(request) == entries.getLong(lastTupleRequest)
+          && requesters.getInt(request) == requesters.getInt(lastTupleRequest);
     }
 
     /** Returns false if the round is full before the last answer. */
@@ -86,7 +94,8 @@ final class TupleFetcher {
         int requester = requesters.getInt(request);
         if (requester < 0) {
           answerLookup(lookups.get(~requester), tuples);
-        } else {
+        } else if (!repeatsLastTupleRequest(request)) {
+          lastTupleRequest = request;
           sendTuple(
               requester,
               echoedFields.getSlice(echoOffsets.getInt(request), echoOffsets.getInt(request + 1)),
