@@ -197,8 +197,8 @@ final class JobMonitor {
         return;
       }
       membership = merged;
-      reportedNodes =
-          merged.listLostNodes().stream().filter(node -> !lostNodes.contains(node)).toList();
+      reportedNodes = new ArrayList<>(merged.listLostNodes());
+      reportedNodes.removeAll(lostNodes);
     }
     for (int node : reportedNodes) {
       var _ =

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -146,7 +147,7 @@ public final class FaultyMethods {
     return (TableSnapshot) snapshot;
   }
 
-  public static List<?> listCalls(Object log, int interval, int peer) {
+  public static List<?> listCalls(Object log, int worker, Range<Integer> intervals) {
     return List.of();
   }
 

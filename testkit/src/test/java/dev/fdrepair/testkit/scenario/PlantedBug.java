@@ -28,7 +28,7 @@ enum PlantedBug {
   MISS_VIOLATED_COLUMNS("dev.fdrepair.repair.count.aggregate.", "GroupSummary#isViolated"),
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),
   REPLAY_IN_REPLICA_ORDER("dev.fdrepair.server.balance.", "TableSnapshot#withCommonOrder"),
-  REPLAY_WITHOUT_LOGGED_CALLS("dev.fdrepair.rpc.exchange.Replay", "WorkerLog#listCalls"),
+  REPLAY_WITHOUT_LOGGED_CALLS("dev.fdrepair.rpc.exchange.LogServer", "HostLog#listCalls"),
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
   MARKER_IGNORES_PREPARED_PARTS(

@@ -86,9 +86,12 @@ class ReplayTest {
     loadWorkload("insurer", 1000);
     PassOptions.Builder options = DRY_RUN.toBuilder().setFull(true).putTuning("balance", "true");
 
+    IntStream.range(0, NODE_COUNT)
+        .forEach(node -> fixture.cluster.getProcess(node).getScheduler().setSpeed(1));
     var _ = runPass(options);
-    for (double share : new double[] {0.3, 0.9}) {
-      Pass pass = runPass(options, new Fault(share, () -> killNode(3)));
+    for (int node = 0; node < NODE_COUNT; node++) {
+      int lostNode = node;
+      Pass pass = runPass(options, new Fault(0.9 - 0.15 * node, () -> killNode(lostNode)));
 
       assertThat(pass.getAttemptCount()).isOne();
       assertThat(readLog(pass)).isEqualTo(expectedLog);
@@ -330,6 +333,7 @@ class ReplayTest {
   private void killNode(int node) {
     fixture.cluster.getProcess(node).kill();
     fixture.cluster.startNode(node);
+    fixture.cluster.getProcess(node).getScheduler().setSpeed(1);
   }
 
   private List<String> readLog(Pass pass) {
