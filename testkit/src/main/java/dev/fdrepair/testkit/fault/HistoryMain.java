@@ -15,6 +15,8 @@ import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
 import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
 import dev.fdrepair.testkit.transaction.TransactionHistory;
 import dev.fdrepair.testkit.transaction.TransactionWorkload;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -43,6 +45,9 @@ public final class HistoryMain implements Callable<Integer> {
   @Option(names = "--seconds", description = "The length of the recording.")
   private int seconds = 60;
 
+  @Option(names = "--until-end-of-input", description = "Record until stdin closes instead.")
+  private boolean awaitsEndOfInput;
+
   @Option(names = "--writes-per-second")
   private int writesPerSecond = 20_000;
 
@@ -66,7 +71,7 @@ public final class HistoryMain implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws SQLException {
+  public Integer call() throws IOException, SQLException {
     var table = new HistoryTable("history_" + Long.toUnsignedString(seed), groupCount);
     var options =
         new HistoryOptions(table, seed, writesPerSecond, readsPerSecond, Duration.ofMillis(500));
@@ -82,9 +87,12 @@ public final class HistoryMain implements Callable<Integer> {
       TransactionWorkload transactions =
           TransactionWorkload.start(client, table.name() + "_accounts", seed, pool);
       System.out.printf(
-          "recording table %s for %d s from Unix time %d ms%n",
-          table.name(), seconds, System.currentTimeMillis());
-      client.getEnvironment().scheduler().sleep(Duration.ofSeconds(seconds));
+          "recording table %s from Unix time %d ms%n", table.name(), System.currentTimeMillis());
+      if (awaitsEndOfInput) {
+        System.in.transferTo(OutputStream.nullOutputStream());
+      } else {
+        client.getEnvironment().scheduler().sleep(Duration.ofSeconds(seconds));
+      }
       History history = workload.finish();
       LifecycleHistory lifecycleHistory = lifecycle.finish();
       TransactionHistory transactionHistory = transactions.finish();

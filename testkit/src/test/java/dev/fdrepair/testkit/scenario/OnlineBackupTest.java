@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
@@ -643,8 +642,7 @@ class OnlineBackupTest {
               pass.getNumber(),
               pass.getStatistics().getIncremental(),
               pass.getStatistics().getCellsSkipped()));
-      // The order of a shard's log lines depends on when it last compacted.
-      results.add(ImmutableMultiset.copyOf(table.getRewriteLog().readPass(pass.getNumber())));
+      results.add(ImmutableList.copyOf(table.getRewriteLog().readPass(pass.getNumber())));
       results.add(readRows(fixture, TABLE));
     }
     return results;
