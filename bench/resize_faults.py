@@ -8,6 +8,7 @@ another one. It fails if a promise is broken, or if a second table's export, log
 import argparse
 import collections
 import hashlib
+import itertools
 import json
 import os
 import random
@@ -15,7 +16,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -98,6 +99,10 @@ class Cluster:
                 stderr=log_file,
             )
 
+    def list_nodes(self) -> list[int]:
+        """Omits the removed nodes, which have exited."""
+        return [node for node, each in self.processes.items() if each.poll() is None]
+
     def inject_fault(self, fault: str, node: int) -> None:
         process = self.processes[node]
         if fault == "kill":
@@ -167,34 +172,31 @@ def hash_table(cluster: Cluster) -> dict[str, Any]:
     return hashes
 
 
-def wait_until(predicate: Callable[[], bool], action: Callable[[], None]) -> float:
-    """Repeats action until predicate holds, and returns the seconds."""
-    start_time = time.monotonic()
-    while not predicate():
-        if time.monotonic() - start_time > RESIZE_TIMEOUT_SECONDS:
+def await_balance(cluster: Cluster, node_count: int) -> None:
+    deadline = time.monotonic() + RESIZE_TIMEOUT_SECONDS
+    while not cluster.is_balanced(node_count):
+        if time.monotonic() > deadline:
             raise TimeoutError(f"not balanced after {RESIZE_TIMEOUT_SECONDS} s")
-        action()
-    return time.monotonic() - start_time
+        time.sleep(1)
 
 
 def resize_under_faults(cluster: Cluster, options: argparse.Namespace) -> None:
     generator = random.Random(options.seed)
-    faults = collections.deque(generator.sample(FAULTS, len(FAULTS)))
+    faults = itertools.cycle(generator.sample(FAULTS, len(FAULTS)))
 
-    def await_balance(node_count: int) -> None:
+    def finish_resize(node_count: int) -> None:
+        start_time = time.monotonic()
         counts: collections.Counter[str] = collections.Counter()
-
-        def inject_next_fault() -> None:
-            if options.max_faults > counts.total():
-                nodes = cluster.run_command("cluster status")["nodes"]
-                node = generator.choice(nodes)["id"]
-                print(f"{time.strftime('%T')} {faults[0]} of node {node}", flush=True)
-                cluster.inject_fault(faults[0], node)
-                counts[faults[0]] += 1
-                faults.rotate()
-            time.sleep(FAULT_SECONDS)
-
-        seconds = wait_until(lambda: cluster.is_balanced(node_count), inject_next_fault)
+        with ThreadPoolExecutor() as executor:
+            balance = executor.submit(await_balance, cluster, node_count)
+            while not balance.done() and counts.total() < options.max_faults:
+                fault, node = next(faults), generator.choice(cluster.list_nodes())
+                print(f"{time.strftime('%T')} {fault} of node {node}", flush=True)
+                cluster.inject_fault(fault, node)
+                counts[fault] += 1
+                time.sleep(FAULT_SECONDS)
+            balance.result()
+        seconds = time.monotonic() - start_time
         print(f"{node_count} nodes after {seconds:.0f} s: {dict(counts)}", flush=True)
         if (actual_hashes := hash_table(cluster)) != expected_hashes:
             raise RuntimeError(f"expected {expected_hashes}, but got {actual_hashes}")
@@ -206,13 +208,13 @@ def resize_under_faults(cluster: Cluster, options: argparse.Namespace) -> None:
     cluster.run_command(f"cluster add-node {addresses}")
     for node in new_nodes:
         cluster.start_node(node)
-    await_balance(options.peak_nodes)
+    finish_resize(options.peak_nodes)
 
     # The SQL connections of the history check know only the founding nodes.
     remaining_nodes = {generator.randrange(3), *generator.sample(new_nodes, 4)}
     leaving_nodes = " ".join(map(str, cluster.processes.keys() - remaining_nodes))
     cluster.run_command(f"cluster remove-node {leaving_nodes} --no-wait")
-    await_balance(len(remaining_nodes))
+    finish_resize(len(remaining_nodes))
 
 
 def main() -> None:
@@ -241,10 +243,11 @@ def main() -> None:
         cluster.run_command("cluster init --hosts-file hosts.txt")
         for node in range(3):
             cluster.start_node(node)
-        wait_until(lambda: cluster.is_balanced(3), lambda: time.sleep(1))
+        await_balance(cluster, 3)
         create_table(cluster)
         checker = subprocess.Popen(
             [Path(os.environ["JAVA_HOME"], "bin/java"), "-Xmx2g"]
+            + ["--enable-native-access=ALL-UNNAMED"]
             + ["-cp", f"{options.launcher.parent.parent}/lib/*"]
             + ["dev.fdrepair.testkit.fault.HistoryMain", "--until-end-of-input"]
             + [f"--cluster={options.directory}/cluster", f"--seed={options.seed}"]

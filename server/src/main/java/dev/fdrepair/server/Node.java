@@ -1,5 +1,6 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.server.pass.PurgePlanner;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
@@ -340,10 +341,14 @@ public final class Node implements AutoCloseable {
       JobCoordinator jobs, Participants participants) {
     var repairStager = new RepairJobRunner(environment.random(), controller, jobs);
     var reviewStager = new ReviewStager(new UndoStager(participants), createClient());
+    var purgeStager =
+        new SplitStager(
+            environment.scheduler(), participants, new PurgePlanner(controller, createClient())::createRequest);
     return kind ->
         switch (kind) {
           case RESTORE -> new RestoreStager(controller);
           case SPLIT -> new SplitStager(environment.scheduler(), participants);
+          case PURGE -> purgeStager;
           case CREATE, DROP, APPLY, BACKUP, RECOVER -> Stager.NOTHING;
           case LOAD -> new LoadStager(environment.scheduler(), controller);
           case REPAIR -> repairStager;

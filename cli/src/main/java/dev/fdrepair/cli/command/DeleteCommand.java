@@ -1,5 +1,8 @@
 package dev.fdrepair.cli.command;
 
+import dev.fdrepair.client.admin.ExpectedTable;
+import com.google.common.collect.ImmutableMap;
+import picocli.CommandLine.Option;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
@@ -11,14 +14,32 @@ import picocli.CommandLine.Command;
 /** Deletes one row. */
 @Command(name = "delete", description = "Delete one row.")
 final class DeleteCommand extends RowCommand {
+  @Option(
+      names = "--purge",
+      description =
+          "Also remove the row's values from histories, snapshots, logs and files, for good. Needs the admin role.")
+  boolean purges;
+
   @Override
   int runCommand(FdRepairClient client, Table rows, Key key) {
-    boolean isDeleted = rows.delete(key);
+    boolean isDeleted = purges ? purgeRow(client, rows, key) : rows.delete(key);
     terminal.printResult(
-        Map.of("deleted", isDeleted),
+        purges ? ImmutableMap.of("deleted", isDeleted, "purged", true) : Map.of("deleted", isDeleted),
         (isDeleted ? "Deleted the row with the key " : "No row has the key ")
             + TerminalText.quoteCell(keyText)
-            + ".");
+            + (purges
+                ? ". Its values are purged, and leave the nodes' files within 5 minutes. Earlier backups and exports keep them."
+                : "."));
     return ExitCodes.SUCCESS;
+  }
+
+  /** Returns whether the row existed directly before. */
+  private boolean purgeRow(FdRepairClient client, Table rows, Key key) {
+    boolean exists = rows.get(key).isPresent();
+    client
+        .getAdminClient()
+        .withExpectedTable(ExpectedTable.of(rows.getDescriptor()))
+        .purgeRow(table, key.values());
+    return exists;
   }
 }

@@ -1,5 +1,8 @@
 package dev.fdrepair.client.admin;
 
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
@@ -130,6 +133,20 @@ public final class AdminClient {
             .setTableId(calls.fetchTableId(table))
             .setRequiredVersion(calls.expectedTable().version());
     calls.awaitCommit(calls.changeState(AdminMethods.DROP_TABLE, request.build()));
+  }
+
+  /**
+   * Deletes the row with the cells {@code key}, if it exists, and removes its values from the
+   * histories, snapshots and logs. The nodes delete the replaced files within five minutes.
+   */
+  public void purgeRow(String table, List<Value> key) {
+    var request =
+        PurgeRowRequest.newBuilder()
+            .setRequestId(calls.createRequestId())
+            .setTable(table)
+            .setTableId(calls.fetchTableId(table));
+    key.forEach(cell -> request.addKey(ByteString.copyFrom(cell.getBytes())));
+    calls.awaitCommit(calls.changeState(AdminMethods.PURGE_ROW, request.build()));
   }
 
   /**

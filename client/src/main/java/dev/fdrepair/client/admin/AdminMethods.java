@@ -1,5 +1,6 @@
 package dev.fdrepair.client.admin;
 
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.Empty;
@@ -58,6 +59,9 @@ public final class AdminMethods {
 
   public static final Method<DropTableRequest, OperationId> DROP_TABLE =
       Method.of("admin.dropTable", Role.ADMIN, DropTableRequest.parser(), OperationId.parser());
+
+  public static final Method<PurgeRowRequest, OperationId> PURGE_ROW =
+      Method.of("admin.purgeRow", Role.ADMIN, PurgeRowRequest.parser(), OperationId.parser());
 
   public static final Method<IndexRequest, Empty> SET_INDEX =
       Method.of("admin.setIndex", Role.ADMIN, IndexRequest.parser(), Empty.parser());

@@ -109,6 +109,8 @@ public record Catalog(CatalogState state) {
           RecoveryTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
       case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
       case BEGIN_SPLIT -> SplitTransitions.beginSplit(base, command.getBeginSplit());
+      case BEGIN_PURGE -> PurgeTransitions.beginPurge(base, command.getBeginPurge());
+      case REDACT_PASSES -> PurgeTransitions.redactPasses(base, command.getRedactPasses());
       case BACKUP -> BackupTransitions.applyCommand(base, command.getBackup());
       case ACTION_NOT_SET ->
           throw new IllegalStateException("unknown controller command at position " + position);

@@ -27,6 +27,9 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
   private Catalog catalog = Catalog.EMPTY;
   private int checkpointBytes;
 
+  /** A checkpoint is available at once, so a restart either replays the command or follows it. */
+  private long purgePosition;
+
   /** The catalog directly after a command, and the reason if the command was rejected. */
   record Result(Catalog catalog, @Nullable FdRepairException rejection) {
     Catalog getCatalogOrThrow() {
@@ -51,6 +54,9 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
     FormatVersion.CATALOG.checkReadable(command.getFormatVersion(), "a controller log entry");
     try {
       catalog = catalog.applyCommand(position, command);
+      if (command.hasRedactPasses()) {
+        purgePosition = position;
+      }
       watch.publishCatalog(catalog);
       return new Result(catalog, null);
     } catch (FdRepairException rejection) {
@@ -73,6 +79,11 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
   public boolean hasShrunkSinceCheckpoint() {
     return checkpointBytes > MIN_OBSOLETE_BYTES
         && checkpointBytes - catalog.state().getSerializedSize() > MIN_OBSOLETE_BYTES;
+  }
+
+  @Override
+  public long getPurgePosition() {
+    return purgePosition;
   }
 
   @Override

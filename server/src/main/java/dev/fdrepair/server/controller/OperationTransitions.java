@@ -108,7 +108,7 @@ final class OperationTransitions {
     }
     return LoadGroups.decideMembers(
         applyDecisionToTable(catalog, decided.build(), command)
-            .withOperation(decided.clearLoad().build()),
+            .withOperation(decided.clearLoad().clearPurgedKey().build()),
         operation.getId());
   }
 
@@ -158,6 +158,9 @@ final class OperationTransitions {
       }
       if (operation.getKind() == OperationKind.SPLIT) {
         SplitTransitions.recordSplit(table, operation);
+      }
+      if (operation.getKind() == OperationKind.PURGE) {
+        table.getTableBuilder().setPurgeOperationId(operation.getId());
       }
       if (operation.getReview().hasLoadUndo()) {
         LoadTransitions.recordUndo(table.getLoadHistoryBuilder(), operation);

@@ -1,5 +1,9 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.server.controller.proto.ArchivePasses;
+import dev.fdrepair.storage.archive.proto.StoredArchiveFile;
+import java.util.function.UnaryOperator;
+import java.util.Optional;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -115,6 +119,34 @@ public final class PassArchive {
     return expiringArchive
         .writeChanges(firstNumber, Lists.transform(recentPasses, PassArchive::encodePass))
         .stored();
+  }
+
+  /** Writes both archives again, with what {@code mapper} returns for each pass. */
+  ArchivePasses writeMappedArchives(UnaryOperator<Pass> mapper) {
+    return createChange()
+        .setFirstRecentPass(table.getFirstRecentPass())
+        .setNewArchive(mapArchive(archive, mapper))
+        .setNewExpiringArchive(mapArchive(expiringArchive, mapper))
+        .build();
+  }
+
+  /** Starts a command that is rejected if the archived or redacted passes have changed since. */
+  ArchivePasses.Builder createChange() {
+    return ArchivePasses.newBuilder()
+        .setTable(table.getTable().getName())
+        .setTableId(table.getTable().getTableId())
+        .setRedactionCount(table.getRedactionCount())
+        .setOldArchive(table.getPassArchive())
+        .setOldExpiringArchive(table.getExpiringPassArchive());
+  }
+
+  private static StoredArchive mapArchive(Archive source, UnaryOperator<Pass> mapper) {
+    StoredArchive.Builder result = StoredArchive.newBuilder();
+    for (StoredArchiveFile file : source.stored().getFilesList()) {
+      result.mergeFrom(
+          source.transformFile(file, record -> Optional.of(encodePass(mapper.apply(decodePass(record))))));
+    }
+    return result.build();
   }
 
   private Stream<Pass> mergeWithCatalog(Function<Archive, Iterator<ArchiveRecord>> reader) {

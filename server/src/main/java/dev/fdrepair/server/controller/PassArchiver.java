@@ -72,8 +72,12 @@ public final class PassArchiver {
         cancellation.await(
             controller.readPasses(
                 table.getTable().getName(), table.getTable().getTableId(), writer));
-    ArchivePasses passes = command.getArchivePasses();
-    ArchiveRules rules = command.getArchiveRules();
+    cancellation.await(
+        controller.executeCommand(
+            command, listNewFiles(command.getArchivePasses(), command.getArchiveRules())));
+  }
+
+  static List<String> listNewFiles(ArchivePasses passes, ArchiveRules rules) {
     List<String> newFiles = new ArrayList<>();
     Stream.of(passes.getNewArchive(), passes.getNewExpiringArchive(), rules.getNewArchive())
         .map(Archive::listFileNames)
@@ -81,7 +85,7 @@ public final class PassArchiver {
     Stream.of(passes.getOldArchive(), passes.getOldExpiringArchive(), rules.getOldArchive())
         .map(Archive::listFileNames)
         .forEach(newFiles::removeAll);
-    cancellation.await(controller.executeCommand(command, newFiles));
+    return newFiles;
   }
 
   /** Returns the size of the passes and rules that can be archived without a further pass. */
@@ -162,15 +166,11 @@ public final class PassArchiver {
     int firstRecentPass = getFirstRecentPass(table);
     return CatalogCommand.newBuilder()
         .setArchivePasses(
-            ArchivePasses.newBuilder()
-                .setTable(table.getTable().getName())
-                .setTableId(table.getTable().getTableId())
+            archive.createChange()
                 .addAllPassNumbers(Lists.transform(passes, Pass::getNumber))
                 .setFirstRecentPass(firstRecentPass)
-                .setOldArchive(table.getPassArchive())
                 .setNewArchive(
                     archive.writeArchive(passes.stream().filter(PassArchiver::isKept).toList()))
-                .setOldExpiringArchive(table.getExpiringPassArchive())
                 .setNewExpiringArchive(
                     archive.writeExpiringArchive(
                         passes.stream().filter(pass -> !isKept(pass)).toList(), firstRecentPass)));

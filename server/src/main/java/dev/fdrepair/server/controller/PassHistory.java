@@ -68,6 +68,7 @@ public record PassHistory(TableRecord table) {
   public Optional<Pass> findBaseline() {
     return findPass(table.getLastCommittedRepair())
         .filter(pass -> pass.getOperationId() > table.getTable().getRecoveryOperationId())
+        .filter(pass -> pass.getOperationId() > table.getTable().getPurgeOperationId())
         .filter(pass -> pass.getRulesVersion() == table.getTable().getRulesVersion())
         .filter(pass -> pass.getStatistics().getDataVersion() == ClusterVersion.LATEST.getNumber())
         .filter(Pass::getSnapshotRetained);

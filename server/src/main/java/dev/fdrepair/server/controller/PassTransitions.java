@@ -116,9 +116,10 @@ final class PassTransitions {
   static Catalog archivePasses(Catalog catalog, ArchivePasses change) {
     TableRecord table = catalog.getTable(change.getTable(), change.getTableId());
     checkPrecondition(
-        table.getPassArchive().equals(change.getOldArchive())
+        table.getRedactionCount() == change.getRedactionCount()
+            && table.getPassArchive().equals(change.getOldArchive())
             && table.getExpiringPassArchive().equals(change.getOldExpiringArchive()),
-        "another leader has replaced the table's pass archive");
+        "another leader or a purge has replaced the table's pass archive");
     Set<Integer> numbers = Set.copyOf(change.getPassNumbersList());
     return catalog.withTable(
         new PassHistory(table)

@@ -46,7 +46,7 @@ public interface OperationHandler {
       case UNDO -> hasReview ? new ReviewHandler() : new UndoHandler();
       case BACKUP -> new BackupHandler();
       case RESTORE -> new RestoreHandler();
-      case SPLIT -> new SplitHandler();
+      case SPLIT, PURGE -> new SplitHandler();
       case RECOVER -> new RecoverHandler();
       case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("no handler has the operation kind " + kind);

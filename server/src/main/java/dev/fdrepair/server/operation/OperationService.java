@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.MemberTokens;
@@ -51,6 +52,7 @@ public final class OperationService {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(AdminMethods.CREATE_TABLE, this::createTable);
     dispatcher.register(AdminMethods.DROP_TABLE, this::dropTable);
+    dispatcher.register(AdminMethods.PURGE_ROW, this::purgeRow);
     dispatcher.register(AdminMethods.BEGIN_FIRST_LOAD, this::beginLoad);
     dispatcher.register(
         AdminMethods.BEGIN_LOAD,
@@ -81,6 +83,13 @@ public final class OperationService {
         request.getTable(),
         request.getRequestId(),
         CatalogCommand.newBuilder().setBeginDrop(request));
+  }
+
+  private CompletableFuture<OperationId> purgeRow(PurgeRowRequest request) {
+    return openOperation(
+        request.getTable(),
+        request.getRequestId(),
+        CatalogCommand.newBuilder().setBeginPurge(request));
   }
 
   private CompletableFuture<OperationId> beginLoad(BeginLoadRequest request) {

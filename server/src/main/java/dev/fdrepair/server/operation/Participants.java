@@ -89,16 +89,12 @@ public final class Participants {
         cancellation);
   }
 
-  /**
-   * Has the table's shards send their rows to their children, which stage them if {@code isFinal}.
-   */
-  void splitAll(OperationRecord operation, boolean isFinal, Cancellation cancellation) {
+  /** Has the table's shards send their rows to their children. It completes {@code request}. */
+  void splitAll(OperationRecord operation, SplitRequest request, Cancellation cancellation) {
     runStep(
         StepRequest.newBuilder()
             .setSplit(
-                SplitRequest.newBuilder()
-                    .setOperation(describeWithShardCount(operation))
-                    .setIsFinal(isFinal))
+request.toBuilder().setOperation(describeWithShardCount(operation)))
             .setTimeoutMillis(SPLIT_TIMEOUT.toMillis())
             .build(),
         getShardCount(operation.getTable()),
@@ -147,8 +143,11 @@ public final class Participants {
   }
 
   private OperationAttempt describeWithShardCount(OperationRecord operation) {
+    int shardCount = getShardCount(operation.getTable());
     return describeAttempt(operation).toBuilder()
-        .setShardCount(getShardCount(operation.getTable()))
+        .setShardCount(shardCount)
+        .setNewShardCount(
+            operation.getKind() == OperationKind.PURGE ? shardCount : operation.getNewShardCount())
         .build();
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.server.shard.proto.SplitRequest;
+import java.util.function.Function;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
@@ -15,8 +17,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a table's rows to its new shards while it takes writes, in rounds that get shorter. Only
  * the last round runs while the shards are prepared, and so hold back their writes.
+ *
+ * @param requestFactory runs in each attempt, and returns what the requests of its rounds share
  */
-public record SplitStager(Scheduler scheduler, Participants participants) implements Stager {
+public record SplitStager(Scheduler scheduler, Participants participants, Function<StagingAttempt, SplitRequest> requestFactory) implements Stager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SplitStager.class);
   private static final int MAX_ROUND_COUNT = 5;
 
@@ -32,7 +36,11 @@ public record SplitStager(Scheduler scheduler, Participants participants) implem
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private static final Deadline DEADLINE =
-      new Deadline(Duration.ofDays(1), "the split took more than a day");
+      new Deadline(Duration.ofDays(1), "the operation took more than a day");
+
+  public SplitStager(Scheduler scheduler, Participants participants) {
+    this(scheduler, participants, _ -> SplitRequest.getDefaultInstance());
+  }
 
   @Override
   public Result stageChange(StagingAttempt attempt) {
@@ -52,14 +60,15 @@ public record SplitStager(Scheduler scheduler, Participants participants) implem
     if (split.getAttempt() > 1) {
       cancellation.sleep(RETRY_DELAY);
     }
+    SplitRequest request = requestFactory.apply(attempt);
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       long startNanos = scheduler.getNanoTime();
-      participants.splitAll(split, /* isFinal= */ false, cancellation);
+      participants.splitAll(split, request, cancellation);
       if (scheduler.getNanoTime() - startNanos < SHORT_ROUND_TIME.toNanos()) {
         break;
       }
     }
-    runLastRound(split, cancellation);
+    runLastRound(split, request.toBuilder().setIsFinal(true).build(), cancellation);
     return Result.forCommit(PassStatistics.getDefaultInstance());
   }
 
@@ -68,13 +77,13 @@ public record SplitStager(Scheduler scheduler, Participants participants) implem
     return DEADLINE;
   }
 
-  private void runLastRound(OperationRecord split, Cancellation cancellation) {
+  private void runLastRound(OperationRecord split, SplitRequest request, Cancellation cancellation) {
     long startNanos = scheduler.getNanoTime();
     var roundCancellation = new Cancellation(scheduler);
     Runnable round =
         () -> {
           participants.prepareAll(split, roundCancellation);
-          participants.splitAll(split, /* isFinal= */ true, roundCancellation);
+          participants.splitAll(split, request, roundCancellation);
         };
     try {
       cancellation.await(
@@ -86,7 +95,8 @@ public record SplitStager(Scheduler scheduler, Participants participants) implem
       roundCancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the attempt has ended"));
     }
     LOGGER.info(
-        "The last round of the split of table {} took {} ms",
+        "The last round of the {} of table {} took {} ms",
+        split.getKind(),
         split.getTable().getName(),
         Duration.ofNanos(scheduler.getNanoTime() - startNanos).toMillis());
   }

@@ -100,6 +100,7 @@ final class IndexPart {
             .setFormatVersion(IndexFormat.VERSION)
             .setSchema(input.getSchema())
             .setRulesText(input.getRulesText())
+            .setPurgeOperationId(input.getPurgeOperationId())
             .setPart(descriptor);
     try {
       environment.disk().createDirectories(directory);
@@ -143,10 +144,15 @@ final class IndexPart {
     return !name.equals(INDEX_FILE_NAME) && !name.equals(MANIFEST_FILE_NAME);
   }
 
-  /** Whether the index has the columns and rules of {@code input}. */
+  /** Whether the index has the columns and rules of {@code input}, and no purged row. */
   boolean matchesInput(TableInput input) {
     return manifest.getRulesText().equals(input.getRulesText())
-        && manifest.getSchema().equals(input.getSchema());
+        && manifest.getSchema().equals(input.getSchema())
+        && !precedesPurge(input.getPurgeOperationId());
+  }
+
+  boolean precedesPurge(long purgeOperationId) {
+    return manifest.getPurgeOperationId() < purgeOperationId;
   }
 
   PartDescriptor getDescriptor() {

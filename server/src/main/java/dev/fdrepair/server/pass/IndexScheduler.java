@@ -317,6 +317,7 @@ public final class IndexScheduler {
             .setSchema(table.getTable().getSchema())
             .setRulesText(new PassHistory(table).getRules(0).getText())
             .setSeed(seed)
+            .setPurgeOperationId(table.getTable().getPurgeOperationId())
             .setOmitsReferenceValues(true)
             .build();
     var cancellation = new Cancellation(environment.scheduler());

@@ -133,6 +133,7 @@ public final class RepairJobRunner implements Stager {
                     .setBeforeOperationId(operation.getId())
                     .setShardCount(getShardCount(attempt)))
             .setSchema(table.getSchema())
+            .setPurgeOperationId(table.getPurgeOperationId())
             .setRulesText(history.getRules(operation.getPassNumber()).getText())
             .addAllGuardedRules(
                 options.getMaxRewriteShare() < 1

@@ -216,7 +216,7 @@ public final class RetainedIndexStore {
     }
   }
 
-  /** From now on deletes the parts that are idle, or whose table has been dropped. */
+  /** From now on deletes the parts that are idle or precede a purge, or whose table has been dropped. */
   public void scheduleExpiry() {
     scheduler.schedule(
         EXPIRY_CHECK_INTERVAL,
@@ -225,6 +225,9 @@ public final class RetainedIndexStore {
             Futures.onCompletion(
                 host.estimateShardRowCount(tableId),
                 (rowCount, failure) -> expireParts(tableId, failure == null && rowCount == 0));
+            Futures.logFailure(
+                "Deleting an index after a purge",
+                host.findPurgeOperationId(tableId).thenAccept(purgeId -> deletePurgedParts(tableId, purgeId)));
           }
           scheduleExpiry();
         });
@@ -247,6 +250,14 @@ public final class RetainedIndexStore {
     Duration goneTimeout = stored.isInherited ? REPLICA_START_TIMEOUT : Duration.ZERO;
     Duration timeout = isTableGone ? goneTimeout : MAX_IDLE_TIME;
     if (scheduler.getNanoTime() - stored.useNanos >= timeout.toNanos()) {
+      partsByTable.remove(tableId);
+      stored.parts.forEach(this::releasePart);
+    }
+  }
+
+  private synchronized void deletePurgedParts(long tableId, long purgeOperationId) {
+    StoredParts stored = partsByTable.get(tableId);
+    if (stored != null && stored.parts.stream().anyMatch(part -> part.precedesPurge(purgeOperationId))) {
       partsByTable.remove(tableId);
       stored.parts.forEach(this::releasePart);
     }

@@ -47,6 +47,14 @@ public interface StateMachine<R> {
     return false;
   }
 
+  /**
+   * Returns a position before which commands and checkpoints may have purged values, or 0. The group
+   * removes those from its disk.
+   */
+  default long getPurgePosition() {
+    return 0;
+  }
+
   /** Returns the files that the current state or an open reader needs; they are not deleted. */
   default Collection<String> getLiveFiles() {
     return List.of();

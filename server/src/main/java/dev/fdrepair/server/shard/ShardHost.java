@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.server.shard.state.ShardTable;
+import java.util.function.ToLongFunction;
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -159,15 +161,24 @@ public final class ShardHost {
 
   /** Yields about the most rows of a table in one local replica, or 0 if none has the table. */
   public CompletableFuture<Long> estimateShardRowCount(long tableId) {
+    return findMaximum(tableId, table -> table.store().estimateRowCount());
+  }
+
+  /** Yields the table's last purge that a local replica has committed, or 0. */
+  public CompletableFuture<Long> findPurgeOperationId(long tableId) {
+    return findMaximum(tableId, table -> table.participant().getRetained().getPurgeOperationId());
+  }
+
+  private CompletableFuture<Long> findMaximum(long tableId, ToLongFunction<ShardTable> reader) {
     return Futures.collectResults(
             replicasByShard.values().stream()
                 .map(replica ->
                     replica
                         .readLocalTable(
-                            tableId, table -> Optional.of(table.store().estimateRowCount()))
-                        .handle((rowCount, failure) -> failure == null ? rowCount.orElse(0L) : 0L))
+                            tableId, table -> Optional.of(reader.applyAsLong(table)))
+                        .handle((value, failure) -> failure == null ? value.orElse(0L) : 0L))
                 .toList())
-        .thenApply(rowCounts -> rowCounts.stream().reduce(0L, Math::max));
+        .thenApply(values -> values.stream().reduce(0L, Math::max));
   }
 
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */

@@ -1,5 +1,8 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.server.shard.review.PurgeFilter;
+import dev.fdrepair.storage.patch.RowPurge;
+import dev.fdrepair.server.shard.proto.PurgedRow;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.Partitioner;
@@ -36,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shards' side of a split by k, in which shard s is the parent of the shards k*s to k*s+k-1.
  * The parent's leader writes each child's files, and that child's leader fetches and replicates
- * them. All of this is soft state, until a child stages its part of the final cut. Thread-safe.
+ * them. All of this is soft state, until a child stages its part of the final cut. A purge has k = 1.
+ * Thread-safe.
  */
 final class SplitService {
   static final Method<SplitRequest, Empty> SPLIT_SHARD =
@@ -154,6 +158,9 @@ final class SplitService {
     /** Belongs to the running round. */
     private @Nullable TableSplitter splitter;
 
+    /** What {@link #splitter} removes. A later attempt may have found other values. */
+    private PurgedRow purge = PurgedRow.getDefaultInstance();
+
     Session(ShardReplica replica, ShardTable table, OperationAttempt split) {
       this.replica = replica;
       this.table = table;
@@ -169,7 +176,7 @@ final class SplitService {
                   split -> replica.captureSplitCut(split, current -> checkParent(current, request)))
               .thenCompose(cut -> cut.durable().thenApply(_ -> cut.content()))
               .thenCompose(
-                  cut -> replica.startReadTask(() -> splitCut(cut, request.getOperation())));
+                  cut -> replica.startReadTask(() -> splitCut(cut, request)));
       lastRound = round;
       return round;
     }
@@ -210,8 +217,11 @@ final class SplitService {
       }
     }
 
-    private List<SplitCut> splitCut(TableCut cut, OperationAttempt split) {
-      TableSplitter current = splitter == null ? createSplitter(split) : splitter;
+    private List<SplitCut> splitCut(TableCut cut, SplitRequest request) {
+      TableSplitter current =
+          splitter == null || !purge.equals(request.getPurge()) ? createSplitter(request) : splitter;
+      purge = request.getPurge();
+      boolean hasPurgedRow = request.hasPurge() && createPurge(request).key() != null;
       // After a failure, the parts that it remembers may be unverified.
       splitter = null;
       List<TableCheckpoint> checkpoints =
@@ -227,11 +237,23 @@ final class SplitService {
                                   .clearLatestOperation()
                                   .setStoreManifest(checkpoint.manifest())))
                   .addAllFiles(checkpoint.files())
+                  .addAllDeletedKey(hasPurgedRow ? purge.getKeyList() : List.of())
                   .build())
           .toList();
     }
 
-    private TableSplitter createSplitter(OperationAttempt split) {
+    private RowPurge createPurge(SplitRequest request) {
+      return PurgeFilter.createPurge(
+          request.getPurge(),
+          new Partitioner(table.getSchema(), request.getOperation().getShardCount()),
+          request.getShard());
+    }
+
+    private TableSplitter createSplitter(SplitRequest request) {
+      if (request.hasPurge()) {
+        return TableSplitter.createForPurge(table.files(), createPurge(request), files::addFile);
+      }
+      OperationAttempt split = request.getOperation();
       int childCount = split.getNewShardCount() / split.getShardCount();
       var partitioner = new Partitioner(table.getSchema(), split.getNewShardCount());
       return new TableSplitter(

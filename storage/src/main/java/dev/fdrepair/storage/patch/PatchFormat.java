@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class PatchFormat {
-  private static final int OLD_VALUE_COLUMN = 0;
+  static final int OLD_VALUE_COLUMN = 0;
   public static final int NEW_VALUE_COLUMN = 1;
   private static final int IDS_COLUMN = 2;
-  private static final int CAUSE_COLUMN = 3;
-  private static final int VOTES_COLUMN = 4;
+  static final int CAUSE_COLUMN = 3;
+  static final int VOTES_COLUMN = 4;
   private static final int FIRST_KEY_COLUMN = 5;
-  private static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
+  static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
 
   private record Cause(
       int column,

@@ -142,12 +142,16 @@ final class ListSplitter {
       Segment segment = BaseSegment.open(files, name).getSegment();
       RowOwners owners = context.findOwners(List.of(segment));
       ownersBySegment.put(name, owners);
-      partsByName.put(name, writeParts(segment, owners, FileKind.SEGMENT));
+      partsByName.put(name, writeParts(name, segment, owners, FileKind.SEGMENT));
     }
     for (IndexReference index : entry.getIndexesList()) {
       if (!partsByIndex.containsKey(index)) {
         partsByIndex.put(
-            index, context.mapChildren(child -> writeIndex(getPart(name, child), index)));
+            index,
+            context.mapChildren(child ->
+                getPart(name, child).equals(name)
+                    ? Optional.of(index)
+                    : writeIndex(getPart(name, child), index)));
       }
     }
   }
@@ -169,15 +173,18 @@ final class ListSplitter {
         reference.getFileName(),
         _ -> {
           Segment segment = TombstoneSegment.open(files, reference).segment();
-          return writeParts(segment, context.findOwners(List.of(segment)), FileKind.TOMBSTONES);
+          return writeParts(reference.getFileName(), segment, context.findOwners(List.of(segment)), FileKind.TOMBSTONES);
         });
   }
 
-  private List<String> writeParts(Segment segment, RowOwners owners, FileKind kind) {
+  private List<String> writeParts(String name, Segment segment, RowOwners owners, FileKind kind) {
     return context.mapChildren(child -> {
       int[] rows = owners.listRows(child);
       if (rows.length == 0) {
         return NO_FILE;
+      }
+      if (context.childCount() == 1 && rows.length == segment.getRowCount()) {
+        return name;
       }
       try (FramedFile.Writer file = context.createFile(kind)) {
         return file.finishDurably(context.copyRows(segment, rows, file));
@@ -185,7 +192,10 @@ final class ListSplitter {
     });
   }
 
-  /** Writes one file per child, with its parts of all deltas that are new. */
+  /**
+   * Writes one file per child, with its parts of all deltas that are new. A purge keeps no delta
+   * file, because a section that no list references any more may have the row's cells.
+   */
   private void splitDeltas(List<SegmentListEntry> entries) {
     Map<DeltaReference, RowOwners> newDeltas = new LinkedHashMap<>();
     for (SegmentListEntry entry : entries) {

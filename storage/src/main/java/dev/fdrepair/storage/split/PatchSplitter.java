@@ -23,7 +23,7 @@ import java.util.Optional;
  * Splits patches, which are also the rewrite logs, and their superseded flags. The first child gets
  * all decisions, because those have no key. One task uses it at a time.
  */
-final class PatchSplitter {
+final class PatchSplitter implements PatchMapper {
   private final SplitContext context;
   private final TableFiles files;
   private final Map<String, List<String>> partsByName = new HashMap<>();
@@ -34,8 +34,8 @@ final class PatchSplitter {
     this.files = context.files();
   }
 
-  /** Returns each child's file, which exists even if it has no entry. */
-  List<String> splitPatch(String name) {
+  @Override
+  public List<String> splitPatch(String name) {
     return partsByName.computeIfAbsent(
         name,
         _ -> {
@@ -49,15 +49,18 @@ final class PatchSplitter {
         });
   }
 
-  boolean hasEntries(String patchName, int child) {
+  @Override
+  public boolean hasEntries(String patchName, int child) {
     return getOwners(patchName).listRows(child).length > 0;
   }
 
-  ByteString selectFlags(String patchName, ByteString flags, int child) {
+  @Override
+  public ByteString selectFlags(String patchName, ByteString flags, int child) {
     return RowOwners.selectBits(flags, getOwners(patchName).listRows(child));
   }
 
-  List<String> splitFlagFile(String patchName, String name) {
+  @Override
+  public List<String> splitFlagFile(String patchName, String name) {
     return partsByName.computeIfAbsent(
         name,
         _ -> {
@@ -77,8 +80,8 @@ final class PatchSplitter {
         });
   }
 
-  /** Returns the part of a record of a {@link LogArchive}, unless that is empty. */
-  Optional<ArchiveRecord> selectArchivedLog(LogArchive archive, ArchiveRecord record, int child) {
+  @Override
+  public Optional<ArchiveRecord> selectArchivedLog(LogArchive archive, ArchiveRecord record, int child) {
     RewriteLog log = archive.decodeLog(record);
     Patch patch = log.getPatch();
     RowOwners owners = context.findOwners(patch.segments());

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /**
  * What the parts of one {@link TableSplitter} share. Thread-safe.
  *
- * @param childFunction returns the index of the child that gets a primary key
+ * @param childFunction returns the index of the child that gets a primary key, or {@link #NO_CHILD}
  * @param newFileListener receives the name of each file before it is written
  */
 record SplitContext(
@@ -29,6 +29,8 @@ record SplitContext(
     int childCount,
     ToIntFunction<List<Value>> childFunction,
     Consumer<String> newFileListener) {
+  static final int NO_CHILD = -1;
+
   /** Returns the results of {@code function} in order of child. */
   <T> List<T> mapChildren(IntFunction<T> function) {
     return IntStream.range(0, childCount).mapToObj(function).toList();

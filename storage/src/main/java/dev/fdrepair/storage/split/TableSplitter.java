@@ -1,5 +1,8 @@
 package dev.fdrepair.storage.split;
 
+import com.google.common.collect.Iterators;
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.storage.patch.RowPurge;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -46,7 +49,11 @@ public final class TableSplitter {
   private final SplitContext context;
   private final TableFiles files;
   private final ListSplitter lists;
-  private final PatchSplitter patches;
+  private final PatchMapper patches;
+
+  /** Whether the only child has all rows, and so keeps the files that are not patches. */
+  private final boolean keepsRows;
+
   private final Map<String, List<String>> partsByMemtable = new HashMap<>();
   private final Map<String, List<StoredArchive>> partsByArchiveFile = new HashMap<>();
 
@@ -66,12 +73,29 @@ public final class TableSplitter {
       int childCount,
       ToIntFunction<List<Value>> childFunction,
       Consumer<String> newFileListener) {
+    this(storeFiles, childCount, childFunction, newFileListener, null);
+  }
+
+  private TableSplitter(
+      TableFiles storeFiles,
+      int childCount,
+      ToIntFunction<List<Value>> childFunction,
+      Consumer<String> newFileListener,
+      @Nullable RowPurge purge) {
     checkArgument(childCount <= MAX_CHILD_COUNT, "childCount %s is too large", childCount);
     files = storeFiles.withEmptyCache();
     files.getCache().setReferences(Set::of);
     context = new SplitContext(files, childCount, childFunction, newFileListener);
     lists = new ListSplitter(context);
-    patches = new PatchSplitter(context);
+    patches = purge == null ? new PatchSplitter(context) : new PatchPurger(context, purge);
+    keepsRows = purge != null && purge.key() == null;
+  }
+
+  /** Returns a splitter with one child, which gets everything that {@code purge} does not remove. */
+  public static TableSplitter createForPurge(
+      TableFiles storeFiles, RowPurge purge, Consumer<String> newFileListener) {
+    return new TableSplitter(
+        storeFiles, 1, key -> key.equals(purge.key()) ? SplitContext.NO_CHILD : 0, newFileListener, purge);
   }
 
   /**
@@ -109,6 +133,9 @@ public final class TableSplitter {
                 new Archive(logs, logs.stored()),
                 child,
                 (record, owner) -> patches.selectArchivedLog(logs, record, owner)));
+    if (keepsRows) {
+      return part.build();
+    }
     part.getChangesBuilder()
         .getCompactedBuilder()
         .setArchive(
@@ -160,7 +187,9 @@ public final class TableSplitter {
   private Optional<StoredLayer> selectLayer(StoredLayer layer, int child) {
     String name = layer.getFileName();
     String part;
-    if (FileKind.MEMTABLE.matchesName(name)) {
+    if (keepsRows && !FileKind.PATCH.matchesName(name)) {
+      part = name;
+    } else if (FileKind.MEMTABLE.matchesName(name)) {
       part = partsByMemtable.computeIfAbsent(name, this::splitMemtable).get(child);
     } else if (FileKind.PATCH.matchesName(name)) {
       part =
@@ -181,7 +210,12 @@ public final class TableSplitter {
     source.visitMetadataElements(
         MemtableMetadata.ROWS_FIELD_NUMBER,
         StoredRowDelta.parser(),
-        row -> parts.get(context.getChild(row.getKeyList())).addRows(row));
+        row -> {
+          int child = context.getChild(row.getKeyList());
+          if (child != SplitContext.NO_CHILD) {
+            parts.get(child).addRows(row);
+          }
+        });
     return context.mapChildren(child -> {
       if (parts.get(child).getRowsCount() == 0) {
         return ListSplitter.NO_FILE;
@@ -206,6 +240,13 @@ public final class TableSplitter {
 
   private List<StoredArchive> splitArchiveFile(
       Archive archive, StoredArchiveFile file, RecordSelector selector) {
+    StoredArchive whole = StoredArchive.newBuilder().addFiles(file).build();
+    if (context.childCount() == 1
+        && Iterators.all(
+            new Archive(archive.owner(), whole).readRecords(0),
+            record -> selector.selectRecord(record, 0).equals(Optional.of(record)))) {
+      return List.of(whole);
+    }
     return context.mapChildren(child -> {
       StoredArchive part =
           archive.transformFile(file, record -> selector.selectRecord(record, child));
@@ -224,6 +265,9 @@ public final class TableSplitter {
                 Iterables.filter(
                     block.getRowsList(), row -> context.getChild(row.getKeyList()) == child))
             .build();
-    return Optional.of(record.toBuilder().setContent(part.toByteString()).build());
+    return Optional.of(
+        part.getRowsCount() == block.getRowsCount()
+            ? record
+            : record.toBuilder().setContent(part.toByteString()).build());
   }
 }

@@ -156,11 +156,20 @@ final class FileMaintenance {
         .ifPresent(instance::dropEntriesThrough);
     lastReleasePosition = log.getLogEnd().getPosition();
     if (log.getEntries().size() > context.options().getRetainedEntryCount()
+        || hasPurgedValues(log.getSnapshot())
         || parts.stateMachine().hasShrunkSinceCheckpoint()
         || log.getReferencedFiles().stream().anyMatch(isObsolete)
         || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
       instance.refreshSnapshot();
     }
+  }
+
+  /** A log file has no command or checkpoint from before the checkpoint in its first frame. */
+  private boolean hasPurgedValues(Snapshot snapshot) {
+    long purgePosition = parts.stateMachine().getPurgePosition();
+    return snapshot.getCheckpointPosition() < purgePosition
+        || snapshot.getSealedLogsList().stream()
+            .anyMatch(sealedLog -> sealedLog.getCheckpointPosition() < purgePosition);
   }
 
   /** A file that is cut between two frames has only valid frames. */

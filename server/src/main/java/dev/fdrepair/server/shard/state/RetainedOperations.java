@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard.state;
 
+import dev.fdrepair.client.controller.proto.OperationKind;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.GlobalIndexKey;
 import dev.fdrepair.client.controller.proto.OperationDecision;
@@ -34,6 +35,7 @@ public final class RetainedOperations {
   private final Map<Long, Long> startTimesByVersion;
   private final Map<Long, Long> startTimesByOperationId;
   private long sequence;
+  private volatile long purgeOperationId;
   private volatile List<GlobalIndexKey> globalIndexes;
 
   /** Other shards may use a dropped index until the version ends. */
@@ -45,6 +47,7 @@ public final class RetainedOperations {
     this.snapshotOperationIds = new TreeSet<>(stored.getSnapshotOperationIdsList());
     this.replacementVersions = new TreeMap<>(stored.getReplacementVersionsMap());
     this.sequence = stored.getSequence();
+    this.purgeOperationId = stored.getPurgeOperationId();
     this.globalIndexes = stored.getGlobalIndexesList();
     this.announcedIndexes = stored.getAnnouncedIndexesList();
     this.startTimesByVersion = new ConcurrentSkipListMap<>(stored.getStartTimesByVersionMap());
@@ -67,6 +70,9 @@ public final class RetainedOperations {
     if (decision.getOutcome() == Outcome.COMMITTED) {
       startTimesByVersion.put(decision.getTableVersion(), startTimeMillis);
       announcedIndexes = globalIndexes;
+      if (operation.getKind() == OperationKind.PURGE) {
+        purgeOperationId = operation.getOperationId();
+      }
     }
     if (hasSnapshot) {
       startTimesByOperationId.put(operation.getOperationId(), startTimeMillis);
@@ -84,6 +90,11 @@ public final class RetainedOperations {
     return operationId == latest.getOperationId()
         ? latest.getStartTimeMillis()
         : startTimesByOperationId.getOrDefault(operationId, 0L);
+  }
+
+  /** Returns the last committed purge, or 0. Thread-safe. */
+  public long getPurgeOperationId() {
+    return purgeOperationId;
   }
 
   /** Returns the global indexes. Thread-safe. */
@@ -155,6 +166,7 @@ public final class RetainedOperations {
   StoredRetention toMessage() {
     return StoredRetention.newBuilder()
         .setSequence(sequence)
+        .setPurgeOperationId(purgeOperationId)
         .addAllGlobalIndexes(globalIndexes)
         .addAllAnnouncedIndexes(announcedIndexes)
         .putAllReplacementVersions(replacementVersions)

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
+import dev.fdrepair.storage.directory.Messages;
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
@@ -67,6 +69,8 @@ final class ShardState implements AutoCloseable {
    */
   private long positionOffset;
 
+  private long purgePosition;
+
   /** A checkpoint that may be used once {@code durable} has completed. */
   record StartedCheckpoint(Checkpoint checkpoint, CompletableFuture<Void> durable) {}
 
@@ -78,6 +82,7 @@ final class ShardState implements AutoCloseable {
     this.droppedTableIds = new TreeSet<>(manifest.getDroppedTableIdsList());
     this.deduplicator = new WriteDeduplicator(manifest.getSessions());
     this.positionOffset = manifest.getPositionOffset();
+    this.purgePosition = manifest.getPurgePosition();
     for (StoredTable table : manifest.getTablesList()) {
       tables.put(table.getTableId(), tableOpener.apply(table));
     }
@@ -97,6 +102,11 @@ final class ShardState implements AutoCloseable {
   /** Returns the latest logical time of any command. */
   long getLatestTime() {
     return latestTime;
+  }
+
+  /** Returns the Raft position of the last commit of a purge, or 0. */
+  long getPurgePosition() {
+    return purgePosition;
   }
 
   CommandResult applyCommand(long raftPosition, ShardCommand command) {
@@ -226,6 +236,7 @@ final class ShardState implements AutoCloseable {
             .addAllDroppedTableIds(droppedTableIds)
             .setLatestTime(latestTime)
             .setPositionOffset(positionOffset)
+            .setPurgePosition(purgePosition)
             .setTransactions(transactions.toMessage())
             .addAllAnnouncements(announcements.listAnnouncements())
             .setSessions(deduplicator.toMessage());
@@ -276,7 +287,7 @@ final class ShardState implements AutoCloseable {
     }
     ShardTable table = tables.get(tableId);
     boolean endsSplit =
-        command.hasFinish() && command.getOperation().getKind() == OperationKind.SPLIT;
+        command.hasFinish() && OperationHandler.of(command.getOperation()).replacesStore();
     if (table == null) {
       return endsSplit && command.getFinish().getDecision().getOutcome() == Outcome.ABORTED
           ? CommandResult.ACCEPTED
@@ -347,6 +358,16 @@ final class ShardState implements AutoCloseable {
     ShardTable table =
         oldTable.reopenWithSplit(
             cut.getTable(), command.getFinish().getDecision().getTableVersion());
+    List<ByteString> deletedKey = oldTable.participant().getLatest().getSplit().getDeletedKeyList();
+    if (!deletedKey.isEmpty()) {
+      // The new files lack the row, so this only records the change.
+      table
+          .store()
+          .deleteRow(deletedKey.stream().map(Messages::decodeValue).toList(), position, latestTime);
+    }
+    if (command.getOperation().getKind() == OperationKind.PURGE) {
+      purgePosition = position - positionOffset;
+    }
     CommandResult result = table.participant().applyStep(command, position);
     tables.put(tableId, table);
     oldTable.store().close();

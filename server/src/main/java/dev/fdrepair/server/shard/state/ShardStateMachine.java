@@ -183,6 +183,11 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   }
 
   @Override
+  public long getPurgePosition() {
+    return state.getPurgePosition();
+  }
+
+  @Override
   public Collection<String> getLiveFiles() {
     // This periodic call releases what has been compacted since the last write.
     measureMemtables();

@@ -1,0 +1,103 @@
+package dev.fdrepair.storage.patch;
+
+import dev.fdrepair.storage.proto.StoredVoteOrBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.file.FramedFile;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.lang.foreign.MemorySegment;
+import dev.fdrepair.rpc.Messages;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import dev.fdrepair.storage.proto.StoredRewriteCause;
+import dev.fdrepair.storage.proto.StoredVotes;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.core.Value;
+
+/**
+ * A patch without the values of a purged row. Every entry keeps its number, so the superseded flags
+ * stay valid. The row's own entries have no effect on a table that lacks the row.
+ */
+public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge) {
+  /** Whether the redacted patch differs from the original. */
+  public boolean isNeeded() {
+    if (purge.key() != null && !patch.findEntries(PrimaryKey.of(purge.key())).isEmpty()) {
+      return true;
+    }
+    return patch.segments().stream().anyMatch(this::hasUniqueVote)
+        || IntStream.range(0, patch.decisionBlocks().getBlockCount())
+            .mapToObj(patch.decisionBlocks()::readBlock)
+            .anyMatch(block -> !Arrays.equals(block, purge.decisionRedactor().apply(block)));
+  }
+
+  /** Appends the redacted patch to {@code file}, and returns its metadata. */
+  public SegmentFileMetadata writePatch(FramedFile.Writer file) {
+    SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
+    for (Segment segment : patch.segments()) {
+      var builder = new SegmentBuilder(segment.getLayout(), files.getLimits().otherSegments());
+      for (int row = 0; row < segment.getRowCount(); row++) {
+        List<@Nullable Value> cells = redactEntry(segment, row);
+        for (int column = 0; column < cells.size(); column++) {
+          builder.getColumn(column).addValue(cells.get(column));
+        }
+      }
+      metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
+    }
+    int blockCount = patch.decisionBlocks().getBlockCount();
+    for (int block = 0; block < blockCount; block++) {
+      file.appendSection(
+          MemorySegment.ofArray(
+              purge.decisionRedactor().apply(patch.decisionBlocks().readBlock(block))));
+    }
+    return metadata.setTrailingSectionCount(blockCount).build();
+  }
+
+  private List<@Nullable Value> redactEntry(Segment segment, int row) {
+    List<@Nullable Value> cells = new ArrayList<>();
+    for (int column = 0; column < segment.getLayout().columnCount(); column++) {
+      cells.add(segment.getColumn(column).getValue(row));
+    }
+    StoredVotes.Builder votes = readVotes(segment, row).toBuilder();
+    votes.getVotesBuilderList().stream()
+        .filter(this::hasUniqueValue)
+        .forEach(vote -> vote.setLiteral(Messages.encodeValue(RowPurge.REDACTED_VALUE)));
+    cells.set(PatchFormat.VOTES_COLUMN, Messages.encodeCell(votes.build()));
+    if (!segment.getKey(row).values().equals(purge.key())) {
+      return cells;
+    }
+    boolean isLogged =
+        !Objects.equals(
+            cells.get(PatchFormat.OLD_VALUE_COLUMN), cells.get(PatchFormat.NEW_VALUE_COLUMN));
+    cells.set(PatchFormat.OLD_VALUE_COLUMN, isLogged ? RowPurge.REDACTED_OLD_VALUE : null);
+    cells.set(PatchFormat.NEW_VALUE_COLUMN, isLogged ? RowPurge.REDACTED_NEW_VALUE : null);
+    StoredRewriteCause cause = PatchFormat.readCause(segment, row);
+    // Such an entry would insert the row again.
+    if (PatchFormat.decodeReason(cause) == RewriteReason.UNDO_DELETE) {
+      cells.set(
+          PatchFormat.CAUSE_COLUMN,
+          Messages.encodeCell(
+              cause.toBuilder().setReason(PatchFormat.REASONS.indexOf(RewriteReason.UNDO_UPDATE)).build()));
+    }
+    return cells;
+  }
+
+  private boolean hasUniqueVote(Segment segment) {
+    return IntStream.range(0, segment.getRowCount())
+        .anyMatch(row -> readVotes(segment, row).getVotesList().stream().anyMatch(this::hasUniqueValue));
+  }
+
+  private boolean hasUniqueValue(StoredVoteOrBuilder vote) {
+    return vote.hasLiteral() && purge.isUniqueValue().test(Messages.decodeValue(vote.getLiteral()));
+  }
+
+  private static StoredVotes readVotes(Segment segment, int row) {
+    return segment.parseCell(row, PatchFormat.VOTES_COLUMN, StoredVotes.parser());
+  }
+}

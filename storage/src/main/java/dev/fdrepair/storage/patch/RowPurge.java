@@ -1,0 +1,27 @@
+package dev.fdrepair.storage.patch;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import dev.fdrepair.core.Value;
+
+/**
+ * What the purge of one row removes from one shard's files.
+ *
+ * @param key the row's key, or null if another shard has the row
+ * @param isUniqueValue selects the row's values that no other row has
+ * @param decisionRedactor returns a decision block without those values, or else its argument
+ */
+public record RowPurge(
+    @Nullable List<Value> key,
+    Predicate<Value> isUniqueValue,
+    UnaryOperator<byte[]> decisionRedactor) {
+  /** Replaces a value outside of the row's own log lines. */
+  public static final Value REDACTED_VALUE = Value.of("[purged]");
+
+  /** The two differ, because an entry with equal values is no line of the log. */
+  static final Value REDACTED_OLD_VALUE = Value.of("[purged old value]");
+
+  static final Value REDACTED_NEW_VALUE = Value.of("[purged new value]");
+}

@@ -1,0 +1,22 @@
+package dev.fdrepair.storage.split;
+
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import dev.fdrepair.storage.log.LogArchive;
+import java.util.Optional;
+
+/** Derives each child's patches, which are also its rewrite logs, and their superseded flags. */
+interface PatchMapper {
+  /** Returns each child's file, which exists even if it has no entry. */
+  List<String> splitPatch(String name);
+
+  boolean hasEntries(String patchName, int child);
+
+  ByteString selectFlags(String patchName, ByteString flags, int child);
+
+  List<String> splitFlagFile(String patchName, String name);
+
+  /** Returns the part of a record of a {@link LogArchive}, unless that is empty. */
+  Optional<ArchiveRecord> selectArchivedLog(LogArchive archive, ArchiveRecord record, int child);
+}

@@ -1,0 +1,80 @@
+package dev.fdrepair.storage.split;
+
+import dev.fdrepair.storage.patch.PatchRedaction;
+import dev.fdrepair.storage.patch.RowPurge;
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import dev.fdrepair.storage.proto.ArchivedLog;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import java.util.HashMap;
+import java.util.List;
+import dev.fdrepair.storage.log.LogArchive;
+import java.util.Map;
+import dev.fdrepair.rpc.Messages;
+import java.util.Optional;
+import dev.fdrepair.storage.patch.Patch;
+import dev.fdrepair.storage.log.RewriteLog;
+
+/** Redacts the patches of a purge's only child. One task uses it at a time. */
+final class PatchPurger implements PatchMapper {
+  private final SplitContext context;
+  private final RowPurge purge;
+  private final Map<String, String> replacementsByName = new HashMap<>();
+
+  PatchPurger(SplitContext context, RowPurge purge) {
+    this.context = context;
+    this.purge = purge;
+  }
+
+  @Override
+  public List<String> splitPatch(String name) {
+    return List.of(replacementsByName.computeIfAbsent(name, this::redactPatch));
+  }
+
+  @Override
+  public boolean hasEntries(String patchName, int child) {
+    return true;
+  }
+
+  @Override
+  public ByteString selectFlags(String patchName, ByteString flags, int child) {
+    return flags;
+  }
+
+  @Override
+  public List<String> splitFlagFile(String patchName, String name) {
+    return List.of(name);
+  }
+
+  @Override
+  public Optional<ArchiveRecord> selectArchivedLog(
+      LogArchive archive, ArchiveRecord record, int child) {
+    RewriteLog log = archive.decodeLog(record);
+    var redaction = new PatchRedaction(context.files(), log.getPatch(), purge);
+    if (!redaction.isNeeded()) {
+      return Optional.of(record);
+    }
+    try (FramedFile.Writer file =
+        context.files().createFile(FileKind.PATCH).setFormatVersion(log.getPatch().formatVersion())) {
+      ArchivedLog redacted =
+          ArchivedLog.newBuilder()
+              .setMarkerPosition(log.getMarkerPosition())
+              .setPatchFile(ByteString.copyFrom(file.finishAsBytes(redaction.writePatch(file))))
+              .setSupersededRewrites(Messages.encodeBitmap(log.getSupersededEntries()))
+              .build();
+      return Optional.of(record.toBuilder().setContent(redacted.toByteString()).build());
+    }
+  }
+
+  private String redactPatch(String name) {
+    Patch patch = Patch.open(context.files(), name);
+    var redaction = new PatchRedaction(context.files(), patch, purge);
+    if (!redaction.isNeeded()) {
+      return name;
+    }
+    try (FramedFile.Writer file = context.createFile(FileKind.PATCH, patch.formatVersion())) {
+      return file.finishDurably(redaction.writePatch(file));
+    }
+  }
+}
