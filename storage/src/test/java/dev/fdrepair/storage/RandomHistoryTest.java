@@ -134,7 +134,7 @@ class RandomHistoryTest {
     int child = random.nextInt(childCount);
     ToIntFunction<List<Value>> childFunction =
         key -> Hashes.getBucket(Hashes.mixBits(PrimaryKey.of(key).hash() ^ salt), childCount);
-    var splitter = new TableSplitter(fixture.files, childCount, childFunction, _ -> {});
+    var splitter = new TableSplitter(fixture.files, childCount, childFunction, _ -> {}, _ -> {});
     var _ = fixture.splitStore(splitter);
     putRow();
     ByteString manifest = fixture.splitStore(splitter).get(child).manifest();

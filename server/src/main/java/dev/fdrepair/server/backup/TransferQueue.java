@@ -1,8 +1,8 @@
 package dev.fdrepair.server.backup;
 
+import dev.fdrepair.core.env.ByteRateLimiter;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -24,17 +23,14 @@ final class TransferQueue {
   /** Unlimited uploads multiply the requests' p99 by ten; see journal/design/online-backup.md. */
   private static final long UPLOAD_BYTES_PER_SECOND = 128_000_000;
 
-  /** Uploads make up for a stall of at most this time. */
-  private static final Duration MAX_UPLOAD_LAG = Duration.ofMillis(20);
-
   private final Scheduler scheduler;
   private final Queue<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
+  private final ByteRateLimiter uploadLimiter;
   private int permitCount;
-  private long nextUploadNanos;
 
   TransferQueue(Environment environment) {
     scheduler = environment.scheduler();
-    nextUploadNanos = scheduler.getNanoTime();
+    uploadLimiter = new ByteRateLimiter(scheduler, UPLOAD_BYTES_PER_SECOND);
     permitCount =
         Math.clamp(
             environment.memory().getHeapBytes() / HEAP_BYTES_PER_TRANSFER, 1, MAX_TRANSFER_COUNT);
@@ -69,18 +65,7 @@ final class TransferQueue {
 
   /** Blocks until this node may upload {@code byteCount} more bytes. */
   void awaitUploadTime(long byteCount) {
-    long delayNanos = reserveUploadTime(byteCount);
-    if (delayNanos > 0) {
-      scheduler.sleep(Duration.ofNanos(delayNanos));
-    }
-  }
-
-  private synchronized long reserveUploadTime(long byteCount) {
-    long nowNanos = scheduler.getNanoTime();
-    long delayNanos = Math.max(nextUploadNanos - nowNanos, -MAX_UPLOAD_LAG.toNanos());
-    nextUploadNanos =
-        nowNanos + delayNanos + TimeUnit.SECONDS.toNanos(byteCount) / UPLOAD_BYTES_PER_SECOND;
-    return delayNanos;
+    uploadLimiter.acquireBytes(byteCount);
   }
 
   private synchronized CompletableFuture<Boolean> acquirePermit() {

@@ -122,7 +122,7 @@ public final class ShardHost {
         .registerHandlers(dispatcher);
     new GlobalIndexService(environment, controller, this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
-    new SplitService(environment.scheduler(), controller.getRouter(), nodeId, this::getReplica)
+    new SplitService(environment.scheduler(), controller.getRouter(), nodeId, this::getReplica, new SplitSpaceCheck(environment, nodeId, replicasByShard.values()))
         .registerHandlers(dispatcher);
     dispatcher.register(
         AdminMethods.IS_COMPACTING,

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.core.env.ByteRateLimiter;
 import dev.fdrepair.server.shard.review.PurgeFilter;
 import dev.fdrepair.storage.patch.RowPurge;
 import dev.fdrepair.server.shard.proto.PurgedRow;
@@ -53,7 +54,12 @@ final class SplitService {
    */
   private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(8);
 
+  /** About a third of what a core can rewrite. The last round is not limited. */
+  private static final long BYTES_PER_CORE_SECOND = 16_000_000;
+
   private final Scheduler scheduler;
+  private final ByteRateLimiter limiter;
+  private final SplitSpaceCheck spaceCheck;
   private final LeaderRouter router;
   private final int nodeId;
   private final IntFunction<ShardReplica> replicas;
@@ -63,7 +69,9 @@ final class SplitService {
   private record SessionId(TableStore store, long operationId) {}
 
   SplitService(
-      Scheduler scheduler, LeaderRouter router, int nodeId, IntFunction<ShardReplica> replicas) {
+      Scheduler scheduler, LeaderRouter router, int nodeId, IntFunction<ShardReplica> replicas, SplitSpaceCheck spaceCheck) {
+    this.limiter = new ByteRateLimiter(scheduler, BYTES_PER_CORE_SECOND * scheduler.getParallelism());
+    this.spaceCheck = spaceCheck;
     this.scheduler = scheduler;
     this.router = router;
     this.nodeId = nodeId;
@@ -154,9 +162,12 @@ final class SplitService {
     private final ShardTable table;
     private final SplitFiles files;
     private CompletableFuture<?> lastRound = CompletableFuture.allOf();
+    private volatile boolean hasSpace;
 
     /** Belongs to the running round. */
     private @Nullable TableSplitter splitter;
+
+    private boolean isFinalRound;
 
     /** What {@link #splitter} removes. A later attempt may have found other values. */
     private PurgedRow purge = PurgedRow.getDefaultInstance();
@@ -172,8 +183,9 @@ final class SplitService {
       CompletableFuture<List<SplitCut>> round =
           lastRound
               .handle((_, _) -> request.getOperation())
+              .thenCompose(split -> checkSpace(request))
               .thenCompose(
-                  split -> replica.captureSplitCut(split, current -> checkParent(current, request)))
+                  _ -> replica.captureSplitCut(request.getOperation(), current -> checkParent(current, request)))
               .thenCompose(cut -> cut.durable().thenApply(_ -> cut.content()))
               .thenCompose(
                   cut -> replica.startReadTask(() -> splitCut(cut, request)));
@@ -196,6 +208,15 @@ final class SplitService {
               .setSplit(request.getPart());
       return download.thenCompose(
           _ -> replica.proposeCommand(ShardCommand.newBuilder().setOperation(step), names));
+    }
+
+    /** Later rounds skip the check, because the split's own files then take some of the space. */
+    private CompletableFuture<?> checkSpace(SplitRequest request) {
+      return hasSpace || request.hasPurge()
+          ? CompletableFuture.allOf()
+          : spaceCheck
+              .checkSpace(request.getOperation().getTableId(), replica.getGroup().getFiles().getDirectory())
+              .thenRun(() -> hasSpace = true);
     }
 
     private void checkParent(ShardTable current, SplitRequest request) {
@@ -221,6 +242,7 @@ final class SplitService {
       TableSplitter current =
           splitter == null || !purge.equals(request.getPurge()) ? createSplitter(request) : splitter;
       purge = request.getPurge();
+      isFinalRound = request.getIsFinal();
       boolean hasPurgedRow = request.hasPurge() && createPurge(request).key() != null;
       // After a failure, the parts that it remembers may be unverified.
       splitter = null;
@@ -260,7 +282,12 @@ final class SplitService {
           table.files(),
           childCount,
           key -> partitioner.getShardOfKey(key) % childCount,
-          files::addFile);
+          files::addFile,
+          byteCount -> {
+            if (!isFinalRound) {
+              limiter.acquireBytes(byteCount);
+            }
+          });
     }
   }
 }

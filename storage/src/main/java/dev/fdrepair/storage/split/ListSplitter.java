@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.split;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -45,7 +46,10 @@ final class ListSplitter {
   private final Map<IndexReference, List<Optional<IndexReference>>> partsByIndex =
       new ConcurrentHashMap<>();
 
-  ListSplitter(SplitContext context) {
+  private final LongConsumer byteCountListener;
+
+  ListSplitter(SplitContext context, LongConsumer byteCountListener) {
+    this.byteCountListener = byteCountListener;
     this.context = context;
     this.files = context.files();
   }
@@ -121,6 +125,7 @@ final class ListSplitter {
         Lists.partition(newEntries, files.getScheduler().getParallelism())) {
       long byteCount =
           batch.stream().mapToLong(entry -> files.getFileSize(entry.getFileName())).sum();
+      byteCountListener.accept(byteCount);
       try (var permit = new BuilderPermit(files.getLimits())) {
         permit.awaitGrowth(byteCount);
         HelperTasks.runBuilders(

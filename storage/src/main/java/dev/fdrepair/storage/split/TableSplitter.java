@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.split;
 
+import java.util.function.LongConsumer;
 import com.google.common.collect.Iterators;
 import org.jspecify.annotations.Nullable;
 import dev.fdrepair.storage.patch.RowPurge;
@@ -67,13 +68,14 @@ public final class TableSplitter {
    *
    * @param childFunction returns the index of the child that gets a primary key, on any thread
    * @param newFileListener receives the name of each file written, on any thread
+   * @param byteCountListener receives the size of each batch of segments before it is read, and may block
    */
   public TableSplitter(
       TableFiles storeFiles,
       int childCount,
       ToIntFunction<List<Value>> childFunction,
-      Consumer<String> newFileListener) {
-    this(storeFiles, childCount, childFunction, newFileListener, null);
+      Consumer<String> newFileListener, LongConsumer byteCountListener) {
+    this(storeFiles, childCount, childFunction, newFileListener, byteCountListener, null);
   }
 
   private TableSplitter(
@@ -81,12 +83,13 @@ public final class TableSplitter {
       int childCount,
       ToIntFunction<List<Value>> childFunction,
       Consumer<String> newFileListener,
+      LongConsumer byteCountListener,
       @Nullable RowPurge purge) {
     checkArgument(childCount <= MAX_CHILD_COUNT, "childCount %s is too large", childCount);
     files = storeFiles.withEmptyCache();
     files.getCache().setReferences(Set::of);
     context = new SplitContext(files, childCount, childFunction, newFileListener);
-    lists = new ListSplitter(context);
+    lists = new ListSplitter(context, byteCountListener);
     patches = purge == null ? new PatchSplitter(context) : new PatchPurger(context, purge);
     keepsRows = purge != null && purge.key() == null;
   }
@@ -95,7 +98,7 @@ public final class TableSplitter {
   public static TableSplitter createForPurge(
       TableFiles storeFiles, RowPurge purge, Consumer<String> newFileListener) {
     return new TableSplitter(
-        storeFiles, 1, key -> key.equals(purge.key()) ? SplitContext.NO_CHILD : 0, newFileListener, purge);
+        storeFiles, 1, key -> key.equals(purge.key()) ? SplitContext.NO_CHILD : 0, newFileListener, _ -> {}, purge);
   }
 
   /**

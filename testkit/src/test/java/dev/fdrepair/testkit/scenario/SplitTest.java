@@ -216,6 +216,19 @@ class SplitTest {
   }
 
   @Test
+  void splitThatWouldNotFitWritesNoFile() {
+    fixture.loadDirtyTable(20_000);
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    long segmentCount = countSegmentFiles();
+    setFreeBytes((128 << 20) + fixture.cluster.getDisk(0).getUsedBytes() / 2);
+    fixture.startSplit(12);
+    fixture.simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(fixture.getRebalanceProgress().getSplitError()).contains("the split needs");
+    assertThat(countSegmentFiles()).isEqualTo(segmentCount);
+  }
+
+  @Test
   void wrongShardCountsAreRefused() {
     assertThatThrownBy(() -> fixture.startSplit(9))
         .hasMessageContaining("a multiple of the cluster's 6 shards");
@@ -228,6 +241,12 @@ class SplitTest {
   /** The handle has a client of its own, which learns of no split until it is used. */
   private Table openOutdatedHandle() {
     return fixture.cluster.connectClient(fixture.cluster.startClientProcess()).openTable(TABLE);
+  }
+
+  private long countSegmentFiles() {
+    return fixture.cluster.getDisk(0).listFiles().stream()
+        .filter(file -> file.toString().endsWith(".segment"))
+        .count();
   }
 
   private void setFreeBytes(long byteCount) {
