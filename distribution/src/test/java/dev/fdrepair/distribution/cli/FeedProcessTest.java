@@ -60,6 +60,23 @@ class FeedProcessTest {
   }
 
   @Test
+  void purgedRowStaysDeletedAlthoughAnUndoHadInsertedIt() throws IOException {
+    CLUSTER.createTable(table, "id,zip,city\n1,2,a\n2,2,a\n3,2,secret\n", "zip -> city\n");
+    CLUSTER.writeFile("deletes.csv", "id,operation\n3,d\n");
+    CLUSTER.runJson("load " + table + " DIR/deletes.csv --delete-if operation=d");
+    CLUSTER.runJson("undo " + table + " --load 2");
+
+    assertThat(CLUSTER.runJson("delete " + table + " 3 --purge").get("deleted").asBoolean()).isTrue();
+
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,2,a", "2,2,a");
+    assertThat(CLUSTER.readOutput("export " + table + " --after-pass 1")).containsExactly("1,2,a", "2,2,a");
+    assertThat(CLUSTER.readOutput("log " + table + " --pass 1"))
+        .isNotEmpty()
+        .allMatch(line -> line.matches("3,\\w+,\\[purged old value],\\[purged new value],.*"));
+    assertThat(CLUSTER.runCommand(0, "explain " + table + " 3").stdout()).contains("purged").doesNotContain("secret");
+  }
+
+  @Test
   void printsTheNoticesOfTheNodesOnce() throws IOException {
     CLUSTER.writeFile("notices/east.csv", "id,city\n1,Boston\n");
     CLUSTER.writeFile("notices/west.txt", "id,city\n2,Seattle\n");

@@ -10,7 +10,7 @@ import dev.fdrepair.client.table.Key;
 import java.util.LinkedHashSet;
 import java.util.List;
 import com.google.common.collect.Lists;
-import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.storage.directory.Messages;
 import org.jspecify.annotations.Nullable;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.client.admin.proto.Pass;

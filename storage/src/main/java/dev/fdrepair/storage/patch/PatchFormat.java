@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class PatchFormat {
   static final int OLD_VALUE_COLUMN = 0;
   public static final int NEW_VALUE_COLUMN = 1;
-  private static final int IDS_COLUMN = 2;
+  static final int IDS_COLUMN = 2;
   static final int CAUSE_COLUMN = 3;
   static final int VOTES_COLUMN = 4;
   private static final int FIRST_KEY_COLUMN = 5;

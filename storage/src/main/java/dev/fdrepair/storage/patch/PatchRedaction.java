@@ -8,7 +8,7 @@ import dev.fdrepair.storage.file.FramedFile;
 import java.util.stream.IntStream;
 import java.util.List;
 import java.lang.foreign.MemorySegment;
-import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.storage.directory.Messages;
 import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -77,6 +77,9 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge) {
             cells.get(PatchFormat.OLD_VALUE_COLUMN), cells.get(PatchFormat.NEW_VALUE_COLUMN));
     cells.set(PatchFormat.OLD_VALUE_COLUMN, isLogged ? RowPurge.REDACTED_OLD_VALUE : null);
     cells.set(PatchFormat.NEW_VALUE_COLUMN, isLogged ? RowPurge.REDACTED_NEW_VALUE : null);
+    // The ids and the votes would lead from the key to values that other rows have too.
+    cells.set(PatchFormat.IDS_COLUMN, Value.wrap(new byte[Long.BYTES]));
+    cells.set(PatchFormat.VOTES_COLUMN, Messages.encodeCell(StoredVotes.getDefaultInstance()));
     StoredRewriteCause cause = PatchFormat.readCause(segment, row);
     // Such an entry would insert the row again.
     if (PatchFormat.decodeReason(cause) == RewriteReason.UNDO_DELETE) {

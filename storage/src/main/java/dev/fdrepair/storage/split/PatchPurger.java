@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import dev.fdrepair.storage.log.LogArchive;
 import java.util.Map;
-import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.storage.directory.Messages;
 import java.util.Optional;
 import dev.fdrepair.storage.patch.Patch;
 import dev.fdrepair.storage.log.RewriteLog;

@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.client.routing.Partitioner;
+import java.util.Comparator;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,18 +114,19 @@ class OnlineBackupTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 9})
   void restoredTableContinuesLikeTheOriginal(int nodeCount) {
+    int shardCount = 2 * nodeCount;
     List<Object> expectedResults;
     try (var original = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
       createHistory(original);
       createBackup(original);
-      expectedResults = continueHistory(original);
+      expectedResults = continueHistory(original, shardCount);
     }
 
     try (var copy = new ClusterFixture(2, nodeCount)) {
       restoreBackup(copy, LATEST);
       restartNodes(copy);
 
-      assertThat(continueHistory(copy)).isEqualTo(expectedResults);
+      assertThat(continueHistory(copy, shardCount)).isEqualTo(expectedResults);
     }
   }
 
@@ -132,14 +135,14 @@ class OnlineBackupTest {
     List<Object> expectedResults;
     try (var original = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
       createHistory(original);
-      expectedResults = continueHistory(original);
+      expectedResults = continueHistory(original, 18);
     }
 
     try (var split = new ClusterFixture(1, 3, 50, /* recentPassCount= */ 2)) {
       createHistory(split);
       split.splitShards(18);
       createBackup(split);
-      List<Object> results = continueHistory(split);
+      List<Object> results = continueHistory(split, 18);
       // The split is a table version, which the descriptor and the dry run show.
       assertThat(results.subList(5, results.size()))
           .isEqualTo(expectedResults.subList(5, results.size()));
@@ -149,7 +152,7 @@ class OnlineBackupTest {
 
     try (var copy = new ClusterFixture(2, 3)) {
       restoreBackup(copy, LATEST);
-      assertThat(continueHistory(copy)).isEqualTo(expectedResults);
+      assertThat(continueHistory(copy, 18)).isEqualTo(expectedResults);
     }
   }
 
@@ -435,14 +438,15 @@ class OnlineBackupTest {
 
   @ParameterizedTest
   @CsvSource({
-    "2, membership.saveShardMap",
-    "3, membership.saveShardMap",
-    "2, backup.transferShard"
+    "4, 2, membership.saveShardMap",
+    "4, 3, membership.saveShardMap",
+    "6, 5, membership.saveShardMap",
+    "4, 2, backup.transferShard"
   })
   void changeOfTheShardCountSurvivesARestartOfTheControllerLeader(
-      int nodeCount, String faultMethod) {
+      int originalNodeCount, int nodeCount, String faultMethod) {
     Map<String, String> expectedRows;
-    try (var original = new ClusterFixture(1, 4)) {
+    try (var original = new ClusterFixture(1, originalNodeCount)) {
       original.loadDirtyTable(20);
       expectedRows = readRows(original, TABLE);
       createBackup(original);
@@ -615,9 +619,15 @@ class OnlineBackupTest {
     fixture.simulation.runFor(Duration.ofSeconds(30));
   }
 
-  /** Returns the results of operations that depend on every part of the table's state. */
-  private static List<Object> continueHistory(ClusterFixture fixture) {
+  /**
+   * Returns the results of operations that depend on every part of the table's state. A log is read
+   * shard by shard, so its lines are grouped as a split into {@code shardCount} shards would.
+   */
+  private static List<Object> continueHistory(ClusterFixture fixture, int shardCount) {
     Table table = fixture.client.openTable(TABLE);
+    var partitioner = new Partitioner(table.getSchema(), shardCount);
+    Comparator<RewriteEntry> shardOrder =
+        Comparator.comparingInt(line -> partitioner.getShardOfKey(line.key().values()));
     List<Object> results = new ArrayList<>();
     results.add(readRows(fixture, TABLE));
     results.add(table.getDescriptor().getIndexesMap());
@@ -642,7 +652,7 @@ class OnlineBackupTest {
               pass.getNumber(),
               pass.getStatistics().getIncremental(),
               pass.getStatistics().getCellsSkipped()));
-      results.add(ImmutableList.copyOf(table.getRewriteLog().readPass(pass.getNumber())));
+      results.add(ImmutableList.sortedCopyOf(shardOrder, table.getRewriteLog().readPass(pass.getNumber())));
       results.add(readRows(fixture, TABLE));
     }
     return results;

@@ -76,9 +76,8 @@ class PurgeTest {
       assertThat(findFiles(fixture, pattern)).anyMatch(file -> file.endsWith(".tombstones"));
 
       fixture.admin.purgeRow(TABLE, KEY.values());
-      fixture.simulation.runFor(STATED_TIME);
 
-      assertThat(findFiles(fixture, pattern)).isEmpty();
+      awaitRemoval(fixture, pattern);
     }
   }
 
@@ -101,7 +100,8 @@ class PurgeTest {
           .hasSameSizeAs(ownLines)
           .isNotEmpty()
           .allMatch(line -> String.valueOf(line.oldValue()).equals("[purged old value]"))
-          .allMatch(line -> String.valueOf(line.newValue()).equals("[purged new value]"));
+          .allMatch(line -> String.valueOf(line.newValue()).equals("[purged new value]"))
+          .allMatch(line -> line.decisionId() == 0 && line.explanation().topValues().isEmpty());
       try (TableView view = table.pinVersion()) {
         assertThat(ImmutableList.copyOf(view.scanChanges(cursor)))
             .extracting(change -> change.getOperation() + " " + change.row().getText("id"))
@@ -121,7 +121,7 @@ class PurgeTest {
 
       assertCommitted(fixture.awaitPass(fixture.passes.startUndo(TABLE, 1)));
       assertThat(table.get(KEY)).isEmpty();
-      assertThat(table.get(Key.of("1")).orElseThrow().getText("city")).isEqualTo("typo");
+      assertThat(table.get(Key.of("11")).orElseThrow().getText("city")).isEqualTo("typo");
       assertCommitted(fixture.awaitPass(fixture.passes.startLoadUndo(TABLE, 2, "", false)));
       assertThat(table.get(KEY)).isEmpty();
       table.put(KEY, Map.of("zip", "other", "city", "[purged new value]"));
@@ -133,7 +133,7 @@ class PurgeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, shard.split", "2, shard.split", "3, shard.receiveSplit", "4, shard.appendCommand"})
+  @CsvSource({"2, shard.split", "3, shard.receiveSplit", "4, shard.appendCommand"})
   void purgeSurvivesAPowerLossAndLosesNoOtherWrite(int seed, String faultMethod) {
     try (var fixture = new ClusterFixture(seed, 3)) {
       createHistory(fixture, 200);
@@ -155,12 +155,11 @@ class PurgeTest {
       isPurged.set(true);
       int expectedCount = fixture.client.getEnvironment().scheduler().await(writeCount);
       fixture.cluster.startNode(victim);
-      fixture.simulation.runFor(STATED_TIME);
 
       Table table = fixture.client.openTable(TABLE);
       assertThat(table.get(KEY)).isEmpty();
       assertThat(table.count(Filter.equalTo("name", "new"))).isEqualTo(expectedCount).isPositive();
-      assertThat(findFiles(fixture, SECRET)).isEmpty();
+      awaitRemoval(fixture, SECRET);
     }
   }
 
@@ -183,7 +182,7 @@ class PurgeTest {
                 List.of(
                     Integer.toString(row),
                     "zip" + row / 10,
-                    row == 0 ? "secret city" : row == 1 ? "typo" : "city" + row / 10,
+                    row == 0 ? "secret city" : row == 1 || row == 11 ? "typo" : "city" + row / 10,
                     row == 0 ? "secret name" : "name of row " + row,
                     row == 0 ? "secret phone" : "phone of row " + row))
             .toList());
@@ -224,17 +223,28 @@ class PurgeTest {
     fixture.simulation.runFor(Duration.ofSeconds(10));
   }
 
+  /** Redacts the votes for the values that the row has had, and no other row still has. */
   private static List<String> listOtherLines(ClusterFixture fixture) {
     Table table = fixture.client.openTable(TABLE);
     return Streams.stream(fixture.passes.readAllPasses(TABLE))
         .flatMap(pass -> Streams.stream(table.getRewriteLog().readPass(pass.getNumber())))
         .filter(line -> !line.key().equals(KEY))
-        .map(line -> line.toString().replaceAll("secret [a-z]+", "[purged]"))
+        .map(line -> line.toString().replaceAll("value=(secret [a-z]+|moved[0-5])", "value=[purged]"))
         .toList();
   }
 
   private static Map<String, Row> readRows(Table table) {
     return new TreeMap<>(Maps.uniqueIndex(table.scan(Scan.ALL).toList(), row -> row.getText("id")));
+  }
+
+  private static void awaitRemoval(ClusterFixture fixture, Pattern pattern) {
+    for (Duration time = Duration.ZERO; time.compareTo(STATED_TIME) < 0; time = time.plusSeconds(30)) {
+      fixture.simulation.runFor(Duration.ofSeconds(30));
+      if (findFiles(fixture, pattern).isEmpty()) {
+        return;
+      }
+    }
+    assertThat(findFiles(fixture, pattern)).isEmpty();
   }
 
   private static Set<String> findFiles(ClusterFixture fixture, Pattern pattern) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import static java.util.Objects.requireNonNull;
 import dev.fdrepair.storage.archive.Archive;
 import com.google.protobuf.ByteString;
@@ -8,7 +9,6 @@ import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import java.util.stream.IntStream;
 import java.util.List;
-import dev.fdrepair.storage.log.LogArchive;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.storage.patch.Patch;
 import java.nio.file.Path;
@@ -23,7 +23,6 @@ import dev.fdrepair.storage.directory.TableFiles;
 import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.fdrepair.storage.column.EncodedColumn;
-import dev.fdrepair.storage.change.BlockArchive;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.tombstone.TombstoneSegment;
 import dev.fdrepair.storage.proto.TombstoneReference;
@@ -37,6 +36,23 @@ final class StoredContent {
   private final Schema schema;
   private final Environment environment;
   private final StringBuilder content = new StringBuilder();
+
+  private record SingleFile(FramedFile file) implements Archive.Owner {
+    @Override
+    public FramedFile openFile(String name) {
+      return file;
+    }
+
+    @Override
+    public FramedFile.Writer createFile() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long[] computeKeyHashes(ArchiveRecord record) {
+      throw new UnsupportedOperationException();
+    }
+  }
 
   private StoredContent(Environment environment, Schema schema) {
     this.environment = environment;
@@ -62,14 +78,15 @@ final class StoredContent {
   }
 
   private void addFile(Path path) {
-    addBytes(environment.disk().readFile(path));
+    byte[] bytes = environment.disk().readFile(path);
+    addBytes(bytes);
     String name = String.valueOf(path.getFileName());
     var files = new TableFiles(environment, requireNonNull(path.getParent()), schema);
     for (FileKind kind : FileKind.values()) {
       if (!kind.matchesName(name)) {
         continue;
       }
-      FramedFile file = files.openFile(name, kind);
+      FramedFile file = FramedFile.wrap(path, bytes);
       switch (kind) {
         case SEGMENT -> Segment.readSegments(file, files.getRowLayout()).forEach(this::addSegment);
         case TOMBSTONES ->
@@ -77,9 +94,9 @@ final class StoredContent {
                 TombstoneSegment.open(files, TombstoneReference.newBuilder().setFileName(name).build()).segment());
         case PATCH -> addPatch(file);
         case DELTA -> IntStream.range(0, file.getDataSectionCount()).mapToObj(file::openSection).forEach(this::addDelta);
-        case CHANGES -> readRecords(new BlockArchive(files, _ -> {}), name).forEach(this::addBytes);
+        case CHANGES -> readRecords(file).forEach(this::addBytes);
         case ARCHIVE -> {
-          for (byte[] record : readRecords(new LogArchive(files, StoredArchive.getDefaultInstance()), name)) {
+          for (byte[] record : readRecords(file)) {
             addBytes(record);
             if (!path.toString().contains("/controller/")) {
               ArchivedLog log = Messages.parseMessage(ArchivedLog.parser(), ByteString.copyFrom(record));
@@ -92,10 +109,10 @@ final class StoredContent {
     }
   }
 
-  private static List<byte[]> readRecords(Archive.Owner owner, String name) {
+  private static List<byte[]> readRecords(FramedFile file) {
     StoredArchive.Builder archive = StoredArchive.newBuilder();
-    archive.addFilesBuilder().setName(name).setLastId(Long.MAX_VALUE);
-    return Streams.stream(new Archive(owner, archive.build()).readRecords(0))
+    archive.addFilesBuilder().setName(file.getName()).setLastId(Long.MAX_VALUE);
+    return Streams.stream(new Archive(new SingleFile(file), archive.build()).readRecords(0))
         .map(record -> record.getContent().toByteArray())
         .toList();
   }

@@ -10,7 +10,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import com.google.common.collect.Lists;
-import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.client.routing.Partitioner;
 import java.util.Set;
 import dev.fdrepair.core.Value;
