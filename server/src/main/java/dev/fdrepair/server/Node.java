@@ -1,6 +1,5 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.server.pass.PurgePlanner;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
@@ -50,6 +49,7 @@ import dev.fdrepair.server.pass.LocalSnapshots;
 import dev.fdrepair.server.pass.PassScheduler;
 import dev.fdrepair.server.pass.PassService;
 import dev.fdrepair.server.pass.PatchStager;
+import dev.fdrepair.server.pass.PurgePlanner;
 import dev.fdrepair.server.pass.RepairJobRunner;
 import dev.fdrepair.server.pass.RepairWorker;
 import dev.fdrepair.server.pass.RetainedIndexStore;
@@ -343,7 +343,9 @@ public final class Node implements AutoCloseable {
     var reviewStager = new ReviewStager(new UndoStager(participants), createClient());
     var purgeStager =
         new SplitStager(
-            environment.scheduler(), participants, new PurgePlanner(controller, createClient())::createRequest);
+            environment.scheduler(),
+            participants,
+            new PurgePlanner(controller, createClient())::createRequest);
     return kind ->
         switch (kind) {
           case RESTORE -> new RestoreStager(controller);

@@ -271,7 +271,8 @@ public final class StoreFixture implements StoreHost {
   /** Splits off the rows that {@code isKept} rejects. */
   public void retainKeys(Predicate<String> isKept) {
     var splitter =
-        new TableSplitter(files, 2, key -> isKept.test(key.getFirst().toString()) ? 1 : 0, _ -> {}, _ -> {});
+        new TableSplitter(
+            files, 2, key -> isKept.test(key.getFirst().toString()) ? 1 : 0, _ -> {}, _ -> {});
     replaceStore(splitStore(splitter).get(1).manifest());
   }
 

@@ -1,15 +1,15 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.client.admin.ExpectedTable;
 import com.google.common.collect.ImmutableMap;
-import picocli.CommandLine.Option;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Deletes one row. */
 @Command(name = "delete", description = "Delete one row.")
@@ -24,7 +24,9 @@ final class DeleteCommand extends RowCommand {
   int runCommand(FdRepairClient client, Table rows, Key key) {
     boolean isDeleted = purges ? purgeRow(client, rows, key) : rows.delete(key);
     terminal.printResult(
-        purges ? ImmutableMap.of("deleted", isDeleted, "purged", true) : Map.of("deleted", isDeleted),
+        purges
+            ? ImmutableMap.of("deleted", isDeleted, "purged", true)
+            : Map.of("deleted", isDeleted),
         (isDeleted ? "Deleted the row with the key " : "No row has the key ")
             + TerminalText.quoteCell(keyText)
             + (purges

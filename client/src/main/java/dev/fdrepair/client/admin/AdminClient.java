@@ -1,9 +1,7 @@
 package dev.fdrepair.client.admin;
 
-import com.google.protobuf.ByteString;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
@@ -11,6 +9,7 @@ import dev.fdrepair.client.admin.proto.CreateTableRequest;
 import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.GetRulesRequest;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.admin.proto.SetRulesRequest;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
@@ -29,6 +28,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.UnicodeText;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.Rule;

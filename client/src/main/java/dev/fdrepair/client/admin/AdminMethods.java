@@ -1,6 +1,5 @@
 package dev.fdrepair.client.admin;
 
-import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.Empty;
@@ -21,6 +20,7 @@ import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.admin.proto.RulesVersion;

@@ -66,14 +66,18 @@ class FeedProcessTest {
     CLUSTER.runJson("load " + table + " DIR/deletes.csv --delete-if operation=d");
     CLUSTER.runJson("undo " + table + " --load 2");
 
-    assertThat(CLUSTER.runJson("delete " + table + " 3 --purge").get("deleted").asBoolean()).isTrue();
+    assertThat(CLUSTER.runJson("delete " + table + " 3 --purge").get("deleted").asBoolean())
+        .isTrue();
 
     assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,2,a", "2,2,a");
-    assertThat(CLUSTER.readOutput("export " + table + " --after-pass 1")).containsExactly("1,2,a", "2,2,a");
+    assertThat(CLUSTER.readOutput("export " + table + " --after-pass 1"))
+        .containsExactly("1,2,a", "2,2,a");
     assertThat(CLUSTER.readOutput("log " + table + " --pass 1"))
         .isNotEmpty()
         .allMatch(line -> line.matches("3,\\w+,\\[purged old value],\\[purged new value],.*"));
-    assertThat(CLUSTER.runCommand(0, "explain " + table + " 3").stdout()).contains("purged").doesNotContain("secret");
+    assertThat(CLUSTER.runCommand(0, "explain " + table + " 3").stdout())
+        .contains("purged")
+        .doesNotContain("secret");
   }
 
   @Test

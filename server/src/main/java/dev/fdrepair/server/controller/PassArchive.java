@@ -1,9 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.server.controller.proto.ArchivePasses;
-import dev.fdrepair.storage.archive.proto.StoredArchiveFile;
-import java.util.function.UnaryOperator;
-import java.util.Optional;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -11,18 +7,22 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.server.controller.proto.ArchivePasses;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.archive.proto.StoredArchive;
+import dev.fdrepair.storage.archive.proto.StoredArchiveFile;
 import java.lang.foreign.Arena;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -144,7 +144,8 @@ public final class PassArchive {
     StoredArchive.Builder result = StoredArchive.newBuilder();
     for (StoredArchiveFile file : source.stored().getFilesList()) {
       result.mergeFrom(
-          source.transformFile(file, record -> Optional.of(encodePass(mapper.apply(decodePass(record))))));
+          source.transformFile(
+              file, record -> Optional.of(encodePass(mapper.apply(decodePass(record))))));
     }
     return result.build();
   }

@@ -166,7 +166,8 @@ public final class PassArchiver {
     int firstRecentPass = getFirstRecentPass(table);
     return CatalogCommand.newBuilder()
         .setArchivePasses(
-            archive.createChange()
+            archive
+                .createChange()
                 .addAllPassNumbers(Lists.transform(passes, Pass::getNumber))
                 .setFirstRecentPass(firstRecentPass)
                 .setNewArchive(

@@ -1,25 +1,25 @@
 package dev.fdrepair.server.controller;
 
-import java.util.List;
-import dev.fdrepair.server.controller.proto.ArchiveRules;
-import dev.fdrepair.server.controller.proto.CatalogCommand;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.regex.Matcher;
-import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
-import java.util.regex.Pattern;
 import dev.fdrepair.client.admin.proto.Resolution;
-import java.util.Set;
-import java.util.stream.Stream;
-import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.ArchiveRules;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RedactPasses;
+import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.storage.patch.RowPurge;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Removes the unique values of a purged row from a table's passes and resolutions. */
 public final class PassRedactor {
@@ -89,13 +89,16 @@ public final class PassRedactor {
       PassStatistics.Builder statistics = redacted.getStatisticsBuilder();
       statistics
           .clearLimitViolations()
-          .addAllLimitViolations(Lists.transform(source.getLimitViolationsList(), this::redactMessage))
+          .addAllLimitViolations(
+              Lists.transform(source.getLimitViolationsList(), this::redactMessage))
           .clearSuspectedFalseRules()
-          .addAllSuspectedFalseRules(Lists.transform(source.getSuspectedFalseRulesList(), this::redactMessage))
+          .addAllSuspectedFalseRules(
+              Lists.transform(source.getSuspectedFalseRulesList(), this::redactMessage))
           .clearSuggestions()
           .addAllSuggestions(Lists.transform(source.getSuggestionsList(), this::redactMessage));
       Iterables.concat(
-              statistics.getRewritesBySourceBuilderList(), statistics.getRewritesByOriginBuilderList())
+              statistics.getRewritesBySourceBuilderList(),
+              statistics.getRewritesByOriginBuilderList())
           .forEach(count -> count.setName(redactValue(count.getName())));
     }
     return redacted.build();

@@ -1,20 +1,20 @@
 package dev.fdrepair.server.controller;
 
-import java.util.Optional;
-import dev.fdrepair.server.controller.proto.CatalogState;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import dev.fdrepair.client.controller.proto.OperationKind;
-import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.controller.Schemas;
-import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.client.admin.proto.PurgeRowRequest;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.CatalogState;
+import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RedactPasses;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.Map;
+import java.util.Optional;
 
 /** The commands that purge one row. */
 final class PurgeTransitions {
@@ -62,7 +62,8 @@ final class PurgeTransitions {
                 .addAllResolutions(
                     Iterables.filter(
                         table.getResolutionsList(),
-                        resolution -> !change.getDeletedResolutionsList().contains(resolution.getPass())))
+                        resolution ->
+                            !change.getDeletedResolutionsList().contains(resolution.getPass())))
                 .build());
   }
 

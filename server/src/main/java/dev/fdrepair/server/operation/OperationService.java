@@ -1,6 +1,5 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.MemberTokens;
@@ -11,6 +10,7 @@ import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.LoadHandle;
 import dev.fdrepair.client.admin.proto.LoadMembership;
 import dev.fdrepair.client.admin.proto.OperationStatus;
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;

@@ -93,8 +93,7 @@ public final class Participants {
   void splitAll(OperationRecord operation, SplitRequest request, Cancellation cancellation) {
     runStep(
         StepRequest.newBuilder()
-            .setSplit(
-request.toBuilder().setOperation(describeWithShardCount(operation)))
+            .setSplit(request.toBuilder().setOperation(describeWithShardCount(operation)))
             .setTimeoutMillis(SPLIT_TIMEOUT.toMillis())
             .build(),
         getShardCount(operation.getTable()),

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.server.shard.proto.SplitRequest;
-import java.util.function.Function;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
@@ -9,8 +7,10 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.shard.proto.SplitRequest;
 import java.time.Duration;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +20,11 @@ import org.slf4j.LoggerFactory;
  *
  * @param requestFactory runs in each attempt, and returns what the requests of its rounds share
  */
-public record SplitStager(Scheduler scheduler, Participants participants, Function<StagingAttempt, SplitRequest> requestFactory) implements Stager {
+public record SplitStager(
+    Scheduler scheduler,
+    Participants participants,
+    Function<StagingAttempt, SplitRequest> requestFactory)
+    implements Stager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SplitStager.class);
   private static final int MAX_ROUND_COUNT = 5;
 
@@ -77,7 +81,8 @@ public record SplitStager(Scheduler scheduler, Participants participants, Functi
     return DEADLINE;
   }
 
-  private void runLastRound(OperationRecord split, SplitRequest request, Cancellation cancellation) {
+  private void runLastRound(
+      OperationRecord split, SplitRequest request, Cancellation cancellation) {
     long startNanos = scheduler.getNanoTime();
     var roundCancellation = new Cancellation(scheduler);
     Runnable round =

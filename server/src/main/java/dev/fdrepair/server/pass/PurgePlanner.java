@@ -1,33 +1,33 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.client.table.proto.CellVersion;
-import dev.fdrepair.client.table.proto.CellVersions;
-import dev.fdrepair.server.controller.Controller;
-import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.table.Filter;
 import com.google.common.collect.Iterables;
-import dev.fdrepair.client.table.Key;
-import java.util.LinkedHashSet;
-import java.util.List;
 import com.google.common.collect.Lists;
-import dev.fdrepair.storage.directory.Messages;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
-import dev.fdrepair.core.Schema;
-import java.util.Set;
-import dev.fdrepair.server.shard.proto.SplitRequest;
-import dev.fdrepair.server.operation.StagingAttempt;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
-import java.util.TreeSet;
+import dev.fdrepair.client.table.proto.CellVersion;
+import dev.fdrepair.client.table.proto.CellVersions;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.PassRedactor;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.operation.StagingAttempt;
 import dev.fdrepair.server.shard.proto.PurgedRow;
+import dev.fdrepair.server.shard.proto.SplitRequest;
 import dev.fdrepair.server.shard.review.PurgeFilter;
+import dev.fdrepair.storage.directory.Messages;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the values that only a purged row has, which the shards redact in the votes and decisions
@@ -58,7 +58,8 @@ public record PurgePlanner(Controller controller, FdRepairClient client) {
   private static Set<ColumnValue> collectValues(StagingAttempt attempt, Table table, Key key) {
     Set<ColumnValue> cells = new LinkedHashSet<>();
     table.get(key).ifPresent(row -> addRow(cells, row));
-    List<CellVersions> histories = table.getReviewReader().readRowHistory(key, List.of()).getCellsList();
+    List<CellVersions> histories =
+        table.getReviewReader().readRowHistory(key, List.of()).getCellsList();
     for (int column = 0; column < histories.size(); column++) {
       for (CellVersion version : Iterables.skip(histories.get(column).getVersionsList(), 1)) {
         addCell(cells, column, version.hasValue() ? Value.of(version.getValue()) : null);

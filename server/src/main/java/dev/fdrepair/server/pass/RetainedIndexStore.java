@@ -216,7 +216,10 @@ public final class RetainedIndexStore {
     }
   }
 
-  /** From now on deletes the parts that are idle or precede a purge, or whose table has been dropped. */
+  /**
+   * From now on deletes the parts that are idle or precede a purge, or whose table has been
+   * dropped.
+   */
   public void scheduleExpiry() {
     scheduler.schedule(
         EXPIRY_CHECK_INTERVAL,
@@ -227,7 +230,8 @@ public final class RetainedIndexStore {
                 (rowCount, failure) -> expireParts(tableId, failure == null && rowCount == 0));
             Futures.logFailure(
                 "Deleting an index after a purge",
-                host.findPurgeOperationId(tableId).thenAccept(purgeId -> deletePurgedParts(tableId, purgeId)));
+                host.findPurgeOperationId(tableId)
+                    .thenAccept(purgeId -> deletePurgedParts(tableId, purgeId)));
           }
           scheduleExpiry();
         });
@@ -257,7 +261,8 @@ public final class RetainedIndexStore {
 
   private synchronized void deletePurgedParts(long tableId, long purgeOperationId) {
     StoredParts stored = partsByTable.get(tableId);
-    if (stored != null && stored.parts.stream().anyMatch(part -> part.precedesPurge(purgeOperationId))) {
+    if (stored != null
+        && stored.parts.stream().anyMatch(part -> part.precedesPurge(purgeOperationId))) {
       partsByTable.remove(tableId);
       stored.parts.forEach(this::releasePart);
     }

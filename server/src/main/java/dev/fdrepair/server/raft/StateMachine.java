@@ -48,8 +48,8 @@ public interface StateMachine<R> {
   }
 
   /**
-   * Returns a position before which commands and checkpoints may have purged values, or 0. The group
-   * removes those from its disk.
+   * Returns a position before which commands and checkpoints may have purged values, or 0. The
+   * group removes those from its disk.
    */
   default long getPurgePosition() {
     return 0;

@@ -18,9 +18,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,11 @@ final class RowCopies {
   /** Covers a restart, and the return of the leadership. */
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
+  /**
+   * For a copy whose segment no local replica has. Covers their start, and may hold a purged row.
+   */
+  private static final Duration ORPHAN_RETENTION = Duration.ofMinutes(2);
+
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
 
   private final Environment environment;
@@ -45,6 +52,7 @@ final class RowCopies {
   private final Path directory;
   private final long cacheBytes;
   private final Supplier<List<TableStore>> ledStores;
+  private final Supplier<List<TableStore>> localStores;
 
   /** By file name. It lacks the file that is being written. */
   @GuardedBy("this")
@@ -63,10 +71,12 @@ final class RowCopies {
 
   private static final class Entry {
     long lastUseNanos;
+    long lastSegmentNanos;
     @Nullable RowCopy copy;
 
     Entry(long lastUseNanos) {
       this.lastUseNanos = lastUseNanos;
+      this.lastSegmentNanos = lastUseNanos;
     }
   }
 
@@ -76,7 +86,9 @@ final class RowCopies {
       Environment environment,
       Path directory,
       long cacheBytes,
-      Supplier<List<TableStore>> ledStores) {
+      Supplier<List<TableStore>> ledStores,
+      Supplier<List<TableStore>> localStores) {
+    this.localStores = localStores;
     this.environment = environment;
     this.disk = environment.disk();
     this.directory = directory;
@@ -116,11 +128,7 @@ final class RowCopies {
     if (segmentBytes > cacheBytes) {
       sources.forEach(source -> attachCopy(source.segment(), now));
     }
-    for (String name : List.copyOf(entries.keySet())) {
-      if (now - requireNonNull(entries.get(name)).lastUseNanos > RETENTION.toNanos()) {
-        deleteCopy(name);
-      }
-    }
+    deleteExpiredCopies(now);
     if (entries.isEmpty() && segmentBytes <= cacheBytes) {
       return;
     }
@@ -129,6 +137,28 @@ final class RowCopies {
     freeSpace(Math.max(segmentBytes, cacheBytes) - usableBytes);
     if (segmentBytes > cacheBytes && usableBytes > 2 * segmentBytes) {
       findMissingCopy(sources).ifPresent(this::startBuild);
+    }
+  }
+
+  @GuardedBy("this")
+  private void deleteExpiredCopies(long now) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    Set<String> currentNames =
+        localStores.get().stream()
+            .flatMap(store -> store.listLargeSegments().stream())
+            .map(RowCopies::getCopyName)
+            .collect(Collectors.toSet());
+    for (String name : List.copyOf(entries.keySet())) {
+      Entry entry = requireNonNull(entries.get(name));
+      if (currentNames.contains(name)) {
+        entry.lastSegmentNanos = now;
+      }
+      if (now - entry.lastUseNanos > RETENTION.toNanos()
+          || now - entry.lastSegmentNanos > ORPHAN_RETENTION.toNanos()) {
+        deleteCopy(name);
+      }
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.server.shard.state.ShardTable;
-import java.util.function.ToLongFunction;
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -31,6 +29,7 @@ import dev.fdrepair.server.shard.state.DecisionRelay;
 import dev.fdrepair.server.shard.state.RequestMemory;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardStateMachine;
+import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.MappingReclaimer;
@@ -42,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 
 /**
  * A node's shard replicas and the services on them. The Raft service opens and closes replicas as
@@ -78,6 +78,10 @@ public final class ShardHost {
             () ->
                 replicasByShard.values().stream()
                     .flatMap(replica -> replica.listLedStores().stream())
+                    .toList(),
+            () ->
+                replicasByShard.values().stream()
+                    .flatMap(replica -> replica.listStores().stream())
                     .toList());
     this.rowHashSecret = rowHashSecret;
     this.environment = environment;
@@ -122,7 +126,12 @@ public final class ShardHost {
         .registerHandlers(dispatcher);
     new GlobalIndexService(environment, controller, this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
-    new SplitService(environment.scheduler(), controller.getRouter(), nodeId, this::getReplica, new SplitSpaceCheck(environment, nodeId, replicasByShard.values()))
+    new SplitService(
+            environment.scheduler(),
+            controller.getRouter(),
+            nodeId,
+            this::getReplica,
+            new SplitSpaceCheck(environment, nodeId, replicasByShard.values()))
         .registerHandlers(dispatcher);
     dispatcher.register(
         AdminMethods.IS_COMPACTING,
@@ -174,8 +183,7 @@ public final class ShardHost {
             replicasByShard.values().stream()
                 .map(replica ->
                     replica
-                        .readLocalTable(
-                            tableId, table -> Optional.of(reader.applyAsLong(table)))
+                        .readLocalTable(tableId, table -> Optional.of(reader.applyAsLong(table)))
                         .handle((value, failure) -> failure == null ? value.orElse(0L) : 0L))
                 .toList())
         .thenApply(values -> values.stream().reduce(0L, Math::max));

@@ -1,14 +1,11 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.core.env.ByteRateLimiter;
-import dev.fdrepair.server.shard.review.PurgeFilter;
-import dev.fdrepair.storage.patch.RowPurge;
-import dev.fdrepair.server.shard.proto.PurgedRow;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.ByteRateLimiter;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -18,15 +15,18 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.PurgedRow;
 import dev.fdrepair.server.shard.proto.ReceiveSplitRequest;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.SplitCut;
 import dev.fdrepair.server.shard.proto.SplitRequest;
 import dev.fdrepair.server.shard.proto.TableCut;
+import dev.fdrepair.server.shard.review.PurgeFilter;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.TableCheckpoint;
 import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.patch.RowPurge;
 import dev.fdrepair.storage.split.TableSplitter;
 import java.time.Duration;
 import java.util.List;
@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shards' side of a split by k, in which shard s is the parent of the shards k*s to k*s+k-1.
  * The parent's leader writes each child's files, and that child's leader fetches and replicates
- * them. All of this is soft state, until a child stages its part of the final cut. A purge has k = 1.
- * Thread-safe.
+ * them. All of this is soft state, until a child stages its part of the final cut. A purge has k =
+ * 1. Thread-safe.
  */
 final class SplitService {
   static final Method<SplitRequest, Empty> SPLIT_SHARD =
@@ -69,8 +69,13 @@ final class SplitService {
   private record SessionId(TableStore store, long operationId) {}
 
   SplitService(
-      Scheduler scheduler, LeaderRouter router, int nodeId, IntFunction<ShardReplica> replicas, SplitSpaceCheck spaceCheck) {
-    this.limiter = new ByteRateLimiter(scheduler, BYTES_PER_CORE_SECOND * scheduler.getParallelism());
+      Scheduler scheduler,
+      LeaderRouter router,
+      int nodeId,
+      IntFunction<ShardReplica> replicas,
+      SplitSpaceCheck spaceCheck) {
+    this.limiter =
+        new ByteRateLimiter(scheduler, BYTES_PER_CORE_SECOND * scheduler.getParallelism());
     this.spaceCheck = spaceCheck;
     this.scheduler = scheduler;
     this.router = router;
@@ -184,11 +189,11 @@ final class SplitService {
           lastRound
               .handle((_, _) -> request.getOperation())
               .thenCompose(split -> checkSpace(request))
-              .thenCompose(
-                  _ -> replica.captureSplitCut(request.getOperation(), current -> checkParent(current, request)))
+              .thenCompose(_ ->
+                  replica.captureSplitCut(
+                      request.getOperation(), current -> checkParent(current, request)))
               .thenCompose(cut -> cut.durable().thenApply(_ -> cut.content()))
-              .thenCompose(
-                  cut -> replica.startReadTask(() -> splitCut(cut, request)));
+              .thenCompose(cut -> replica.startReadTask(() -> splitCut(cut, request)));
       lastRound = round;
       return round;
     }
@@ -215,7 +220,8 @@ final class SplitService {
       return hasSpace || request.hasPurge()
           ? CompletableFuture.allOf()
           : spaceCheck
-              .checkSpace(request.getOperation().getTableId(), replica.getGroup().getFiles().getDirectory())
+              .checkSpace(
+                  request.getOperation().getTableId(), replica.getGroup().getFiles().getDirectory())
               .thenRun(() -> hasSpace = true);
     }
 
@@ -240,7 +246,9 @@ final class SplitService {
 
     private List<SplitCut> splitCut(TableCut cut, SplitRequest request) {
       TableSplitter current =
-          splitter == null || !purge.equals(request.getPurge()) ? createSplitter(request) : splitter;
+          splitter == null || !purge.equals(request.getPurge())
+              ? createSplitter(request)
+              : splitter;
       purge = request.getPurge();
       isFinalRound = request.getIsFinal();
       boolean hasPurgedRow = request.hasPurge() && createPurge(request).key() != null;

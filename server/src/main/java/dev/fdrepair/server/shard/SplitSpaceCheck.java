@@ -1,17 +1,17 @@
 package dev.fdrepair.server.shard;
 
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.shard.state.ShardReplica;
+import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.fdrepair.server.shard.state.ShardReplica;
+import java.util.concurrent.CompletableFuture;
 
 /** Refuses a split before it fills this node's disk. Thread-safe. */
 record SplitSpaceCheck(Environment environment, int nodeId, Collection<ShardReplica> replicas) {
@@ -20,10 +20,12 @@ record SplitSpaceCheck(Environment environment, int nodeId, Collection<ShardRepl
 
   /** Fails with ABORTED unless the disk of {@code directory} has space for the table's split. */
   CompletableFuture<?> checkSpace(long tableId, Path directory) {
-    return Futures.collectResults(replicas.stream().map(replica -> measureTable(replica, tableId)).toList())
+    return Futures.collectResults(
+            replicas.stream().map(replica -> measureTable(replica, tableId)).toList())
         .thenAccept(byteCounts -> {
           long neededBytes =
-              Math.round(NEW_BYTES_PER_TABLE_BYTE * byteCounts.stream().mapToLong(Long::longValue).sum());
+              Math.round(
+                  NEW_BYTES_PER_TABLE_BYTE * byteCounts.stream().mapToLong(Long::longValue).sum());
           long usableBytes = environment.disk().getUsableBytes(directory);
           if (DiskReserve.isNearlyFull(usableBytes - neededBytes)) {
             throw new FdRepairException(

@@ -1,25 +1,25 @@
 package dev.fdrepair.storage.patch;
 
-import dev.fdrepair.storage.proto.StoredVoteOrBuilder;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.fdrepair.storage.column.Compression;
-import dev.fdrepair.storage.file.FramedFile;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.lang.foreign.MemorySegment;
-import dev.fdrepair.storage.directory.Messages;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.storage.segment.Segment;
-import dev.fdrepair.storage.segment.SegmentBuilder;
+import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import dev.fdrepair.storage.proto.StoredRewriteCause;
+import dev.fdrepair.storage.proto.StoredVoteOrBuilder;
 import dev.fdrepair.storage.proto.StoredVotes;
-import dev.fdrepair.storage.directory.TableFiles;
-import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A patch without the values of a purged row. Every entry keeps its number, so the superseded flags
@@ -86,14 +86,17 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge) {
       cells.set(
           PatchFormat.CAUSE_COLUMN,
           Messages.encodeCell(
-              cause.toBuilder().setReason(PatchFormat.REASONS.indexOf(RewriteReason.UNDO_UPDATE)).build()));
+              cause.toBuilder()
+                  .setReason(PatchFormat.REASONS.indexOf(RewriteReason.UNDO_UPDATE))
+                  .build()));
     }
     return cells;
   }
 
   private boolean hasUniqueVote(Segment segment) {
     return IntStream.range(0, segment.getRowCount())
-        .anyMatch(row -> readVotes(segment, row).getVotesList().stream().anyMatch(this::hasUniqueValue));
+        .anyMatch(
+            row -> readVotes(segment, row).getVotesList().stream().anyMatch(this::hasUniqueValue));
   }
 
   private boolean hasUniqueValue(StoredVoteOrBuilder vote) {

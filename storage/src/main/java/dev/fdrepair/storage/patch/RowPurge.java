@@ -1,10 +1,10 @@
 package dev.fdrepair.storage.patch;
 
+import dev.fdrepair.core.Value;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import dev.fdrepair.core.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the purge of one row removes from one shard's files.

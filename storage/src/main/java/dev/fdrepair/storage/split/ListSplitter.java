@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.split;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 
 /**
  * Splits bases and loads: their lists, segments, deltas, indexes and tombstones. Each file is split
@@ -178,7 +178,11 @@ final class ListSplitter {
         reference.getFileName(),
         _ -> {
           Segment segment = TombstoneSegment.open(files, reference).segment();
-          return writeParts(reference.getFileName(), segment, context.findOwners(List.of(segment)), FileKind.TOMBSTONES);
+          return writeParts(
+              reference.getFileName(),
+              segment,
+              context.findOwners(List.of(segment)),
+              FileKind.TOMBSTONES);
         });
   }
 

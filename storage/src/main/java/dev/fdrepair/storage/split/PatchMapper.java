@@ -1,9 +1,9 @@
 package dev.fdrepair.storage.split;
 
-import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import com.google.protobuf.ByteString;
-import java.util.List;
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.log.LogArchive;
+import java.util.List;
 import java.util.Optional;
 
 /** Derives each child's patches, which are also its rewrite logs, and their superseded flags. */

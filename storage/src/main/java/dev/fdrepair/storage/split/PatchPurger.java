@@ -1,20 +1,20 @@
 package dev.fdrepair.storage.split;
 
-import dev.fdrepair.storage.patch.PatchRedaction;
-import dev.fdrepair.storage.patch.RowPurge;
-import dev.fdrepair.storage.archive.proto.ArchiveRecord;
-import dev.fdrepair.storage.proto.ArchivedLog;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.log.LogArchive;
+import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.patch.Patch;
+import dev.fdrepair.storage.patch.PatchRedaction;
+import dev.fdrepair.storage.patch.RowPurge;
+import dev.fdrepair.storage.proto.ArchivedLog;
 import java.util.HashMap;
 import java.util.List;
-import dev.fdrepair.storage.log.LogArchive;
 import java.util.Map;
-import dev.fdrepair.storage.directory.Messages;
 import java.util.Optional;
-import dev.fdrepair.storage.patch.Patch;
-import dev.fdrepair.storage.log.RewriteLog;
 
 /** Redacts the patches of a purge's only child. One task uses it at a time. */
 final class PatchPurger implements PatchMapper {
@@ -56,7 +56,10 @@ final class PatchPurger implements PatchMapper {
       return Optional.of(record);
     }
     try (FramedFile.Writer file =
-        context.files().createFile(FileKind.PATCH).setFormatVersion(log.getPatch().formatVersion())) {
+        context
+            .files()
+            .createFile(FileKind.PATCH)
+            .setFormatVersion(log.getPatch().formatVersion())) {
       ArchivedLog redacted =
           ArchivedLog.newBuilder()
               .setMarkerPosition(log.getMarkerPosition())

@@ -81,7 +81,8 @@ final class PatchSplitter implements PatchMapper {
   }
 
   @Override
-  public Optional<ArchiveRecord> selectArchivedLog(LogArchive archive, ArchiveRecord record, int child) {
+  public Optional<ArchiveRecord> selectArchivedLog(
+      LogArchive archive, ArchiveRecord record, int child) {
     RewriteLog log = archive.decodeLog(record);
     Patch patch = log.getPatch();
     RowOwners owners = context.findOwners(patch.segments());

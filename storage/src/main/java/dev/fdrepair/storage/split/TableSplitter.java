@@ -1,12 +1,9 @@
 package dev.fdrepair.storage.split;
 
-import java.util.function.LongConsumer;
-import com.google.common.collect.Iterators;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.storage.patch.RowPurge;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.TableCheckpoint;
@@ -23,6 +20,7 @@ import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.log.LogArchive;
 import dev.fdrepair.storage.patch.PatchWriter;
+import dev.fdrepair.storage.patch.RowPurge;
 import dev.fdrepair.storage.proto.MemtableMetadata;
 import dev.fdrepair.storage.proto.StoredLayer;
 import dev.fdrepair.storage.proto.StoredLayerStack;
@@ -37,7 +35,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns checkpoints of one store into those of its children, in the store's directory. It remembers
@@ -68,13 +68,15 @@ public final class TableSplitter {
    *
    * @param childFunction returns the index of the child that gets a primary key, on any thread
    * @param newFileListener receives the name of each file written, on any thread
-   * @param byteCountListener receives the size of each batch of segments before it is read, and may block
+   * @param byteCountListener receives the size of each batch of segments before it is read, and may
+   *     block
    */
   public TableSplitter(
       TableFiles storeFiles,
       int childCount,
       ToIntFunction<List<Value>> childFunction,
-      Consumer<String> newFileListener, LongConsumer byteCountListener) {
+      Consumer<String> newFileListener,
+      LongConsumer byteCountListener) {
     this(storeFiles, childCount, childFunction, newFileListener, byteCountListener, null);
   }
 
@@ -94,11 +96,18 @@ public final class TableSplitter {
     keepsRows = purge != null && purge.key() == null;
   }
 
-  /** Returns a splitter with one child, which gets everything that {@code purge} does not remove. */
+  /**
+   * Returns a splitter with one child, which gets everything that {@code purge} does not remove.
+   */
   public static TableSplitter createForPurge(
       TableFiles storeFiles, RowPurge purge, Consumer<String> newFileListener) {
     return new TableSplitter(
-        storeFiles, 1, key -> key.equals(purge.key()) ? SplitContext.NO_CHILD : 0, newFileListener, _ -> {}, purge);
+        storeFiles,
+        1,
+        key -> key.equals(purge.key()) ? SplitContext.NO_CHILD : 0,
+        newFileListener,
+        _ -> {},
+        purge);
   }
 
   /**

@@ -1,7 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.client.routing.Partitioner;
-import java.util.Comparator;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +22,7 @@ import dev.fdrepair.client.backup.proto.BackupOptions;
 import dev.fdrepair.client.backup.proto.BackupSchedule;
 import dev.fdrepair.client.backup.proto.BackupSummary;
 import dev.fdrepair.client.backup.proto.RestoreOptions;
+import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -46,6 +45,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -652,7 +652,8 @@ class OnlineBackupTest {
               pass.getNumber(),
               pass.getStatistics().getIncremental(),
               pass.getStatistics().getCellsSkipped()));
-      results.add(ImmutableList.sortedCopyOf(shardOrder, table.getRewriteLog().readPass(pass.getNumber())));
+      results.add(
+          ImmutableList.sortedCopyOf(shardOrder, table.getRewriteLog().readPass(pass.getNumber())));
       results.add(readRows(fixture, TABLE));
     }
     return results;

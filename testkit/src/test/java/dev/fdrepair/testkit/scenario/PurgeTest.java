@@ -1,37 +1,38 @@
 package dev.fdrepair.testkit.scenario;
 
-import com.google.common.collect.ImmutableList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.fdrepair.client.table.ChangeCursor;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import com.google.common.io.Files;
-import dev.fdrepair.client.table.Filter;
-import java.util.stream.IntStream;
-import dev.fdrepair.client.table.Key;
-import java.util.List;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.admin.proto.PassOptions;
-import java.util.regex.Pattern;
-import dev.fdrepair.client.admin.proto.Resolution;
-import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
-import dev.fdrepair.client.table.RewriteEntry;
-import dev.fdrepair.client.table.Row;
-import dev.fdrepair.client.table.Scan;
-import java.util.Set;
-import dev.fdrepair.testkit.sim.SimulatedProcess;
-import com.google.common.collect.Streams;
-import dev.fdrepair.client.table.Table;
-import dev.fdrepair.client.table.TableView;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.Resolution;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
+import dev.fdrepair.client.table.ChangeCursor;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code delete --purge}. Every value that only the purged row has contains "secret". */
 class PurgeTest {
@@ -47,11 +48,20 @@ class PurgeTest {
       createHistory(fixture, 60_000);
       Set<String> files = findFiles(fixture, SECRET);
       assertThat(files.stream().map(Files::getFileExtension))
-          .contains("segment", "delta", "patch", "archive", "changes", "memtable", "activelog", "sealedlog");
+          .contains(
+              "segment",
+              "delta",
+              "patch",
+              "archive",
+              "changes",
+              "memtable",
+              "activelog",
+              "sealedlog");
       assertThat(files)
           .anyMatch(file -> file.contains("/controller/") && file.endsWith(".archive"))
           .anyMatch(file -> file.contains("/retained-index/"));
-      assertThat(files.stream().map(file -> file.replaceAll(".*/(shard-\\d+)/.*|.*", "$1")).distinct())
+      assertThat(
+              files.stream().map(file -> file.replaceAll(".*/(shard-\\d+)/.*|.*", "$1")).distinct())
           .as("votes and decisions on other shards")
           .hasSizeGreaterThan(2);
 
@@ -112,8 +122,10 @@ class PurgeTest {
           .containsExactly("Salem");
       // The decision that the row was part of keeps the values that other rows have.
       assertThat(
-              table.getReviewReader().findDecisions(
-                  fixture.passes.getPass(TABLE, 1), Set.of(ownLines.getFirst().decisionId())))
+              table
+                  .getReviewReader()
+                  .findDecisions(
+                      fixture.passes.getPass(TABLE, 1), Set.of(ownLines.getFirst().decisionId())))
           .singleElement()
           .asString()
           .contains("zip0", "city0", "[purged]")
@@ -138,16 +150,21 @@ class PurgeTest {
     try (var fixture = new ClusterFixture(seed, 3)) {
       createHistory(fixture, 200);
       SimulatedProcess process = fixture.cluster.startClientProcess();
-      Table writer = fixture.cluster.connectClient(process).openTable(fixture.admin.getTable(TABLE));
+      Table writer =
+          fixture.cluster.connectClient(process).openTable(fixture.admin.getTable(TABLE));
       var isPurged = new AtomicBoolean();
       CompletableFuture<Integer> writeCount =
-          process.getScheduler().startTask("writer", () -> {
-            int count = 0;
-            for (; !isPurged.get(); count++) {
-              writer.put(Key.of("new" + count), Map.of("name", "new"));
-            }
-            return count;
-          });
+          process
+              .getScheduler()
+              .startTask(
+                  "writer",
+                  () -> {
+                    int count = 0;
+                    for (; !isPurged.get(); count++) {
+                      writer.put(Key.of("new" + count), Map.of("name", "new"));
+                    }
+                    return count;
+                  });
       int victim = (fixture.cluster.getStatus().getControllerLeader() + seed % 2) % 3;
       fixture.runOnNextRequest(faultMethod, () -> fixture.cluster.getProcess(victim).losePower());
 
@@ -190,20 +207,30 @@ class PurgeTest {
     Table table = fixture.client.openTable(TABLE);
     assertCommitted(fixture.passes.repairTable(TABLE, REPAIR));
     assertCommitted(
-        fixture.awaitPass(fixture.passes.startResolve(TABLE, "phone -> name", List.of("secret phone"), "secret resolution")));
-    assertCommitted(fixture.awaitPass(fixture.passes.startResolve(TABLE, "zip -> city", List.of("zip5"), "Salem")));
+        fixture.awaitPass(
+            fixture.passes.startResolve(
+                TABLE, "phone -> name", List.of("secret phone"), "secret resolution")));
+    assertCommitted(
+        fixture.awaitPass(
+            fixture.passes.startResolve(TABLE, "zip -> city", List.of("zip5"), "Salem")));
     for (int pass = 0; pass < 7; pass++) {
       fixture.loadRows(
           List.of("id", "city"),
-          IntStream.range(0, 4).mapToObj(row -> List.of("" + row, row == 0 ? "secret feed" : "city0")).toList());
+          IntStream.range(0, 4)
+              .mapToObj(row -> List.of("" + row, row == 0 ? "secret feed" : "city0"))
+              .toList());
       table.put(Key.of("20"), Map.of("zip", "zip0", "city", "moved" + pass));
       assertCommitted(fixture.passes.repairTable(TABLE, REPAIR));
     }
     for (int index = 0; index < 6; index++) {
-      assertCommitted(fixture.awaitPass(fixture.passes.startResolve(TABLE, "zip -> city", List.of("zip5"), "Salem")));
+      assertCommitted(
+          fixture.awaitPass(
+              fixture.passes.startResolve(TABLE, "zip -> city", List.of("zip5"), "Salem")));
     }
     RewriteEntry last = table.getRewriteLog().findRewrites(KEY).getLast();
-    assertCommitted(fixture.awaitPass(fixture.passes.startReject(TABLE, last.pass(), List.of(last.decisionId()))));
+    assertCommitted(
+        fixture.awaitPass(
+            fixture.passes.startReject(TABLE, last.pass(), List.of(last.decisionId()))));
     table.put(KEY, Map.of("name", "secret edit"));
     compactTable(fixture);
     table.put(KEY, Map.of("name", "secret memtable"));
@@ -218,7 +245,8 @@ class PurgeTest {
     for (int load = 0; load < 17; load++) {
       String name = "name of load " + load;
       fixture.loadRows(
-          List.of("id", "name"), IntStream.range(100, 140).mapToObj(row -> List.of("" + row, name)).toList());
+          List.of("id", "name"),
+          IntStream.range(100, 140).mapToObj(row -> List.of("" + row, name)).toList());
     }
     fixture.simulation.runFor(Duration.ofSeconds(10));
   }
@@ -229,7 +257,8 @@ class PurgeTest {
     return Streams.stream(fixture.passes.readAllPasses(TABLE))
         .flatMap(pass -> Streams.stream(table.getRewriteLog().readPass(pass.getNumber())))
         .filter(line -> !line.key().equals(KEY))
-        .map(line -> line.toString().replaceAll("value=(secret [a-z]+|moved[0-5])", "value=[purged]"))
+        .map(line ->
+            line.toString().replaceAll("value=(secret [a-z]+|moved[0-5])", "value=[purged]"))
         .toList();
   }
 
@@ -238,7 +267,9 @@ class PurgeTest {
   }
 
   private static void awaitRemoval(ClusterFixture fixture, Pattern pattern) {
-    for (Duration time = Duration.ZERO; time.compareTo(STATED_TIME) < 0; time = time.plusSeconds(30)) {
+    for (Duration time = Duration.ZERO;
+        time.compareTo(STATED_TIME) < 0;
+        time = time.plusSeconds(30)) {
       fixture.simulation.runFor(Duration.ofSeconds(30));
       if (findFiles(fixture, pattern).isEmpty()) {
         return;

@@ -63,6 +63,19 @@ class RowCopiesTest {
   }
 
   @Test
+  void copyOfAPurgedRowsSegmentIsDeletedWithinTheStatedTime() {
+    restartNode(1);
+    loadRows();
+    readRows();
+    List<Path> copies = listCopies();
+
+    fixture.admin.purgeRow(TABLE, Key.of("id1").values());
+    fixture.simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(copies).hasSize(2).filteredOn(listCopies()::contains).hasSize(1);
+  }
+
+  @Test
   void copiesGiveWayToOtherFiles() {
     restartNode(1);
     loadRows();

@@ -1,32 +1,33 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
-import dev.fdrepair.storage.archive.Archive;
+
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.storage.archive.Archive;
+import dev.fdrepair.storage.archive.proto.ArchiveRecord;
+import dev.fdrepair.storage.archive.proto.StoredArchive;
+import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.storage.patch.Patch;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.storage.segment.Segment;
-import java.util.Set;
-import dev.fdrepair.testkit.sim.SimulatedDisk;
-import dev.fdrepair.storage.archive.proto.StoredArchive;
-import com.google.common.collect.Streams;
-import dev.fdrepair.storage.directory.TableFiles;
-import java.util.TreeSet;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.SectionReader;
-import dev.fdrepair.storage.tombstone.TombstoneSegment;
-import dev.fdrepair.storage.proto.TombstoneReference;
+import dev.fdrepair.storage.patch.Patch;
 import dev.fdrepair.storage.proto.ArchivedLog;
+import dev.fdrepair.storage.proto.TombstoneReference;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.tombstone.TombstoneSegment;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Decodes the files of a node, whether or not anything references them or their parts. The content
@@ -91,19 +92,27 @@ final class StoredContent {
         case SEGMENT -> Segment.readSegments(file, files.getRowLayout()).forEach(this::addSegment);
         case TOMBSTONES ->
             addSegment(
-                TombstoneSegment.open(files, TombstoneReference.newBuilder().setFileName(name).build()).segment());
+                TombstoneSegment.open(
+                        files, TombstoneReference.newBuilder().setFileName(name).build())
+                    .segment());
         case PATCH -> addPatch(file);
-        case DELTA -> IntStream.range(0, file.getDataSectionCount()).mapToObj(file::openSection).forEach(this::addDelta);
+        case DELTA ->
+            IntStream.range(0, file.getDataSectionCount())
+                .mapToObj(file::openSection)
+                .forEach(this::addDelta);
         case CHANGES -> readRecords(file).forEach(this::addBytes);
         case ARCHIVE -> {
           for (byte[] record : readRecords(file)) {
             addBytes(record);
             if (!path.toString().contains("/controller/")) {
-              ArchivedLog log = Messages.parseMessage(ArchivedLog.parser(), ByteString.copyFrom(record));
+              ArchivedLog log =
+                  Messages.parseMessage(ArchivedLog.parser(), ByteString.copyFrom(record));
               addPatch(FramedFile.wrap(path, log.getPatchFile().toByteArray()));
             }
           }
         }
+        // RowCopiesTest checks that a copy does not outlive its segment.
+        case ROW_COPY -> throw new UnsupportedOperationException("cannot decode " + path);
         case SEGMENT_LIST, MEMTABLE, SUPERSEDED, SOURCE_TAGS, KEY_HASHES, INDEX -> {}
       }
     }
@@ -122,7 +131,9 @@ final class StoredContent {
   }
 
   private void addSegment(Segment segment) {
-    IntStream.range(0, segment.getLayout().columnCount()).mapToObj(segment::getColumn).forEach(this::addDictionary);
+    IntStream.range(0, segment.getLayout().columnCount())
+        .mapToObj(segment::getColumn)
+        .forEach(this::addDictionary);
   }
 
   private void addDelta(SectionReader section) {

@@ -191,7 +191,10 @@ public final class LogStore implements RaftStore, AutoCloseable {
   /** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
   public SealedLog describeActiveFile(long checkpointPosition, long lastPosition) {
     SealedLog.Builder sealedLog =
-        SealedLog.newBuilder().setName(sealedName).setLastPosition(lastPosition).setCheckpointPosition(getSnapshot().getCheckpointPosition());
+        SealedLog.newBuilder()
+            .setName(sealedName)
+            .setLastPosition(lastPosition)
+            .setCheckpointPosition(getSnapshot().getCheckpointPosition());
     entryFilesByPosition
         .subMap(checkpointPosition + 1, lastPosition + 1)
         .values()

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * EncodedDecision#content} as a byte string.
  *
  * <p>Before version 4 of the storage files a block was a {@code DecisionPage}, which never starts
- * with a zero byte. A reject copies a dry run's blocks, and a purge writes a redacted block in that form,
- * so a later file can have those too.
+ * with a zero byte. A reject copies a dry run's blocks, and a purge writes a redacted block in that
+ * form, so a later file can have those too.
  */
 public final class DecisionBlockFormat {
   private static final byte BLOCK_MARKER = 0;

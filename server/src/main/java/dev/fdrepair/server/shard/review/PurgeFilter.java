@@ -1,21 +1,21 @@
 package dev.fdrepair.server.shard.review;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.client.table.proto.ColumnText;
 import dev.fdrepair.client.table.proto.DecisionPage;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import com.google.common.collect.Lists;
-import dev.fdrepair.storage.directory.Messages;
-import dev.fdrepair.client.routing.Partitioner;
-import java.util.Set;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.server.shard.proto.PurgedRow;
+import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.patch.RowPurge;
+import java.util.List;
+import java.util.Set;
 
 /** Recognizes the unique values of a purged row by their hashes. Immutable. */
 public final class PurgeFilter {
@@ -37,7 +37,9 @@ public final class PurgeFilter {
     List<Value> key = row.getKeyList().stream().map(Messages::decodeValue).toList();
     var filter = new PurgeFilter(Set.copyOf(row.getUniqueValueHashesList()));
     return new RowPurge(
-        partitioner.getShardOfKey(key) == shard ? key : null, filter::isUniqueValue, filter::redactBlock);
+        partitioner.getShardOfKey(key) == shard ? key : null,
+        filter::isUniqueValue,
+        filter::redactBlock);
   }
 
   private boolean isUniqueValue(Value value) {
@@ -59,7 +61,9 @@ public final class PurgeFilter {
 
   private DecisionRecord redactDecision(DecisionRecord decision) {
     DecisionRecord.Builder redacted =
-        decision.toBuilder().clearKey().addAllKey(Lists.transform(decision.getKeyList(), this::redactText));
+        decision.toBuilder()
+            .clearKey()
+            .addAllKey(Lists.transform(decision.getKeyList(), this::redactText));
     for (ColumnText.Builder cell :
         Iterables.concat(redacted.getChosenBuilderList(), redacted.getSecondBestBuilderList())) {
       if (cell.hasValue()) {

@@ -1,9 +1,9 @@
 package dev.fdrepair.server.shard.state;
 
-import dev.fdrepair.client.controller.proto.OperationKind;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.GlobalIndexKey;
 import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.client.table.proto.ViewSelector;

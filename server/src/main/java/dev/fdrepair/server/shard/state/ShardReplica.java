@@ -112,7 +112,11 @@ public final class ShardReplica {
 
   /** Returns the stores of all tables, or none unless this replica leads. */
   public List<TableStore> listLedStores() {
-    return group.getStatus().isLeader() ? stateMachine.getState().listStores() : List.of();
+    return group.getStatus().isLeader() ? listStores() : List.of();
+  }
+
+  public List<TableStore> listStores() {
+    return stateMachine.getState().listStores();
   }
 
   public boolean isCompacting() {

@@ -1,10 +1,9 @@
 package dev.fdrepair.server.shard.state;
 
-import dev.fdrepair.storage.directory.Messages;
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -28,6 +27,7 @@ import dev.fdrepair.server.shard.proto.TableCut;
 import dev.fdrepair.server.shard.state.CommandResult.Rejected;
 import dev.fdrepair.storage.TableCheckpoint;
 import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.directory.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
