@@ -39,24 +39,32 @@ public final class MessageReader {
     position = Objects.checkFromIndexSize(position, length, end) + length;
   }
 
+  /** The slow path is static, so that the compiler can keep a reader's fields in registers. */
   public long readVarint() {
-    byte first = message[Objects.checkIndex(position, end)];
-    if (first < 0) {
-      return readLongVarint();
+    int start = position;
+    byte first = message[Objects.checkIndex(start, end)];
+    if (first >= 0) {
+      position = start + 1;
+      return first;
     }
-    position++;
-    return first;
+    position = findVarintEnd(message, start, end);
+    return decodeVarint(message, start, position);
   }
 
-  private long readLongVarint() {
-    long number = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte next = message[Objects.checkIndex(position++, end)];
-      number |= (next & 0x7FL) << shift;
-      if (next >= 0) {
-        return number;
-      }
+  private static int findVarintEnd(byte[] bytes, int start, int end) {
+    int index = start + 1;
+    while (bytes[Objects.checkIndex(index, end)] < 0) {
+      index++;
     }
+    return index + 1;
+  }
+
+  private static long decodeVarint(byte[] bytes, int start, int end) {
+    long number = 0;
+    for (int index = end - 1; index >= start; index--) {
+      number = (number << 7) | (bytes[index] & 0x7F);
+    }
+    return number;
   }
 
   /** Reads a varint that must fit in an int. */

@@ -43,6 +43,14 @@ public final class MessageWriter {
 
   /** Writes a varint, which is short for a small non-negative {@code number}. */
   public void writeVarint(long number) {
+    if ((number & ~0x7FL) == 0 && size < buffer.length) {
+      buffer[size++] = (byte) number;
+    } else {
+      writeLongVarint(number);
+    }
+  }
+
+  private void writeLongVarint(long number) {
     if (MAX_VARINT_LENGTH > buffer.length - size) {
       reserveBytes(getVarintLength(number));
     }
@@ -125,8 +133,17 @@ public final class MessageWriter {
 
   /** Writes bytes without their length. */
   public void writeRawBytes(byte[] bytes, int offset, int length) {
-    reserveBytes(length);
-    System.arraycopy(bytes, offset, buffer, size, length);
+    if (length >= 0
+        && length <= 2 * Long.BYTES
+        && offset <= bytes.length - 2 * Long.BYTES
+        && size <= buffer.length - 2 * Long.BYTES) {
+      // Most cells are this short, and System.arraycopy would mispredict a branch on the length.
+      LONG_VIEW.set(buffer, size, (long) LONG_VIEW.get(bytes, offset));
+      LONG_VIEW.set(buffer, size + Long.BYTES, (long) LONG_VIEW.get(bytes, offset + Long.BYTES));
+    } else {
+      reserveBytes(length);
+      System.arraycopy(bytes, offset, buffer, size, length);
+    }
     size += length;
   }
 
@@ -180,6 +197,11 @@ public final class MessageWriter {
 
   private void reserveBytes(int byteCount) {
     if (byteCount > buffer.length - size) {
+      growBuffer(byteCount);
+    }
+  }
+
+  private void growBuffer(int byteCount) {
       int requiredSize = Math.addExact(size, byteCount);
       int capacity = Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size));
       if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
@@ -191,6 +213,5 @@ public final class MessageWriter {
         }
       }
       buffer = Arrays.copyOf(buffer, capacity);
-    }
   }
 }
