@@ -166,6 +166,8 @@ public final class NodeJvm {
     options.add("-XX:MaxTenuringThreshold=0");
     // A node requests a collection in order to unmap deleted files.
     options.add("-XX:+ExplicitGCInvokesConcurrent");
+    // So small a young generation fills before many cards are dirty, and the thread would spin.
+    Collections.addAll(options, "-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UseConcRefinement");
     options.add("-XX:-G1UseAdaptiveIHOP");
     options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
     if (System.getProperty("os.name").equals("Linux")) {
