@@ -122,8 +122,15 @@ public final class SpillableArena {
   }
 
   public boolean hasString(int handle, int field, ByteSlice string) {
-    return getInt(handle, field) == string.getLength()
-        && getString(handle, field).hasSameBytes(string);
+    int length = string.getLength();
+    if (getInt(handle, field) != length) {
+      return false;
+    }
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    int start = getOffset(handle, field + Integer.BYTES);
+    return array == null
+        ? getString(handle, field).hasSameBytes(string)
+        : Arrays.equals(array, start, start + length, string.array(), string.start(), string.end());
   }
 
   /** Stores the length of {@code string} as an int, followed by its bytes. */

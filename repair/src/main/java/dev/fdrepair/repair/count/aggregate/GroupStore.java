@@ -196,13 +196,7 @@ final class GroupStore {
   }
 
   private int findRecord(ByteSlice key, long keyHash) {
-    int hash = (int) keyHash;
-    for (int slot = groupSlots.findFirstSlot(hash); ; slot = groupSlots.findNextSlot(hash, slot)) {
-      int record = groupSlots.getId(slot);
-      if (record == NONE || records.hasString(record, KEY, key)) {
-        return record;
-      }
-    }
+    return groupSlots.findRecord((int) keyHash, records, KEY, key);
   }
 
   private int addGroup(ByteSlice key, long keyHash) {
@@ -225,15 +219,7 @@ final class GroupStore {
       }
       return variant;
     }
-    int hash = hashValues(groupRecord, values);
-    for (int slot = variantSlots.findFirstSlot(hash);
-        ;
-        slot = variantSlots.findNextSlot(hash, slot)) {
-      int variant = variantSlots.getId(slot);
-      if (variant == NONE || records.hasString(variant, valuesField, values)) {
-        return variant;
-      }
-    }
+    return variantSlots.findRecord(hashValues(groupRecord, values), records, valuesField, values);
   }
 
   private int addVariant(int groupRecord, ByteSlice values, long[] aggregate) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.spill.SpillableArena;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 
@@ -43,6 +45,19 @@ final class SlotTable {
   /** Returns {@link #NO_ID} for an empty slot. */
   int getId(int slot) {
     return size == 0 ? NO_ID : (int) slots.get(slot) - 1;
+  }
+
+  /**
+   * Returns the id with {@code hash} that is the handle of a record with {@code string} in {@code
+   * field}, or {@link #NO_ID}.
+   */
+  int findRecord(int hash, SpillableArena records, int field, ByteSlice string) {
+    for (int slot = findFirstSlot(hash); ; slot = findNextSlot(hash, slot)) {
+      int record = getId(slot);
+      if (record == NO_ID || records.hasString(record, field, string)) {
+        return record;
+      }
+    }
   }
 
   void addId(int hash, int id) {

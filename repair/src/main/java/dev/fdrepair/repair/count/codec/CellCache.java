@@ -248,18 +248,21 @@ public final class CellCache {
         }
         offsetsByEntry = Arrays.copyOf(offsetsByEntry, capacity);
       }
-      var missingRows = new IntArrayList();
-      var missingEntries = new IntArrayList();
-      for (int i = 0; i < entries.length; i++) {
-        if (offsetsByEntry[entries[i]] == NOT_LOADED
-            && entries[i] % ENTRIES_PER_SLOT == entryKind) {
-          missingRows.add(rows[i]);
-          missingEntries.add(entries[i]);
-        }
+      int missingCount = 0;
+      for (int entry : entries) {
+        missingCount += isMissing(entry, entryKind) ? 1 : 0;
       }
-      if (!missingRows.isEmpty()
-          && !tryReadCells(snapshot, RowOrder.sortRows(missingRows.toIntArray()), missingEntries)) {
-        return false;
+      if (missingCount > 0) {
+        int[] missingRows = new int[missingCount];
+        int[] missingEntries = new int[missingCount];
+        for (int i = 0, next = 0; next < missingCount; i++) {
+          missingRows[next] = rows[i];
+          missingEntries[next] = entries[i];
+          next += isMissing(entries[i], entryKind) ? 1 : 0;
+        }
+        if (!tryReadCells(snapshot, RowOrder.sortRows(missingRows), missingEntries)) {
+          return false;
+        }
       }
       cursor.entries[column] = entries;
       cursor.offsetsByEntry[column] = offsetsByEntry;
@@ -268,7 +271,12 @@ public final class CellCache {
     }
 
     @GuardedBy("this")
-    private boolean tryReadCells(Snapshot snapshot, RowOrder order, IntArrayList entries) {
+    private boolean isMissing(int entry, int entryKind) {
+      return (offsetsByEntry[entry] | (entry % ENTRIES_PER_SLOT ^ entryKind)) == NOT_LOADED;
+    }
+
+    @GuardedBy("this")
+    private boolean tryReadCells(Snapshot snapshot, RowOrder order, int[] entries) {
       var columnSet = new BitSet();
       columnSet.set(column);
       for (var cursor = new RowCursor(snapshot, columnSet, order.rows()); cursor.advanceRow(); ) {
@@ -281,7 +289,7 @@ public final class CellCache {
           bytes = Arrays.copyOf(bytes, Math.toIntExact(capacity));
         }
         System.arraycopy(cell.array(), cell.start(), bytes, byteCount, cell.getLength());
-        offsetsByEntry[entries.getInt(order.originalIndexes()[cursor.getIndex()])] = byteCount;
+        offsetsByEntry[entries[order.originalIndexes()[cursor.getIndex()]]] = byteCount;
         byteCount += cell.getLength();
       }
       return true;
