@@ -11,6 +11,7 @@ import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -107,11 +108,12 @@ record SuspectGroup(
             slices.size(),
             index -> {
               for (GroupRows group : slices.get(index)) {
+                GroupSummary summary = group.summary();
                 for (Rule rule : group.determinant().rules()) {
-                  if (counts.get(rule.index()) < minGroupCount
+                  if (summary.isViolated(rule.dependent())
+                      && counts.get(rule.index()) < minGroupCount
                       && ruleIndexes.contains(rule.index())
-                      && group.summary().isViolated(rule.dependent())
-                      && detectPattern(table, rule, group).isPresent()) {
+                      && detectPattern(table, rule, group, summary).isPresent()) {
                     counts.incrementAndGet(rule.index());
                   }
                 }
@@ -153,7 +155,7 @@ record SuspectGroup(
         if (coverage != null
             && summary.rowCount() >= coverage.minGroupSize()
             && summary.isViolated(rule.dependent())) {
-          detectPattern(table, rule, group).ifPresent(suspectGroups::add);
+          detectPattern(table, rule, group, summary).ifPresent(suspectGroups::add);
         }
       }
     }
@@ -161,16 +163,18 @@ record SuspectGroup(
   }
 
   private static Optional<SuspectGroup> detectPattern(
-      WorkingTable table, Rule rule, GroupRows group) {
-    ColumnSummary column = group.summary().decodeColumn(rule.dependent());
-    long repeatedCount =
-        column.topValues().stream().filter(aggregate -> aggregate.rowCount() > 1).count();
+      WorkingTable table, Rule rule, GroupRows group, GroupSummary summary) {
+    ColumnSummary column = summary.decodeColumn(rule.dependent());
+    int repeatedCount = 0;
+    for (ValueAggregate aggregate : column.topValues()) {
+      repeatedCount += aggregate.rowCount() > 1 ? 1 : 0;
+    }
     // A placeholder key has many values under a true rule too, and the pass only clears it.
     boolean mayBeScattered =
         repeatedCount == 0
             && column.distinctCount() == column.rowCount() - column.nullRowCount()
             && column.distinctCount() >= MIN_SCATTERED_VALUE_COUNT
-            && !group.summary().isDispersed(rule.dependent());
+            && !summary.isDispersed(rule.dependent());
     if (repeatedCount < 2 && !mayBeScattered) {
       return Optional.empty();
     }

@@ -202,16 +202,16 @@ public final class MessageWriter {
   }
 
   private void growBuffer(int byteCount) {
-      int requiredSize = Math.addExact(size, byteCount);
-      int capacity = Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size));
-      if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
-        memory.reserveBytes((long) capacity - buffer.length);
-        if (buffer.length > memory.getLimitBytes() / LARGE_BUFFERS_PER_LIMIT) {
-          // The old and the new buffer must fit together.
-          memory.reserveBytes(buffer.length);
-          memory.releaseBytes(buffer.length);
-        }
+    int requiredSize = Math.addExact(size, byteCount);
+    int capacity = Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size));
+    if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
+      memory.reserveBytes((long) capacity - buffer.length);
+      if (buffer.length > memory.getLimitBytes() / LARGE_BUFFERS_PER_LIMIT) {
+        // The old and the new buffer must fit together.
+        memory.reserveBytes(buffer.length);
+        memory.releaseBytes(buffer.length);
       }
-      buffer = Arrays.copyOf(buffer, capacity);
+    }
+    buffer = Arrays.copyOf(buffer, capacity);
   }
 }

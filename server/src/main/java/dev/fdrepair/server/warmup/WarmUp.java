@@ -8,11 +8,15 @@ import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.exchange.WeightedExchange;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.index.RetainedIndex;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.registry.Workloads;
@@ -178,14 +182,24 @@ public final class WarmUp {
     Function<WorkerContext, Long> pass =
         context -> {
           int worker = context.exchange().getWorkerIndex();
-          var options = new RepairOptions(RepairPolicy.GUARDED, 1, seed);
+          RetainedIndex index = indexesByWorker.apply(worker);
           RepairResult result =
-              RepairPass.runPass(context, options, null, indexesByWorker.apply(worker));
+              RepairPass.runPass(context, createOptions(context, index == null, seed), null, index);
           LOGGER.debug("A warm-up pass has used the plan {}", result.plan());
           table.getShard(worker).writePatch(context, result);
           return (long) result.rewrites().getCount();
         };
     return runWorkers(table, workload, pass).stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** A first pass guards its new rules, and only a large night's retraction check has witnesses. */
+  private static RepairOptions createOptions(WorkerContext context, boolean isFirst, long seed) {
+    var options =
+        new RepairOptions(RepairPolicy.GUARDED, 1, true, CountOptions.createDefault(seed));
+    return isFirst
+        ? options.withGuardedRules(context.rules().rules().stream().map(Rule::index).toList())
+        : options.withParameters(
+            InferenceParameters.DEFAULT.withValue(Parameter.MIN_WITNESS_CELL_COUNT, 0));
   }
 
   /** Runs {@code step} for each shard on the idle node, and again if a job starts meanwhile. */

@@ -1,24 +1,21 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import dev.fdrepair.repair.spill.SpillableArena;
-import java.util.RandomAccess;
-import java.util.AbstractList;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.SummaryFormat;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableArena;
 import dev.fdrepair.repair.spill.SpillableLongList;
-import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.RandomAccess;
 
 /**
  * The rows of one grouping that one search selects on this worker, with their encoded keys and

@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.spill.SpillableArena;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableArena;
 import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.wire.ByteSlice;
 
 /**
  * A multimap from 32-bit hashes to non-negative ids, with open addressing. The caller compares the
