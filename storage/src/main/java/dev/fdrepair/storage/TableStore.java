@@ -30,6 +30,7 @@ import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.log.LogArchive;
 import dev.fdrepair.storage.log.RewriteLog;
+import dev.fdrepair.storage.merge.CommitValues;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.Memtable;
@@ -57,10 +58,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -87,6 +90,7 @@ public final class TableStore implements AutoCloseable {
   private static final Duration NEXT_LOAD_DELAY = Duration.ofSeconds(3);
 
   private final TableFiles files;
+  private final List<Consumer<CommitValues>> commitListeners = new CopyOnWriteArrayList<>();
   private final StoreHost host;
   private final TableState state;
   private final LogMaintenance logMaintenance;
@@ -439,21 +443,32 @@ public final class TableStore implements AutoCloseable {
       OperationState operation = getUncommittedOperation(operationId);
       LayerStack layersBefore = state.live.sealMemtable();
       var commit = new WriteStamp(position, time);
+      Overlay overlay = null;
       if (operation.patchFileName != null) {
-        addOverlay(operationId, commit, operation.openPatch(files).withCommitTime(time));
+        overlay = operation.openPatch(files).withCommitTime(time);
+        addOverlay(operationId, commit, overlay);
         operation.layersAtCommit = layersBefore;
         logMaintenance.enqueueOperation(operation);
       } else {
         if (operation.stagedLoad != null) {
-          addOverlay(operationId, commit, operation.stagedLoad.withCommit(commit));
+          overlay = operation.stagedLoad.withCommit(commit);
+          addOverlay(operationId, commit, overlay);
         }
         state.operations.remove(operationId);
       }
       state.retainedVersions.put(state.version, layersBefore);
       state.endTimesByVersion.put(state.version, time);
       state.version = newVersion;
+      var values = new CommitValues(files.getSchema(), overlay);
+      commitListeners.forEach(listener -> listener.accept(values));
       resumeMaintenance();
     }
+  }
+
+  /** Calls {@code listener} at the start of each later version, until the result is run. */
+  public Runnable addCommitListener(Consumer<CommitValues> listener) {
+    commitListeners.add(listener);
+    return () -> commitListeners.remove(listener);
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
@@ -18,8 +19,11 @@ import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.transaction.TransactionWorkload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +67,7 @@ class GlobalIndexTest {
               List.of("1", "shared", "loaded"),
               List.of("2", "shared", "loaded"),
               List.of("3", "shared", "other")));
-      assertFoundBeforeAndAfterBuild(fixture, table, "loaded", "1", "2");
+      assertFoundWithoutBroadcast(fixture, table, "loaded", "1", "2");
 
       fixture.admin.setRules(TABLE, "zip -> phone\nprotect zip");
       int pass =
@@ -71,10 +75,77 @@ class GlobalIndexTest {
               .passes
               .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build())
               .getNumber();
-      assertFoundBeforeAndAfterBuild(fixture, table, "loaded", "1", "2", "3");
+      assertFoundWithoutBroadcast(fixture, table, "loaded", "1", "2", "3");
 
       var _ = fixture.awaitPass(fixture.passes.startUndo(TABLE, pass));
-      assertFoundBeforeAndAfterBuild(fixture, table, "other", "3");
+      assertFoundWithoutBroadcast(fixture, table, "other", "3");
+    }
+  }
+
+  @Test
+  void smallCommitCostsAboutTwoRequestsPerShard() {
+    try (var fixture = new ClusterFixture(6, 8)) {
+      Table table = createTable(fixture);
+      awaitGlobalIndex(fixture, table);
+      fixture.loadRows(COLUMNS, List.of(List.of("1", "zip", "first")));
+      fixture.loadRows(COLUMNS, List.of(List.of("2", "zip", "second")));
+
+      List<String> requests =
+          listRequests(
+              fixture,
+              () -> {
+                assertThat(findKeys(table, "first")).containsExactly("1");
+                assertThat(findKeys(table, "second")).containsExactly("2");
+                for (int row = 3; row < ROW_COUNT; row++) {
+                  assertThat(findKeys(table, "phone" + row)).containsExactly("" + row);
+                }
+              });
+
+      assertThat(Collections.frequency(requests, "rows.lookUp")).isEqualTo(ROW_COUNT - 1);
+      assertThat(requests)
+          .filteredOn(method -> method.startsWith("globalIndex."))
+          .hasSizeLessThanOrEqualTo(2 * table.getShardCount() + 2);
+    }
+  }
+
+  /** The values move between the rows, so a stale part would name the wrong shards. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void lookupsStayCompleteThroughCommitsLeaderChangesAndNewIndexes(int seed) {
+    var random = new Random(seed);
+    try (var fixture = new ClusterFixture(seed, 5)) {
+      Table table = createTable(fixture);
+      awaitGlobalIndex(fixture, table);
+      Map<String, String> phonesByKey = new HashMap<>();
+      for (int step = 0; step < 40; step++) {
+        String key = "" + (1 + random.nextInt(50));
+        String phone = "moved" + random.nextInt(12);
+        boolean dropsIndex = random.nextInt(8) == 0;
+        if (dropsIndex) {
+          fixture.admin.dropIndex(TABLE, "phones");
+          fixture.loadRows(COLUMNS, List.of(List.of("0", "zip" + step, "phone0")));
+        } else if (random.nextInt(8) == 0) {
+          int node = random.nextInt(5);
+          fixture.cluster.getProcess(node).losePower();
+          fixture.cluster.startNode(node);
+          fixture.cluster.awaitReady();
+        }
+        if (dropsIndex || random.nextInt(3) == 0) {
+          table.put(Key.of(key), Map.of("phone", phone));
+        } else {
+          fixture.loadRows(COLUMNS, List.of(List.of(key, "zip", phone)));
+        }
+        phonesByKey.put(key, phone);
+        if (dropsIndex) {
+          fixture.admin.createIndex(TABLE, "phone", "phones");
+        }
+        fixture.simulation.runFor(Duration.ofMillis(random.nextInt(500)));
+        for (String sought : List.of(phone, "moved" + random.nextInt(12))) {
+          assertThat(findKeys(table, sought))
+              .containsExactlyInAnyOrderElementsOf(
+                  Maps.filterValues(phonesByKey, sought::equals).keySet());
+        }
+      }
     }
   }
 
@@ -180,6 +251,16 @@ class GlobalIndexTest {
     lookup.run();
     awaitGlobalIndex(fixture, table);
     assertThat(listRequests(fixture, lookup)).hasSizeLessThanOrEqualTo(1 + expectedKeys.length);
+  }
+
+  private static void assertFoundWithoutBroadcast(
+      ClusterFixture fixture, Table table, String phone, String... expectedKeys) {
+    assertThat(
+            listRequests(
+                fixture,
+                () -> assertThat(findKeys(table, phone)).containsExactlyInAnyOrder(expectedKeys)))
+        .filteredOn(method -> method.startsWith("rows."))
+        .hasSizeLessThanOrEqualTo(1 + expectedKeys.length);
   }
 
   private static int findPartLeader(ClusterFixture fixture, Table table, String phone) {

@@ -1,15 +1,18 @@
 package dev.fdrepair.server.shard.index;
 
 import dev.fdrepair.core.memory.MemoryAccount;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The shards of each fingerprint in one range of hashes. It only grows, so it may name a shard that
@@ -23,48 +26,134 @@ final class GlobalIndexPart implements AutoCloseable {
   private final LongSortedSet addedEntries = new LongRBTreeSet();
 
   /** Ascending. */
-  private long @Nullable [] builtEntries;
+  private long[] sortedEntries = LongArrays.EMPTY_ARRAY;
 
+  /**
+   * Beyond this size, a new build would drop so many obsolete entries that it is worth its cost.
+   */
+  private long maxEntryCount = Long.MAX_VALUE;
+
+  /** The part has all values of the table versions from this one to {@link #lastVersion}. */
+  private long firstVersion;
+
+  private OptionalLong lastVersion = OptionalLong.empty();
   private boolean isClosed;
 
   GlobalIndexPart(MemoryAccount memory) {
     this.memory = memory;
   }
 
-  /** Completes the part. {@code fingerprintsByShard} were requested after its construction. */
-  void setShardValues(List<int[]> fingerprintsByShard) {
-    int entryCount =
-        fingerprintsByShard.stream().mapToInt(fingerprints -> fingerprints.length).sum();
-    memory.reserveBytes((long) Long.BYTES * entryCount);
-    long[] entries = new long[entryCount];
-    int index = 0;
-    for (int shard = 0; shard < fingerprintsByShard.size(); shard++) {
-      for (int fingerprint : fingerprintsByShard.get(shard)) {
-        entries[index++] = encodeEntry(fingerprint, shard);
+  /**
+   * Returns the distinct elements among the first {@code length}, which it reorders, in ascending
+   * order.
+   */
+  static long[] sortDistinct(long[] entries, int length) {
+    Arrays.sort(entries, 0, length);
+    int distinctCount = 0;
+    for (int index = 0; index < length; index++) {
+      if (distinctCount == 0 || entries[index] != entries[distinctCount - 1]) {
+        entries[distinctCount++] = entries[index];
       }
     }
-    Arrays.sort(entries);
+    return distinctCount == entries.length ? entries : Arrays.copyOf(entries, distinctCount);
+  }
+
+  /** Returns nothing before the end of the build. */
+  synchronized OptionalLong getLastVersion() {
+    return lastVersion;
+  }
+
+  /**
+   * Extends the part to further versions. One thread at a time calls this.
+   *
+   * @param fingerprintsByShard what the shards have reported since the part's construction
+   */
+  void addShardValues(
+      Map<Integer, int[]> fingerprintsByShard,
+      long newFirstVersion,
+      long newLastVersion,
+      MemoryAccount updateMemory) {
+    int count =
+        fingerprintsByShard.values().stream().mapToInt(fingerprints -> fingerprints.length).sum();
+    long[] oldEntries;
+    long[] movedEntries;
     synchronized (this) {
-      builtEntries = isClosed ? null : entries;
+      oldEntries = sortedEntries;
+      if (lastVersion.isPresent()
+          && addedEntries.size() + (long) count <= getAddedEntryLimit() / 2) {
+        fingerprintsByShard.forEach((shard, fingerprints) ->
+            Arrays.stream(fingerprints)
+                .forEach(fingerprint -> addEntry(encodeEntry(fingerprint, shard))));
+        extendVersions(newFirstVersion, newLastVersion);
+        return;
+      }
+      movedEntries = addedEntries.toLongArray();
+    }
+    try (MemoryAccount copyMemory = updateMemory.openChild()) {
+      int length = oldEntries.length + movedEntries.length + count;
+      copyMemory.reserveBytes(2L * Long.BYTES * length);
+      var entries = new LongArrayList(length);
+      entries.addElements(0, oldEntries);
+      entries.addElements(entries.size(), movedEntries);
+      int start = entries.size();
+      fingerprintsByShard.forEach((shard, fingerprints) ->
+          Arrays.stream(fingerprints)
+              .forEach(fingerprint -> entries.add(encodeEntry(fingerprint, shard))));
+      // The second sort then only merges three runs.
+      Arrays.sort(entries.elements(), start, length);
+      replaceEntries(
+          sortDistinct(entries.elements(), length), movedEntries, newFirstVersion, newLastVersion);
+    }
+  }
+
+  private synchronized void replaceEntries(
+      long[] entries, long[] movedEntries, long newFirstVersion, long newLastVersion) {
+    if (isClosed || entries.length > maxEntryCount) {
+      close();
+      return;
+    }
+    if (lastVersion.isEmpty()) {
+      maxEntryCount = 2L * entries.length + MIN_ADDED_ENTRY_LIMIT;
+    }
+    sortedEntries = entries;
+    Arrays.stream(movedEntries).forEach(addedEntries::remove);
+    memory.forceResizeTo(
+        (long) Long.BYTES * entries.length + ADDED_ENTRY_BYTES * addedEntries.size());
+    extendVersions(newFirstVersion, newLastVersion);
+  }
+
+  private void extendVersions(long newFirstVersion, long newLastVersion) {
+    firstVersion = Math.max(firstVersion, newFirstVersion);
+    lastVersion = OptionalLong.of(newLastVersion);
+  }
+
+  private int getAddedEntryLimit() {
+    return Math.max(MIN_ADDED_ENTRY_LIMIT, sortedEntries.length / 8);
+  }
+
+  synchronized void addValues(List<Long> hashes, int shard) {
+    for (long hash : hashes) {
+      addEntry(encodeEntry((int) hash, shard));
     }
   }
 
   /** Closes the part once a new build would be much smaller, or once the entries do not fit. */
-  synchronized void addValues(List<Long> hashes, int shard) {
-    for (long hash : hashes) {
-      if (!isClosed && addedEntries.add(encodeEntry((int) hash, shard))) {
-        int limit =
-            Math.max(MIN_ADDED_ENTRY_LIMIT, builtEntries == null ? 0 : builtEntries.length / 8);
-        if (addedEntries.size() > limit || !memory.tryReserveBytes(ADDED_ENTRY_BYTES)) {
-          close();
-        }
-      }
+  private void addEntry(long entry) {
+    if (!isClosed
+        && Arrays.binarySearch(sortedEntries, entry) < 0
+        && addedEntries.add(entry)
+        && (addedEntries.size() > getAddedEntryLimit()
+            || !memory.tryReserveBytes(ADDED_ENTRY_BYTES))) {
+      close();
     }
   }
 
-  /** Returns nothing unless the part is complete. */
-  synchronized Optional<SortedSet<Integer>> findShards(List<Long> hashes) {
-    if (builtEntries == null) {
+  /** Returns nothing unless the part is complete for the table's {@code version}. */
+  synchronized Optional<SortedSet<Integer>> findShards(List<Long> hashes, long version) {
+    if (isClosed
+        || lastVersion.isEmpty()
+        || version < firstVersion
+        || version > lastVersion.getAsLong()) {
       return Optional.empty();
     }
     SortedSet<Integer> shards = new TreeSet<>();
@@ -72,10 +161,10 @@ final class GlobalIndexPart implements AutoCloseable {
       // Shard numbers start at 1 in an entry, so no entry equals either bound.
       long start = encodeEntry((int) hash, -1);
       long end = start | Integer.MAX_VALUE;
-      for (int index = -Arrays.binarySearch(builtEntries, start) - 1;
-          index < builtEntries.length && builtEntries[index] < end;
+      for (int index = -Arrays.binarySearch(sortedEntries, start) - 1;
+          index < sortedEntries.length && sortedEntries[index] < end;
           index++) {
-        shards.add((int) builtEntries[index] - 1);
+        shards.add((int) sortedEntries[index] - 1);
       }
       for (LongIterator added = addedEntries.subSet(start, end).iterator(); added.hasNext(); ) {
         shards.add((int) added.nextLong() - 1);
@@ -91,7 +180,7 @@ final class GlobalIndexPart implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    builtEntries = null;
+    sortedEntries = LongArrays.EMPTY_ARRAY;
     addedEntries.clear();
     memory.close();
   }

@@ -1,8 +1,8 @@
 package dev.fdrepair.server.shard.index;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.GlobalIndexKey;
@@ -14,14 +14,12 @@ import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
-import dev.fdrepair.rpc.Method;
-import dev.fdrepair.rpc.Role;
-import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.server.shard.proto.ChangedShards;
+import dev.fdrepair.server.shard.proto.GlobalIndexChanges;
 import dev.fdrepair.server.shard.proto.GlobalIndexValues;
 import dev.fdrepair.server.shard.state.Announcer;
 import dev.fdrepair.server.shard.state.ShardReplica;
@@ -31,10 +29,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,21 +41,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves, builds and updates the global index parts of the shards that a node leads. A part lasts
  * for one {@link TableEpoch}. The first lookup after that starts a build, and every shard that is
- * asked for its values builds its own part too. Thread-safe.
+ * asked for all of its values builds its own part too. The first lookup in a new table version adds
+ * the values of the commits since the last one. Thread-safe.
  */
 public final class GlobalIndexService {
   private static final Logger LOGGER = LoggerFactory.getLogger(GlobalIndexService.class);
 
-  private static final Method<GlobalIndexRequest, GlobalIndexValues> READ_VALUES =
-      Method.of(
-              "globalIndex.readValues",
-              Role.NODE,
-              GlobalIndexRequest.parser(),
-              GlobalIndexValues.parser())
-          .withTrafficClass(TrafficClass.BULK);
-
-  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
-  private static final int MAX_CONCURRENT_READS = 16;
+  /** After this wait for the values of a commit, a lookup asks every shard. */
+  private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(1);
 
   /**
    * The next build waits this multiple of the last one's duration, which bounds their share of the
@@ -72,6 +64,7 @@ public final class GlobalIndexService {
   private final Environment environment;
   private final Scheduler scheduler;
   private final ControllerClient controller;
+  private final PartUpdater updater;
   private final IntFunction<ShardReplica> replicas;
 
   /** Guarded by this service, like the fields of its values. */
@@ -88,15 +81,26 @@ public final class GlobalIndexService {
     ShardReplica replica;
     TableEpoch epoch;
     @Nullable GlobalIndexPart part;
+    @Nullable CommitHistory history;
+
+    /** The table version of {@link #values} and {@link #summary}. */
+    long version;
+
     @Nullable ShardValues values;
+    @Nullable CompletableFuture<PartUpdater.Summary> summary;
     boolean areValuesUsed;
-    boolean isBuilding;
+
+    /** The part's latest build or update. It never fails. */
+    CompletableFuture<?> update = CompletableFuture.completedFuture(true);
+
     long nextBuildNanos;
+    long nextUpdateNanos;
 
     Slot(ShardReplica replica, TableEpoch epoch, long nextBuildNanos) {
       this.replica = replica;
       this.epoch = epoch;
       this.nextBuildNanos = nextBuildNanos;
+      this.nextUpdateNanos = nextBuildNanos;
     }
 
     void closeValues() {
@@ -107,6 +111,9 @@ public final class GlobalIndexService {
     void clear() {
       Optional.ofNullable(part).ifPresent(GlobalIndexPart::close);
       part = null;
+      Optional.ofNullable(history).ifPresent(CommitHistory::close);
+      history = null;
+      summary = null;
       closeValues();
     }
   }
@@ -116,40 +123,92 @@ public final class GlobalIndexService {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.controller = controller;
+    this.updater = new PartUpdater(scheduler, controller.getRouter());
     this.replicas = replicas;
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RowMethods.FIND_SHARDS, this::findShards);
     dispatcher.register(Announcer.ADD_VALUES, this::addValues);
-    dispatcher.register(READ_VALUES, this::readValues);
+    dispatcher.register(PartUpdater.READ_VALUES, request -> readSlot(request, this::readValues));
+    dispatcher.register(PartUpdater.READ_CHANGES, request -> readSlot(request, this::readChanges));
+    dispatcher.register(
+        PartUpdater.LIST_CHANGED_SHARDS, request -> readSlot(request, this::listChangedShards));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
   private CompletableFuture<GlobalIndexResponse> findShards(GlobalIndexRequest request) {
     RowLimits.checkLimit(
         "the number of values in the lookup", request.getHashesCount(), MAX_HASH_COUNT);
     ShardReplica replica = replicas.apply(request.getShard());
-    return replica.readRows(
-        request.getView(), List.of(), table -> findShards(replica, table, request));
+    return replica
+        .readRows(request.getView(), List.of(), table -> findShards(replica, table, request))
+        .thenCompose(Function.identity());
   }
 
-  private synchronized GlobalIndexResponse findShards(
+  private CompletableFuture<GlobalIndexResponse> findShards(
       ShardReplica replica, ShardTable table, GlobalIndexRequest request) {
     GlobalIndexResponse.Builder response = GlobalIndexResponse.newBuilder();
     if (!table.participant().getRetained().getGlobalIndexes().contains(request.getKey())
         || getPartCount(request) == 0) {
-      return response.setState(GlobalIndexResponse.State.UNKNOWN_KEY).build();
+      return CompletableFuture.completedFuture(
+          response.setState(GlobalIndexResponse.State.UNKNOWN_KEY).build());
     }
-    Slot slot = openSlot(replica, table, request);
-    startBuildIfDue(slot, table, request);
-    Optional.ofNullable(slot.part)
-        .flatMap(part -> part.findShards(request.getHashesList()))
-        .ifPresentOrElse(
-            response::addAllShards, () -> response.setState(GlobalIndexResponse.State.BUILDING));
-    return response
+    response
         .setTableColumnCount(table.getSchema().getColumnCount())
-        .setVersion(table.selectCurrentVersion(request.getView().getTableId()))
-        .build();
+        .setVersion(table.selectCurrentVersion(request.getView().getTableId()));
+    long version = response.getVersion().getVersion();
+    GlobalIndexPart part;
+    CompletableFuture<?> update;
+    synchronized (this) {
+      Slot slot = openSlot(replica, table, request);
+      startBuildIfDue(slot, table, request);
+      part = slot.part;
+      update =
+          awaitVersion(slot, request, version, scheduler.getNanoTime() + UPDATE_TIMEOUT.toNanos());
+    }
+    return update.handle((_, _) -> {
+      Optional.ofNullable(part)
+          .flatMap(present -> present.findShards(request.getHashesList(), version))
+          .ifPresentOrElse(
+              response::addAllShards, () -> response.setState(GlobalIndexResponse.State.BUILDING));
+      return response.build();
+    });
+  }
+
+  /**
+   * Completes, at the deadline at the latest, once no update can bring the part to {@code version}.
+   */
+  private synchronized CompletableFuture<?> awaitVersion(
+      Slot slot, GlobalIndexRequest request, long version, long deadlineNanos) {
+    GlobalIndexPart part = slot.part;
+    long nowNanos = scheduler.getNanoTime();
+    if (part == null
+        || part.isClosed()
+        || part.getLastVersion().orElse(version) >= version
+        || nowNanos - deadlineNanos >= 0
+        || (slot.update.isDone() && nowNanos - slot.nextUpdateNanos < 0)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    if (slot.update.isDone()) {
+      slot.update =
+          scheduler
+              .startTask("global-index-update", createUpdateTask(part, request))
+              .exceptionally(failure -> {
+                LOGGER.debug(
+                    "Shard {} has not updated its part of a global index: {}",
+                    request.getShard(),
+                    failure.getMessage());
+                synchronized (this) {
+                  slot.nextUpdateNanos = scheduler.getNanoTime() + MIN_RETRY_DELAY.toNanos();
+                }
+                return true;
+              });
+    }
+    return scheduler
+        .withTimeout(
+            slot.update, Duration.ofNanos(deadlineNanos - nowNanos), "the update of a global index")
+        .thenCompose(_ -> awaitVersion(slot, request, version, deadlineNanos));
   }
 
   /** Without a part it adds nothing, because a later build reads the values. */
@@ -168,26 +227,71 @@ public final class GlobalIndexService {
         });
   }
 
-  private CompletableFuture<GlobalIndexValues> readValues(GlobalIndexRequest request) {
-    ShardReplica replica = replicas.apply(request.getShard());
-    return replica.readInLease(request.getView(), table -> readValues(replica, table, request));
+  /** Runs on the Raft executor, under this service's lock. */
+  private interface SlotReader<T> {
+    CompletableFuture<T> read(Slot slot, ShardTable table, GlobalIndexRequest request);
   }
 
-  private synchronized CompletableFuture<GlobalIndexValues> readValues(
-      ShardReplica replica, ShardTable table, GlobalIndexRequest request) {
-    if (!table.participant().getRetained().getAnnouncedIndexes().contains(request.getKey())) {
-      throw new FdRepairException(
-          ErrorCode.FAILED_PRECONDITION,
-          "shard " + request.getShard() + " does not have the index yet");
+  /** Calls {@code reader} with a slot that has an open history. */
+  private <T> CompletableFuture<T> readSlot(GlobalIndexRequest request, SlotReader<T> reader) {
+    ShardReplica replica = replicas.apply(request.getShard());
+    return replica.readInLease(
+        request.getView(),
+        table -> {
+          if (!table.participant().getRetained().getAnnouncedIndexes().contains(request.getKey())) {
+            throw new FdRepairException(
+                ErrorCode.FAILED_PRECONDITION,
+                "shard " + request.getShard() + " does not have the index yet");
+          }
+          synchronized (this) {
+            Slot slot = openSlot(replica, table, request);
+            if (slot.history == null || slot.history.isClosed()) {
+              slot.history =
+                  new CommitHistory(
+                      replica, table, request.getKey(), getPartCount(request), openAccount());
+            }
+            return reader.read(slot, table, request);
+          }
+        });
+  }
+
+  private CompletableFuture<GlobalIndexChanges> readChanges(
+      Slot slot, ShardTable table, GlobalIndexRequest request) {
+    return requireNonNull(slot.history).summarizeChanges(request.getKnownVersion());
+  }
+
+  private CompletableFuture<ChangedShards> listChangedShards(
+      Slot slot, ShardTable table, GlobalIndexRequest request) {
+    if (slot.summary == null || slot.summary.isCompletedExceptionally()) {
+      slot.summary = updater.fetchSummary(request, getPartCount(request), slot.version);
     }
-    Slot slot = openSlot(replica, table, request);
+    return slot.summary.thenApply(
+        summary -> summary.listChangedShards(request.getSourceShard(), request.getKnownVersion()));
+  }
+
+  private CompletableFuture<GlobalIndexValues> readValues(
+      Slot slot, ShardTable table, GlobalIndexRequest request) {
+    if (!request.hasKnownVersion()) {
+      startBuildIfDue(slot, table, request);
+      return readAllValues(slot, table, request);
+    }
+    return requireNonNull(slot.history)
+        .readPart(request.getSourceShard(), request.getKnownVersion())
+        .thenCompose(values ->
+            values
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> readSlot(request, this::readAllValues)));
+  }
+
+  private CompletableFuture<GlobalIndexValues> readAllValues(
+      Slot slot, ShardTable table, GlobalIndexRequest request) {
     if (slot.values == null) {
-      slot.values = new ShardValues(replica, table, request, getPartCount(request), openAccount());
+      slot.values =
+          new ShardValues(slot.replica, table, request, getPartCount(request), openAccount());
     }
     ShardValues values = slot.values;
     slot.areValuesUsed = !values.hasFailed();
-    startBuildIfDue(slot, table, request);
-    long version = slot.epoch.version();
+    long version = slot.version;
     return values
         .readPart(request.getSourceShard())
         .handle((part, failure) -> {
@@ -198,7 +302,7 @@ public final class GlobalIndexService {
                 FdRepairException.from(failure).getMessage(),
                 failure);
           }
-          return part.setTableVersion(version).build();
+          return part.setFirstVersion(version).setTableVersion(version).build();
         });
   }
 
@@ -215,84 +319,55 @@ public final class GlobalIndexService {
       slot.clear();
       slot.epoch = epoch;
     }
+    long version = table.store().getVersion();
+    if (slot.version != version) {
+      slot.version = version;
+      slot.summary = null;
+      slot.closeValues();
+    }
     slot.replica = replica;
     return slot;
   }
 
-  /** The commit of an open operation would discard the part, and a pass needs the CPU. */
+  /** A build waits for an open operation, which needs the CPU. */
   private void startBuildIfDue(Slot slot, ShardTable table, GlobalIndexRequest request) {
     long startNanos = scheduler.getNanoTime();
     if ((slot.part != null && !slot.part.isClosed())
-        || slot.isBuilding
+        || !slot.update.isDone()
         || startNanos - slot.nextBuildNanos < 0
         || table.participant().isOperationOpen()) {
       return;
     }
     var part = new GlobalIndexPart(openAccount());
-    long version = slot.epoch.version();
     slot.part = part;
-    slot.isBuilding = true;
-    Futures.onCompletion(
-        scheduler.startBackgroundTask(
-            "global-index-build", Executors.callable(() -> buildPart(part, request, version))),
-        (_, failure) -> {
-          Duration duration = Duration.ofNanos(scheduler.getNanoTime() - startNanos);
-          Duration delay =
-              Comparators.min(duration.multipliedBy(BUILD_DELAY_FACTOR), MAX_BUILD_DELAY);
-          if (failure != null) {
-            LOGGER.debug(
-                "Shard {} has built no part of a global index: {}",
-                request.getShard(),
-                failure.getMessage());
-            part.close();
-            delay = Comparators.max(delay, MIN_RETRY_DELAY);
-          }
-          synchronized (this) {
-            slot.isBuilding = false;
-            slot.nextBuildNanos = scheduler.getNanoTime() + delay.toNanos();
-          }
-        });
+    slot.update =
+        scheduler
+            .startBackgroundTask("global-index-build", createUpdateTask(part, request))
+            .handle((_, failure) -> {
+              Duration duration = Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+              Duration delay =
+                  Comparators.min(duration.multipliedBy(BUILD_DELAY_FACTOR), MAX_BUILD_DELAY);
+              if (failure != null) {
+                LOGGER.debug(
+                    "Shard {} has built no part of a global index: {}",
+                    request.getShard(),
+                    failure.getMessage());
+                part.close();
+                delay = Comparators.max(delay, MIN_RETRY_DELAY);
+              }
+              synchronized (this) {
+                slot.nextBuildNanos = scheduler.getNanoTime() + delay.toNanos();
+              }
+              return true;
+            });
   }
 
-  /** Starts at its own shard, so that the builds of all parts ask different shards at any time. */
-  private void buildPart(GlobalIndexPart part, GlobalIndexRequest cause, long version) {
-    int partCount = getPartCount(cause);
-    var request =
-        GlobalIndexRequest.newBuilder()
-            .setView(ShardReplica.selectLiveTable(cause.getView().getTableId()))
-            .setKey(cause.getKey())
-            .setSourceShard(cause.getShard());
-    int[][] fingerprintsByShard = new int[partCount][];
-    List<Integer> shards =
-        IntStream.range(0, partCount)
-            .mapToObj(offset -> (cause.getShard() + offset) % partCount)
-            .toList();
-    try (MemoryAccount memory = openAccount()) {
-      for (List<Integer> batch : Lists.partition(shards, MAX_CONCURRENT_READS)) {
-        List<GlobalIndexValues> responses =
-            scheduler.await(
-                Futures.collectResults(
-                    batch.stream()
-                        .map(shard ->
-                            controller
-                                .getRouter()
-                                .callLeader(
-                                    shard,
-                                    READ_VALUES,
-                                    request.setShard(shard).build(),
-                                    READ_TIMEOUT))
-                        .toList()));
-        for (int index = 0; index < batch.size(); index++) {
-          GlobalIndexValues values = responses.get(index);
-          if (values.getTableVersion() != version) {
-            throw new FdRepairException(ErrorCode.VERSION_EXPIRED, "the table has a new version");
-          }
-          memory.reserveBytes((long) Integer.BYTES * values.getFingerprintsCount());
-          fingerprintsByShard[batch.get(index)] = Ints.toArray(values.getFingerprintsList());
-        }
+  private Callable<Object> createUpdateTask(GlobalIndexPart part, GlobalIndexRequest request) {
+    return Executors.callable(() -> {
+      try (MemoryAccount memory = openAccount()) {
+        updater.updatePart(part, request, getPartCount(request), memory);
       }
-      part.setShardValues(List.of(fingerprintsByShard));
-    }
+    });
   }
 
   /** Releases the memory of ended epochs, of dropped indexes, and of values that no build reads. */
@@ -312,7 +387,7 @@ public final class GlobalIndexService {
             slot.clear();
           }
           return !isUsable
-              && !slot.isBuilding
+              && slot.update.isDone()
               && scheduler.getNanoTime() - slot.nextBuildNanos >= 0;
         });
     if (!slots.isEmpty()) {

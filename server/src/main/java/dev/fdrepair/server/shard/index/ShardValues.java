@@ -28,7 +28,7 @@ final class ShardValues implements AutoCloseable {
   private static final long FINGERPRINT_BYTES = 6;
 
   /** Fits in one response. */
-  private static final int MAX_PART_SIZE = Transport.MAX_MESSAGE_BYTES / Integer.BYTES / 2;
+  static final int MAX_PART_SIZE = Transport.MAX_MESSAGE_BYTES / Integer.BYTES / 2;
 
   private final GlobalIndexKey key;
   private final MemoryAccount memory;

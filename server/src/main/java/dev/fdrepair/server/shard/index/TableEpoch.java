@@ -9,17 +9,17 @@ import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.TableStore;
 
 /**
- * A period in which a table on one leader changes only through writes. It ends with a new version,
- * a new term, or a checkpoint that replaces the store.
+ * A period in which one leader sees every change of a table. It ends with a new term, or when a
+ * checkpoint, a split or a new schema replaces the store.
  */
-record TableEpoch(TableStore store, long version, long term) {
+record TableEpoch(TableStore store, long term) {
   static TableEpoch of(ShardReplica replica, ShardTable table) {
     GroupStatus status = replica.getGroup().getStatus();
     if (!status.isLeader()) {
       throw new FdRepairException(
           ErrorCode.NOT_LEADER, "this replica no longer leads " + replica.getGroup().getId());
     }
-    return new TableEpoch(table.store(), table.store().getVersion(), status.term());
+    return new TableEpoch(table.store(), status.term());
   }
 
   /**
@@ -29,12 +29,8 @@ record TableEpoch(TableStore store, long version, long term) {
   boolean isCurrent(ShardReplica replica, long tableId, GlobalIndexKey indexKey) {
     return replica
         .findLeaderTable(tableId)
-        .filter(table ->
-            equals(
-                new TableEpoch(
-                    table.store(),
-                    table.store().getVersion(),
-                    replica.getGroup().getStatus().term())))
+        .filter(
+            table -> equals(new TableEpoch(table.store(), replica.getGroup().getStatus().term())))
         .filter(table -> table.participant().getRetained().getGlobalIndexes().contains(indexKey))
         .isPresent();
   }
