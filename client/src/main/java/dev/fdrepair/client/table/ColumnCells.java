@@ -1,12 +1,11 @@
 package dev.fdrepair.client.table;
 
 import com.google.common.base.Utf8;
-import com.google.protobuf.CodedInputStream;
 import dev.fdrepair.client.table.proto.ColumnChunk;
+import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
-import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,10 @@ public final class ColumnCells {
   /**
    * {@link #getBytes} continues this far after each entry, so that a reader can load whole words.
    */
-  public static final int PADDING_BYTES = 2 * Long.BYTES;
+  public static final int PADDING_BYTES = ShortCopies.PADDING_BYTES;
+
+  private static final int HEADER_PAYLOAD_BITS = 7;
+  private static final int MAX_HEADER_SHIFT = 4 * HEADER_PAYLOAD_BITS;
 
   private final byte[] bytes;
   private final int[] offsets;
@@ -35,16 +37,22 @@ public final class ColumnCells {
     entryIndexes = chunk.getCellIndexes().toByteArray();
     offsets = new int[chunk.getCellCount()];
     lengths = new int[chunk.getCellCount()];
-    CodedInputStream input = CodedInputStream.newInstance(bytes, 0, chunk.getCells().size());
-    try {
-      for (int entry = 0; entry < offsets.length; entry++) {
-        lengths[entry] = input.readUInt32() - 1;
-        offsets[entry] = input.getTotalBytesRead();
-        input.skipRawBytes(Math.max(0, lengths[entry]));
+    int end = chunk.getCells().size();
+    int offset = 0;
+    for (int entry = 0; entry < offsets.length; entry++) {
+      int header = 0;
+      int shift = 0;
+      for (; bytes[offset] < 0 && shift < MAX_HEADER_SHIFT; shift += HEADER_PAYLOAD_BITS) {
+        header |= (bytes[offset++] & Byte.MAX_VALUE) << shift;
       }
-    } catch (IOException failure) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT, "the cell list is malformed or has too few cells", failure);
+      header |= bytes[offset++] << shift;
+      if (header < 0 || Math.max(0, header - 1) > end - offset) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT, "the cell list is malformed or has too few cells");
+      }
+      lengths[entry] = header - 1;
+      offsets[entry] = offset;
+      offset += Math.max(0, header - 1);
     }
   }
 
@@ -55,6 +63,11 @@ public final class ColumnCells {
 
   public int getEntryCount() {
     return offsets.length;
+  }
+
+  /** Whether an entry can belong to another row than that with its index. */
+  public boolean hasSharedEntries() {
+    return entryIndexes.length > 0;
   }
 
   public int getEntry(int row) {
@@ -68,6 +81,27 @@ public final class ColumnCells {
   /** Returns {@link #NULL_LENGTH} for NULL. */
   public int getLength(int entry) {
     return lengths[entry];
+  }
+
+  /** Returns the offset of each row's cell. The caller must not modify the array. */
+  public int[] listRowOffsets() {
+    return expandEntries(offsets);
+  }
+
+  /** Like {@link #listRowOffsets}, for the lengths. */
+  public int[] listRowLengths() {
+    return expandEntries(lengths);
+  }
+
+  private int[] expandEntries(int[] valuesByEntry) {
+    if (entryIndexes.length == 0) {
+      return valuesByEntry;
+    }
+    int[] valuesByRow = new int[entryIndexes.length];
+    for (int row = 0; row < valuesByRow.length; row++) {
+      valuesByRow[row] = valuesByEntry[Byte.toUnsignedInt(entryIndexes[row])];
+    }
+    return valuesByRow;
   }
 
   public @Nullable Value copyValue(int entry) {

@@ -47,7 +47,6 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private long returnedRowCount;
   private boolean hasFinishedShard;
   private boolean closed;
-  private boolean copiesCells = true;
 
   RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
     this.table = table;
@@ -70,11 +69,26 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   }
 
   /**
-   * Leaves the cells of later rows in their pages, as {@link EncodedRow}s. That is faster for a
-   * consumer that retains all rows or none.
+   * Returns the next rows by column, or null at the end. That is faster for a consumer that needs
+   * no object per cell.
    */
-  public void shareCells() {
-    copiesCells = false;
+  public @Nullable CellBatch readBatch() {
+    checkState(!closed, "the cursor is closed");
+    RowChunk chunk;
+    if (chunkRows.hasNext()) {
+      chunk =
+          ResumableScan.encodeRows(Streams.stream(chunkRows).map(Row::values).toList(), projection);
+    } else {
+      chunk = remainingLimit == 0 ? null : readChunk();
+    }
+    if (chunk == null) {
+      close();
+      return null;
+    }
+    int rowCount = (int) Math.min(chunk.getRowCount(), remainingLimit);
+    remainingLimit -= rowCount;
+    returnedRowCount += rowCount;
+    return new CellBatch(chunk.toBuilder().setRowCount(rowCount).build(), projection.names());
   }
 
   /** Returns the remaining rows. Closing the stream closes the cursor. */
@@ -136,13 +150,18 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   /** Advances to a page that has unread rows, and returns false if there is none. */
   private boolean advanceToRow() {
     while (!chunkRows.hasNext()) {
-      if (pageChunks.hasNext()) {
-        RowChunk chunk = pageChunks.next();
-        chunkRows =
-            (copiesCells ? projection.decodeChunk(chunk) : EncodedRow.listRows(chunk, projection))
-                .iterator();
-        continue;
+      RowChunk chunk = readChunk();
+      if (chunk == null) {
+        return false;
       }
+      chunkRows = projection.decodeChunk(chunk).iterator();
+    }
+    return true;
+  }
+
+  /** Returns null at the end. */
+  private @Nullable RowChunk readChunk() {
+    while (!pageChunks.hasNext()) {
       boolean isLookup = hasFinishedShard && returnedRowCount <= MAX_LOOKUP_ROW_COUNT;
       int maxOpenCount = isLookup ? MAX_OPEN_LOOKUP_SHARDS : MAX_OPEN_SHARDS;
       while (openScans.size() < maxOpenCount && requests.hasNext()) {
@@ -154,7 +173,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
                 memory));
       }
       if (openScans.isEmpty()) {
-        return false;
+        return null;
       }
       List<RowChunk> page = openScans.getFirst().readChunks();
       if (page == null) {
@@ -165,7 +184,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
         pageChunks = page.iterator();
       }
     }
-    return true;
+    return pageChunks.next();
   }
 
   private final class RowIterator extends AbstractIterator<Row> {

@@ -24,6 +24,9 @@ public enum MemoryPool {
   /** The parts of global indexes. Lookups ask every shard if theirs does not fit. */
   GLOBAL_INDEXES("global indexes", 0, 0.20),
 
+  /** The dictionaries that long scans have decoded. A scan is slower if its own do not fit. */
+  SCAN_DICTIONARIES("dictionaries of scans", 0, 0.05),
+
   /** Passes, checks and verifications. */
   JOBS("jobs", 0.10, 0.75);
 

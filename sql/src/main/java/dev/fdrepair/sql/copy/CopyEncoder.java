@@ -2,13 +2,16 @@ package dev.fdrepair.sql.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fdrepair.client.table.CellBatch;
 import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.client.table.EncodedRow;
+import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.type.PlainRowEncoder;
+import dev.fdrepair.sql.type.SpecialBytes;
 import dev.fdrepair.sql.type.TextDecoding;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,9 @@ public final class CopyEncoder implements PlainRowEncoder {
   private final boolean[] isSpecial = new boolean[1 << Byte.SIZE];
 
   /** Also has NUL, and the first byte of {@link #END_MARKER}. */
-  private final boolean[] isNotPlain;
+  private final SpecialBytes nonPlainBytes;
+
+  private final byte delimiter;
 
   public CopyEncoder(CopyFormat format) {
     this.format = format;
@@ -33,9 +38,10 @@ public final class CopyEncoder implements PlainRowEncoder {
     (specialCharacters + format.delimiter())
         .chars()
         .forEach(character -> isSpecial[character] = true);
-    isNotPlain = isSpecial.clone();
-    isNotPlain[0] = true;
-    isNotPlain[END_MARKER[0]] = true;
+    delimiter = (byte) format.delimiter();
+    nonPlainBytes =
+        new SpecialBytes(
+            '\r' + 1, format.delimiter(), '\\', format.isCsv() ? format.getQuote() : '\\');
   }
 
   public void encodeRow(List<@Nullable Value> row, ByteBuf output) {
@@ -55,20 +61,36 @@ public final class CopyEncoder implements PlainRowEncoder {
   }
 
   @Override
-  public int encodePlainRow(EncodedRow row, byte[] output, int offset) {
+  public BitSet findSpecialRows(CellBatch batch) {
+    var rows = new BitSet();
+    boolean isNullShort = nullBytes.length < MAX_BYTES_PER_CELL;
+    for (ColumnCells column : batch.getColumns()) {
+      nonPlainBytes.findRows(column, batch.getRowCount(), rows);
+      for (int row = 0; row < batch.getRowCount() && (format.isCsv() || !isNullShort); row++) {
+        int length = column.getLength(column.getEntry(row));
+        if (length == ColumnCells.NULL_LENGTH
+            ? !isNullShort
+            : format.isCsv() && length == nullBytes.length) {
+          rows.set(row);
+        }
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public int encodePlainRow(Cells[] columns, int row, byte[] output, int offset) {
     int end = offset;
-    for (int column = 0; column < row.size(); column++) {
-      int length = row.getLength(column);
-      if (length == ColumnCells.NULL_LENGTH && nullBytes.length < MAX_BYTES_PER_CELL) {
+    for (Cells column : columns) {
+      int length = column.lengths()[row];
+      if (length == ColumnCells.NULL_LENGTH) {
         length = nullBytes.length;
         System.arraycopy(nullBytes, 0, output, end, length);
-      } else if (length == ColumnCells.NULL_LENGTH
-          || (format.isCsv() && length == nullBytes.length)
-          || !row.copyPlainCell(column, output, end, isNotPlain)) {
-        return -1;
+      } else {
+        ShortCopies.copyBytes(column.bytes(), column.offsets()[row], output, end, length);
       }
       end += length;
-      output[end++] = (byte) format.delimiter();
+      output[end++] = delimiter;
     }
     output[end - 1] = '\n';
     return end;

@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 import org.duckdb.DuckDBWritableVector;
 
 /** Fills the engine's vectors of text. */
@@ -16,6 +17,8 @@ final class TextVectors {
   private static final int MAX_INLINE_BYTES = 12;
 
   private static final int STRING_BYTES = Integer.BYTES + MAX_INLINE_BYTES;
+  private static final long[] HEAD_MASKS = createMasks(0, Integer.BYTES);
+  private static final long[] TAIL_MASKS = createMasks(Integer.BYTES, Long.BYTES);
   private static final long NON_ASCII_BITS = 0x8080808080808080L;
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -32,12 +35,27 @@ final class TextVectors {
     ByteBuffer strings = (ByteBuffer) DATA.get(vector);
     // One bit per row, which is 0 for NULL and initially.
     ByteBuffer validity = (ByteBuffer) VALIDITY.get(vector);
-    long validBits = 0;
+    long[] words = new long[2 * cells.getEntryCount()];
+    int inlineEntryCount = encodeInline(cells, words);
     int row = 0;
-    for (; row < rowCount && tryWriteInline(cells, row, strings); row++) {
-      validBits = row % Long.SIZE == 0 ? 0 : validBits;
-      validBits |= cells.getLength(cells.getEntry(row)) == ColumnCells.NULL_LENGTH ? 0 : 1L << row;
-      validity.putLong(row / Long.SIZE * Long.BYTES, validBits);
+    if (!cells.hasSharedEntries()) {
+      row = Math.min(rowCount, inlineEntryCount);
+      strings.asLongBuffer().put(0, words, 0, 2 * row);
+    } else {
+      for (; row < rowCount && cells.getEntry(row) < inlineEntryCount; row++) {
+        int entry = cells.getEntry(row);
+        strings
+            .putLong(row * STRING_BYTES, words[2 * entry])
+            .putLong(row * STRING_BYTES + Long.BYTES, words[2 * entry + 1]);
+      }
+    }
+    int[] lengths = cells.listRowLengths();
+    for (int first = 0; first < row; first += Long.SIZE) {
+      long validBits = 0;
+      for (int index = first; index < Math.min(row, first + Long.SIZE); index++) {
+        validBits |= (long) (~lengths[index] >>> (Integer.SIZE - 1)) << index;
+      }
+      validity.putLong(first / Byte.SIZE, validBits);
     }
     // The driver validates the encoding, and has the engine own the bytes.
     if (row < rowCount) {
@@ -50,30 +68,38 @@ final class TextVectors {
     }
   }
 
-  /** Returns false unless the cell is NULL or short ASCII. */
-  private static boolean tryWriteInline(ColumnCells cells, int row, ByteBuffer strings) {
-    int entry = cells.getEntry(row);
-    int length = Math.max(0, cells.getLength(entry));
-    long head =
-        loadPrefix(cells.getBytes(), cells.getOffset(entry), Math.min(length, Integer.BYTES));
-    long tail =
-        loadPrefix(
-            cells.getBytes(),
-            cells.getOffset(entry) + Integer.BYTES,
-            Math.clamp(length - Integer.BYTES, 0, Long.BYTES));
-    if (length > MAX_INLINE_BYTES || ((head | tail) & NON_ASCII_BITS) != 0) {
-      return false;
+  /**
+   * Writes two words for each of the first entries that are NULL or short ASCII, and returns their
+   * number.
+   */
+  private static int encodeInline(ColumnCells cells, long[] words) {
+    byte[] bytes = cells.getBytes();
+    for (int entry = 0; entry < cells.getEntryCount(); entry++) {
+      int length = Math.max(0, cells.getLength(entry));
+      if (length > MAX_INLINE_BYTES) {
+        return entry;
+      }
+      long head = (long) LONG_VIEW.get(bytes, cells.getOffset(entry)) & HEAD_MASKS[length];
+      long tail =
+          (long) LONG_VIEW.get(bytes, cells.getOffset(entry) + Integer.BYTES) & TAIL_MASKS[length];
+      if (((head | tail) & NON_ASCII_BITS) != 0) {
+        return entry;
+      }
+      words[2 * entry] = head << Integer.SIZE | length;
+      words[2 * entry + 1] = tail;
     }
-    strings
-        .putLong(row * STRING_BYTES, head << Integer.SIZE | length)
-        .putLong(row * STRING_BYTES + Long.BYTES, tail);
-    return true;
+    return cells.getEntryCount();
   }
 
-  /** Two shifts, because one of 64 bits would shift nothing. */
-  private static long loadPrefix(byte[] bytes, int offset, int length) {
-    int halfBitCount = length * Byte.SIZE / 2;
-    return (long) LONG_VIEW.get(bytes, offset) & ~(-1L << halfBitCount << halfBitCount);
+  /**
+   * Returns, by the length of a cell, the mask of its {@code byteCount} bytes from {@code start}
+   * on.
+   */
+  private static long[] createMasks(int start, int byteCount) {
+    return IntStream.rangeClosed(0, MAX_INLINE_BYTES)
+        .map(length -> Math.clamp(length - start, 0, byteCount))
+        .mapToLong(length -> length == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * length))
+        .toArray();
   }
 
   private static VarHandle findField(String name) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.sql.session;
 
-import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
@@ -14,6 +13,7 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.relation.BatchedRows;
 import dev.fdrepair.sql.relation.Columns;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.RowStream;
@@ -237,18 +237,14 @@ final class TableReader implements Relation, StatementCut.Reader {
   }
 
   private RowStream streamRows(RowCursor cursor) {
-    cursor.shareCells();
     return new RowStream(
-        new AbstractIterator<>() {
-          @Override
-          protected @Nullable List<@Nullable Value> computeNext() {
-            try {
-              return cursor.iterator().hasNext() ? cursor.iterator().next().values() : endOfData();
-            } catch (FdRepairException failure) {
-              throw SqlException.translateMissingTable(failure, table.getName());
-            }
+        new BatchedRows(() -> {
+          try {
+            return cursor.readBatch();
+          } catch (FdRepairException failure) {
+            throw SqlException.translateMissingTable(failure, table.getName());
           }
-        },
+        }),
         cursor::close);
   }
 

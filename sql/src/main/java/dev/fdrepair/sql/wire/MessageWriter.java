@@ -2,9 +2,8 @@ package dev.fdrepair.sql.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fdrepair.client.table.EncodedRow;
+import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.Abbreviations;
-import dev.fdrepair.sql.type.PlainRowEncoder;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -63,28 +62,33 @@ final class MessageWriter implements AutoCloseable {
   }
 
   /**
-   * Writes a short row directly into the buffer's array. Returns false if {@code encoder} declines
-   * it.
+   * Writes plain rows of {@code batch} from {@code firstRow} on directly into the buffer's array.
+   * Returns their number, which is 0 if the first one is too long.
    */
-  boolean tryWriteRow(Response response, EncodedRow row, PlainRowEncoder encoder) {
-    int maxLength =
-        HEADER_BYTES + row.sumLengths() + PlainRowEncoder.MAX_BYTES_PER_CELL * (row.size() + 1);
-    if (maxLength > FLUSH_BYTES) {
-      return false;
-    }
+  int writePlainRows(Response response, PlainBatch batch, int firstRow, int endRow) {
     if (buffer.writerIndex() >= FLUSH_BYTES) {
       flush();
     }
-    byte[] bytes = buffer.ensureWritable(maxLength).array();
-    int start = buffer.writerIndex();
-    int end = encoder.encodePlainRow(row, bytes, start + HEADER_BYTES);
-    if (end < 0) {
-      return false;
+    int maxLength = 0;
+    int row = firstRow;
+    for (;
+        row < endRow
+            && buffer.writerIndex() + maxLength < FLUSH_BYTES
+            && batch.maxLengths()[row] < FLUSH_BYTES / 2;
+        row++) {
+      maxLength += HEADER_BYTES + batch.maxLengths()[row];
     }
-    bytes[start] = (byte) response.getType();
-    RowEncoder.INT_VIEW.set(bytes, start + 1, end - start - 1);
-    buffer.writerIndex(end);
-    return true;
+    byte[] bytes = buffer.ensureWritable(maxLength + ShortCopies.PADDING_BYTES).array();
+    byte type = (byte) response.getType();
+    int start = buffer.writerIndex();
+    for (int index = firstRow; index < row; index++) {
+      int end = batch.encoder().encodePlainRow(batch.columns(), index, bytes, start + HEADER_BYTES);
+      bytes[start] = type;
+      RowEncoder.INT_VIEW.set(bytes, start + 1, end - start - 1);
+      start = end;
+    }
+    buffer.writerIndex(start);
+    return row - firstRow;
   }
 
   /** {@code severity} is ERROR, or FATAL if the connection then ends. */

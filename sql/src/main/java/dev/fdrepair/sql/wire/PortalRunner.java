@@ -1,10 +1,10 @@
 package dev.fdrepair.sql.wire;
 
 import com.google.common.primitives.Bytes;
-import dev.fdrepair.client.table.EncodedRow;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.RequestObserver;
 import dev.fdrepair.sql.copy.CopyEncoder;
+import dev.fdrepair.sql.relation.BatchedRows;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.Portal;
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 record PortalRunner(
     Session session, MessageQueue input, MessageWriter output, RequestObserver observer) {
   private static final String REQUEST_NAME = "sql.execute";
+
+  /** A smaller fetch does not repay the preparation of a whole batch. */
+  private static final int MIN_BATCH_ROWS = 256;
 
   void describePortal(Portal portal) {
     List<Field> fields = portal.describeResult(session);
@@ -154,12 +157,24 @@ record PortalRunner(
       PlainRowEncoder plainEncoder,
       BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
     long rowCount = 0;
-    for (; rowCount < maxRowCount && rows.iterator().hasNext(); rowCount++) {
-      List<@Nullable Value> row = rows.iterator().next();
-      if (!(row instanceof EncodedRow encoded
-          && output.tryWriteRow(response, encoded, plainEncoder))) {
+    PlainBatch batch = null;
+    while (rowCount < maxRowCount && rows.iterator().hasNext()) {
+      int plainCount = 0;
+      if (maxRowCount >= MIN_BATCH_ROWS && rows.iterator() instanceof BatchedRows stored) {
+        if (batch == null || !batch.source().equals(stored.getBatch())) {
+          batch = PlainBatch.of(stored.getBatch(), plainEncoder);
+        }
+        int first = stored.getRow();
+        int maxCount = (int) Math.min(batch.countPlainRows(first), maxRowCount - rowCount);
+        plainCount = output.writePlainRows(response, batch, first, first + maxCount);
+        stored.skipRows(plainCount);
+        rowCount += plainCount;
+      }
+      if (plainCount == 0) {
+        List<@Nullable Value> row = rows.iterator().next();
         row.forEach(PortalRunner::checkNoNul);
         output.writeMessage(response, body -> encoder.accept(row, body));
+        rowCount++;
       }
     }
     return rowCount;

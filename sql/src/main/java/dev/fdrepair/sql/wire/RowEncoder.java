@@ -1,16 +1,19 @@
 package dev.fdrepair.sql.wire;
 
+import dev.fdrepair.client.table.CellBatch;
 import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.client.table.EncodedRow;
+import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.type.BinaryFormat;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.PlainRowEncoder;
+import dev.fdrepair.sql.type.SpecialBytes;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +21,8 @@ import org.jspecify.annotations.Nullable;
 record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEncoder {
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-  private static final boolean[] IS_NUL = new boolean[1 << Byte.SIZE];
+  private static final SpecialBytes NUL = new SpecialBytes(1, '\0', '\0', '\0');
   private static final int NO_TYPE_MODIFIER = -1;
-
-  static {
-    IS_NUL[0] = true;
-  }
 
   RowEncoder(List<Field> fields, FormatCodes formats) {
     this(fields, formats.expandFlags(fields.size()));
@@ -60,18 +59,24 @@ record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEnc
     }
   }
 
+  @Override
+  public BitSet findSpecialRows(CellBatch batch) {
+    var rows = new BitSet();
+    batch.getColumns().forEach(column -> NUL.findRows(column, batch.getRowCount(), rows));
+    return rows;
+  }
+
   /** A stored cell is text, whose binary format is the same. */
   @Override
-  public int encodePlainRow(EncodedRow row, byte[] output, int offset) {
+  public int encodePlainRow(Cells[] columns, int row, byte[] output, int offset) {
     output[offset] = (byte) (isBinary.length >> Byte.SIZE);
     output[offset + 1] = (byte) isBinary.length;
     int end = offset + Short.BYTES;
-    for (int column = 0; column < isBinary.length; column++) {
-      int length = row.getLength(column);
+    for (Cells column : columns) {
+      int length = column.lengths()[row];
       INT_VIEW.set(output, end, length == ColumnCells.NULL_LENGTH ? Message.NULL_LENGTH : length);
-      if (!row.copyPlainCell(column, output, end + Integer.BYTES, IS_NUL)) {
-        return -1;
-      }
+      ShortCopies.copyBytes(
+          column.bytes(), column.offsets()[row], output, end + Integer.BYTES, Math.max(0, length));
       end += Integer.BYTES + Math.max(0, length);
     }
     return end;

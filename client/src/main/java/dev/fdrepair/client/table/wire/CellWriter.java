@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,16 @@ public final class CellWriter {
   private static final int VARINT_PAYLOAD_BITS = 7;
   private static final int VARINT_CONTINUATION = 1 << VARINT_PAYLOAD_BITS;
 
-  private byte[] buffer = new byte[INITIAL_BYTES];
+  private byte[] buffer;
   private int byteCount;
+
+  public CellWriter() {
+    this(INITIAL_BYTES);
+  }
+
+  public CellWriter(int capacity) {
+    buffer = new byte[capacity];
+  }
 
   public static ByteString encodeCells(Collection<? extends @Nullable Value> cells) {
     var writer = new CellWriter();
@@ -34,18 +43,35 @@ public final class CellWriter {
 
   /** Writes a cell that is not NULL. */
   public void writeBytes(byte[] bytes, int offset, int length) {
-    buffer = ByteArrays.grow(buffer, byteCount + MAX_VARINT_BYTES + length);
+    int capacity = byteCount + MAX_VARINT_BYTES + Math.max(length, ShortCopies.PADDING_BYTES);
+    if (capacity > buffer.length) {
+      buffer = ByteArrays.grow(buffer, capacity);
+    }
     int header = length + 1;
     for (; header >= VARINT_CONTINUATION; header >>>= VARINT_PAYLOAD_BITS) {
       buffer[byteCount++] = (byte) (header | VARINT_CONTINUATION);
     }
     buffer[byteCount++] = (byte) header;
-    System.arraycopy(bytes, offset, buffer, byteCount, length);
+    ShortCopies.copyBytes(bytes, offset, buffer, byteCount, length);
     byteCount += length;
   }
 
   public int getByteCount() {
     return byteCount;
+  }
+
+  public int getCapacity() {
+    return buffer.length;
+  }
+
+  /** {@code capacity} is at least the number of written bytes. */
+  public void setCapacity(int capacity) {
+    buffer = Arrays.copyOf(buffer, capacity);
+  }
+
+  /** Returns the array that starts with the cells, until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
   }
 
   /** Returns the cells that have been written. */

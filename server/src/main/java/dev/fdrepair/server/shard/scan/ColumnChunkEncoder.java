@@ -1,9 +1,11 @@
 package dev.fdrepair.server.shard.scan;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.table.proto.ColumnChunk;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.core.table.ColumnVector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ final class ColumnChunkEncoder {
   private static final int NO_INDEX = -1;
 
   private final int[] codes;
+  private int[] lengths = IntArrays.EMPTY_ARRAY;
   private final int[] cellIndexesByCode = new int[MAX_INDEXED_DICTIONARY_SIZE];
 
   ColumnChunkEncoder(int maxRowCount) {
@@ -21,7 +24,12 @@ final class ColumnChunkEncoder {
   }
 
   /** Encodes ascending {@code rows}, or returns null if their cells exceed {@code maxBytes}. */
-  @Nullable ColumnChunk encodeColumn(ColumnVector vector, int[] rows, int rowCount, int maxBytes) {
+  @Nullable ColumnChunk encodeColumn(
+      ColumnVector vector,
+      @Nullable DecodedDictionary dictionary,
+      int[] rows,
+      int rowCount,
+      int maxBytes) {
     readCodes(vector, rows, rowCount);
     ColumnChunk.Builder chunk = ColumnChunk.newBuilder().setCellCount(rowCount);
     if (vector.getDictionarySize() <= MAX_INDEXED_DICTIONARY_SIZE) {
@@ -29,6 +37,11 @@ final class ColumnChunkEncoder {
       chunk
           .setCellCount(deduplicateCodes(cellIndexes))
           .setCellIndexes(UnsafeByteOperations.unsafeWrap(cellIndexes));
+    }
+    if (dictionary != null && dictionary.tryDecode(codes, chunk.getCellCount())) {
+      lengths = IntArrays.grow(lengths, chunk.getCellCount(), 0);
+      ByteString gathered = dictionary.gatherCells(codes, chunk.getCellCount(), lengths, maxBytes);
+      return gathered == null ? null : chunk.setCells(gathered).build();
     }
     var cells = new CellWriter();
     vector.visitValues(
@@ -50,7 +63,7 @@ final class ColumnChunkEncoder {
     if (isDense) {
       vector.readCodes(rows[0], rangeLength, codes);
     }
-    for (int i = 0; i < rowCount; i++) {
+    for (int i = 0; i < rowCount && rangeLength > rowCount; i++) {
       codes[i] = isDense ? codes[rows[i] - rows[0]] : vector.getCode(rows[i]);
     }
   }

@@ -185,6 +185,7 @@ public final class ScanService {
     }
     cursor.memory.forceReserveBytes(byteCount);
     cursor.pin = pinner.get();
+    cursor.scanner.enableDictionaries(cursor.dictionaryMemory);
     retainCursor(cursor);
   }
 
@@ -208,6 +209,9 @@ public final class ScanService {
     cursor.idleTimer.cancel();
     cursor.idleTimer =
         environment.scheduler().schedule(IDLE_TIMEOUT, () -> removeCursor(cursor.id));
+    cursor.dictionaryTimer.cancel();
+    cursor.dictionaryTimer =
+        environment.scheduler().schedule(EVICTION_TIMEOUT, cursor.scanner::releaseDictionaries);
     cursor.lastUseNanos = environment.scheduler().getNanoTime();
   }
 
@@ -227,8 +231,10 @@ public final class ScanService {
     Cursor cursor = cursors.remove(cursorId);
     if (cursor != null) {
       cursor.memory.close();
+      cursor.dictionaryMemory.close();
       cursor.pin.close();
       cursor.idleTimer.cancel();
+      cursor.dictionaryTimer.cancel();
     }
   }
 
@@ -236,10 +242,13 @@ public final class ScanService {
   private final class Cursor {
     private final long id = environment.random().nextLong();
     private final MemoryAccount memory = cursorMemory.openChild();
+    private final MemoryAccount dictionaryMemory =
+        environment.memory().openAccount(MemoryPool.SCAN_DICTIONARIES);
     private final ShardReplica replica;
     private final SnapshotScanner scanner;
     private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
+    private Scheduler.Timer dictionaryTimer = () -> {};
     private FileCache.Pin pin = NO_PIN;
     private long lastUseNanos;
     private long retainedPageBytes;

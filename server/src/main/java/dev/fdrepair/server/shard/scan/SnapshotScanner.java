@@ -5,6 +5,7 @@ import dev.fdrepair.client.table.proto.ColumnChunk;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
@@ -26,7 +27,10 @@ final class SnapshotScanner {
   static final int MAX_PAGE_BYTES = 512 << 10;
 
   private static final int INITIAL_CHUNK_ROWS = 32;
-  private static final int MAX_CHUNK_ROWS = 1_024;
+  private static final int MAX_CHUNK_ROWS = 2_048;
+
+  /** Fewer remaining rows of a batch are not worth its decoded dictionaries. */
+  private static final int MIN_DICTIONARY_ROWS = 8_192;
 
   /** A larger chunk of several rows is encoded again with fewer rows. */
   private static final int MAX_CHUNK_BYTES = 2 * MAX_PAGE_BYTES;
@@ -37,8 +41,17 @@ final class SnapshotScanner {
   private final SplittableRandom random;
   private final List<Integer> columns;
   private final ColumnVector[] vectors;
-  private final int[] chunkRows = new int[MAX_CHUNK_ROWS];
-  private final ColumnChunkEncoder encoder = new ColumnChunkEncoder(MAX_CHUNK_ROWS);
+  private int[] chunkRows = new int[INITIAL_CHUNK_ROWS];
+  private ColumnChunkEncoder encoder = new ColumnChunkEncoder(INITIAL_CHUNK_ROWS);
+
+  /** Null until {@link #enableDictionaries}. */
+  private @Nullable MemoryAccount dictionaryMemory;
+
+  private volatile @Nullable Dictionaries dictionaries;
+  private boolean hasChosenDictionaries;
+
+  /** Those of the current batch, by the index of a column. */
+  private record Dictionaries(@Nullable DecodedDictionary[] byIndex, MemoryAccount memory) {}
 
   /** The matching rows of the current batch. Those before {@code nextRow} have been returned. */
   private BitSet matchingRows = new BitSet();
@@ -62,6 +75,20 @@ final class SnapshotScanner {
     this.remainingLimit = request.getLimit();
   }
 
+  /** Lets the scanner keep decoded dictionaries between its pages. */
+  void enableDictionaries(MemoryAccount memory) {
+    dictionaryMemory = memory;
+  }
+
+  /** The rest of the current batch is read without decoded dictionaries. Thread-safe. */
+  void releaseDictionaries() {
+    Dictionaries released = dictionaries;
+    dictionaries = null;
+    if (released != null) {
+      released.memory().close();
+    }
+  }
+
   /**
    * Returns about {@code pageBytes} of rows. A scan without columns is a count, which has a single
    * page.
@@ -82,6 +109,8 @@ final class SnapshotScanner {
   boolean advanceToRow() {
     while (remainingLimit > 0 && nextRow < 0 && batches.hasNext()) {
       RowBatch batch = batches.next();
+      releaseDictionaries();
+      hasChosenDictionaries = false;
       matchingRows = filter.findMatchingRows(batch);
       if (sampleShare > 0 && sampleShare < 1) {
         matchingRows = drawSample(matchingRows, batch.getRowCount());
@@ -113,7 +142,29 @@ final class SnapshotScanner {
         .build();
   }
 
+  private void chooseDictionaries(MemoryAccount parentMemory) {
+    hasChosenDictionaries = true;
+    long rowCount = Math.min(matchingRows.cardinality(), remainingLimit);
+    if (rowCount >= MIN_DICTIONARY_ROWS) {
+      MemoryAccount memory = parentMemory.openChild();
+      var byIndex = new @Nullable DecodedDictionary[vectors.length];
+      for (int index = 0; index < vectors.length; index++) {
+        if (vectors[index].getDictionarySize() <= 2 * rowCount) {
+          byIndex[index] = new DecodedDictionary(vectors[index], memory.openChild());
+        }
+      }
+      dictionaries = new Dictionaries(byIndex, memory);
+    }
+  }
+
   private RowChunk readChunk(int pageBytes) {
+    if (dictionaryMemory != null && !hasChosenDictionaries) {
+      chooseDictionaries(dictionaryMemory);
+    }
+    if (chunkRows.length < chunkRowLimit) {
+      chunkRows = new int[MAX_CHUNK_ROWS];
+      encoder = new ColumnChunkEncoder(MAX_CHUNK_ROWS);
+    }
     RowChunk chunk = encodeChunk(selectChunkRows());
     while (chunk == null) {
       chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2);
@@ -124,7 +175,7 @@ final class SnapshotScanner {
       chunkRowLimit = 1;
       return chunk;
     }
-    if (chunk.getSerializedSize() < pageBytes / 2) {
+    if (chunk.getSerializedSize() < pageBytes / 2 && chunk.getRowCount() == chunkRowLimit) {
       chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS);
     }
     nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
@@ -132,7 +183,14 @@ final class SnapshotScanner {
   }
 
   private int selectChunkRows() {
-    long maxRowCount = Math.min(chunkRowLimit, remainingLimit);
+    int maxRowCount = (int) Math.min(chunkRowLimit, remainingLimit);
+    BitSet window = matchingRows.get(nextRow, nextRow + maxRowCount);
+    if (window.cardinality() == maxRowCount) {
+      for (int index = 0; index < maxRowCount; index++) {
+        chunkRows[index] = nextRow + index;
+      }
+      return maxRowCount;
+    }
     int rowCount = 0;
     for (int row = nextRow;
         row >= 0 && rowCount < maxRowCount;
@@ -146,6 +204,7 @@ final class SnapshotScanner {
   private @Nullable RowChunk encodeChunk(int rowCount) {
     RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
     int remainingBytes = MAX_CHUNK_BYTES;
+    Dictionaries decoded = dictionaries;
     for (int index = nextColumn; index < vectors.length; index++) {
       if (remainingBytes < 0) {
         return chunk.setIsIncomplete(true).build();
@@ -153,6 +212,7 @@ final class SnapshotScanner {
       ColumnChunk column =
           encoder.encodeColumn(
               vectors[index],
+              decoded == null ? null : decoded.byIndex()[index],
               chunkRows,
               rowCount,
               rowCount == 1 ? Integer.MAX_VALUE : remainingBytes);
