@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,7 +76,10 @@ class QueriesProcessTest {
       strings = {
         "SELECT max(total || n) FROM totals, generate_series(1, 4000) n WHERE owner = 'long'",
         "SELECT max(upper(n || repeat('x', 19000))) FROM generate_series(1, 4000) n",
-        "SELECT max(concat(s, s, s, s)) FROM (SELECT lpad(n::text, 19000) s FROM generate_series(1, 4000) n) t"
+        "SELECT max(concat(s, s, s, s)) FROM (SELECT lpad(n::text, 19000) s FROM generate_series(1, 4000) n) t",
+        "SELECT max((SELECT total FROM totals WHERE owner = 'long') || n) FROM generate_series(1, 4000) n",
+        "SELECT max((SELECT total FROM totals WHERE owner = 'long' AND n > 0) || n) FROM generate_series(1, 4000) n",
+        "SELECT max(s) FROM (SELECT string_agg(repeat('x', 50), '') OVER () || n s FROM generate_series(1, 4000) n) t"
       })
   void computedTextStaysWithinTheMemoryLimit(String query) throws SQLException {
     sql.execute(
@@ -84,6 +90,28 @@ class QueriesProcessTest {
     assertThat(
             sql.selectRows("SELECT length(upper(total || item)) FROM totals WHERE owner = 'long'"))
         .containsExactly("200001");
+  }
+
+  @Test
+  void valuesOfManyExpressionsStayWithinTheMemoryLimit() throws SQLException {
+    IntFunction<String> formatQuery =
+        count ->
+            IntStream.range(0, count)
+                .mapToObj(index -> "n::numeric + " + index)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM generate_series(1, 2048) n"));
+
+    assertThatThrownBy(() -> sql.execute(formatQuery.apply(1_000)))
+        .hasMessageContaining("compute shorter or fewer values");
+    assertThat(sql.selectRows(formatQuery.apply(100))).hasSize(2_048);
+    String members =
+        IntStream.range(0, 20_000)
+            .mapToObj(index -> "" + 2 * index)
+            .collect(Collectors.joining(","));
+    assertThat(
+            sql.selectRows(
+                "SELECT count(*), count(b) FROM generate_series(1, 100) a LEFT JOIN generate_series(1, 100) b ON a = b AND b IN (%1$s) WHERE a + 90 NOT IN (%1$s) OR a <= 10"
+                    .formatted(members)))
+        .containsExactly("55,5");
   }
 
   @Test
@@ -254,6 +282,33 @@ class QueriesProcessTest {
         isFinished.set(true);
       }
       writer.get();
+    }
+  }
+
+  @Test
+  void retainedPlansFollowTheirArgumentsTransactionAndTable() throws SQLException {
+    sql.execute("CREATE TABLE retained (a text, b text, c text, PRIMARY KEY (a, b))");
+    sql.execute("INSERT INTO retained VALUES (1, 2, 'old'), (2, 1, 'other')");
+    try (var update =
+        sql.connection().prepareStatement("UPDATE retained SET c = ? WHERE b = ? AND a = ?")) {
+      String select = "SELECT r.c AS x, a FROM retained r WHERE r.b = ? AND a = ?";
+      for (int round = 0; round < 20; round++) {
+        if (round == 15) {
+          other.execute("DROP TABLE retained");
+          other.execute("CREATE TABLE retained (c text, b text, a text, PRIMARY KEY (b, a))");
+          other.execute("INSERT INTO retained VALUES ('old', 2, 1), ('other', 1, 2)");
+        }
+        sql.connection().setAutoCommit(round != 12);
+        update.setString(1, round == 13 ? null : "new" + round);
+        update.setString(2, "2");
+        update.setString(3, "1");
+
+        assertThat(update.executeUpdate()).isEqualTo(1);
+        assertThat(sql.selectRows(select, "2", "1"))
+            .containsExactly(round == 13 ? "null,1" : "new" + round + ",1");
+        assertThat(sql.selectRows(select, "1", "2")).containsExactly("other,2");
+        assertThat(sql.selectRows(select, "1", null)).isEmpty();
+      }
     }
   }
 

@@ -22,6 +22,9 @@ import org.duckdb.DuckDBWritableVector;
 final class CallFunction implements DuckDBScalarFunction {
   static final String NAME = "fdrepair_call";
 
+  /** Returns its argument, whose whole length counts as growth. */
+  static final String RESERVE_TEXT = "reserve_text";
+
   private static final int MAX_FREE_GROWTH = 64;
 
   /** The result, and the values that are typically computed from it. */
@@ -50,19 +53,23 @@ final class CallFunction implements DuckDBScalarFunction {
       for (DuckDBReadableVector vector : vectors) {
         cells.add(vector.getString(row));
       }
+      boolean isReservation = RESERVE_TEXT.equals(cells.getFirst());
       String result =
-          cells.contains(null)
-              ? null
-              : execution.runCallback(() ->
-                  execution
-                      .getQuery()
-                      .functions()
-                      .callFunction(cells.getFirst(), cells.subList(1, cells.size())));
+          isReservation
+              ? cells.getLast()
+              : cells.contains(null)
+                  ? null
+                  : execution.runCallback(() ->
+                      execution
+                          .getQuery()
+                          .functions()
+                          .callFunction(cells.getFirst(), cells.subList(1, cells.size())));
       if (result == null) {
         output.setNull(row);
       } else {
         if (cells.size() > 1
-            && result.length() > MAX_FREE_GROWTH + requireNonNull(cells.get(1)).length()) {
+            && result.length()
+                > MAX_FREE_GROWTH + (isReservation ? 0 : requireNonNull(cells.get(1)).length())) {
           grownLength += result.length();
           execution.reserveValueBytes(grownLength * execution.getCallCount() * COPIES_PER_RESULT);
         }

@@ -66,7 +66,7 @@ public final class Engine {
       releaseValueBytes(byteCount);
       throw new SqlException(
           SqlState.OUT_OF_MEMORY,
-          "the text that the queries on a node compute for batches of up to 2,048 rows exceeds %d MiB; compute shorter or fewer values, or start the nodes with a larger --memory",
+          "the values that the queries on a node compute for batches of up to 2,048 rows exceed %d MiB; compute shorter or fewer values, or start the nodes with a larger --memory",
           limit >> 20);
     }
   }
@@ -112,6 +112,7 @@ public final class Engine {
     ScanFunction.register(connection);
     CallFunction.register(connection);
     ReserveFunction.register(connection);
+    PlainNumericFunction.register(connection);
     try (var statement = connection.createStatement()) {
       statement.execute(
           """

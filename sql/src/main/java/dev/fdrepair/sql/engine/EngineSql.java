@@ -5,7 +5,9 @@ import dev.fdrepair.sql.type.TextDecoding;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The words of DuckDB's dialect. A user's text enters it only through {@link #quoteText}. */
 public final class EngineSql {
@@ -62,5 +64,48 @@ public final class EngineSql {
         zone.normalized() instanceof ZoneOffset offset
             ? "GMT" + (offset.getTotalSeconds() == 0 ? "" : offset.getId())
             : zone.getId());
+  }
+
+  /**
+   * Returns the SQL that yields {@code text}, and reserves memory for the values computed from it.
+   */
+  public static String formatReservedText(String text) {
+    return formatCall(CallFunction.RESERVE_TEXT, List.of(text));
+  }
+
+  /**
+   * Returns the SQL that yields {@code text} as a numeric if it is short and has no exponent, and
+   * otherwise NULL.
+   */
+  public static String formatPlainNumeric(String text) {
+    return PlainNumericFunction.NAME + "(" + text + ")";
+  }
+
+  /** Estimates the number of expressions by the parentheses and commas outside of literals. */
+  static int countExpressions(String sql) {
+    int count = 0;
+    boolean isInLiteral = false;
+    for (int index = 0; index < sql.length(); index++) {
+      char character = sql.charAt(index);
+      isInLiteral ^= character == '\'';
+      count += !isInLiteral && (character == '(' || character == ',') ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Returns a subquery that yields {@code texts} as values of {@code type}, from a single literal.
+   * Returns nothing if they contain every possible separator.
+   */
+  public static Optional<String> formatValueList(List<String> texts, SqlType type) {
+    return IntStream.range(1, ' ')
+        .filter(separator -> texts.stream().noneMatch(text -> text.indexOf(separator) >= 0))
+        .mapToObj(separator ->
+            "SELECT %s FROM unnest(string_split(%s, chr(%d))) list(v)"
+                .formatted(
+                    formatCast("v", type),
+                    quoteText(String.join(Character.toString(separator), texts)),
+                    separator))
+        .findFirst();
   }
 }

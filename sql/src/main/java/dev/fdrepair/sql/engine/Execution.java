@@ -34,6 +34,12 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
    */
   private static final java.lang.reflect.Method CHECK_ERROR = findErrorCheck();
 
+  /** What the engine allocates outside its limit to parse, plan and initialize an expression. */
+  private static final long BYTES_PER_EXPRESSION = 8 << 10;
+
+  /** The queries of clients for their catalogs have fewer. */
+  private static final int MAX_FREE_EXPRESSION_COUNT = 1_000;
+
   private final Engine engine;
   private final EngineQuery query;
   private final Supplier<Integer> callCount;
@@ -69,6 +75,9 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
   }
 
   void start() {
+    reserveValueBytes(
+        BYTES_PER_EXPRESSION
+            * (EngineSql.countExpressions(query.sql()) - MAX_FREE_EXPRESSION_COUNT));
     statement =
         callEngine(() -> {
           connection = engine.openConnection();

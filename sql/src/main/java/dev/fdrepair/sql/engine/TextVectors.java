@@ -14,9 +14,9 @@ final class TextVectors {
   /**
    * The C API's duckdb_string_t has a 32-bit length, and then this many bytes, padded with zeros.
    */
-  private static final int MAX_INLINE_BYTES = 12;
+  static final int MAX_INLINE_BYTES = 12;
 
-  private static final int STRING_BYTES = Integer.BYTES + MAX_INLINE_BYTES;
+  static final int STRING_BYTES = Integer.BYTES + MAX_INLINE_BYTES;
   private static final long[] HEAD_MASKS = createMasks(0, Integer.BYTES);
   private static final long[] TAIL_MASKS = createMasks(Integer.BYTES, Long.BYTES);
   private static final long NON_ASCII_BITS = 0x8080808080808080L;
@@ -24,9 +24,9 @@ final class TextVectors {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** The driver's setters copy each cell three times, and do not expose the vector's memory. */
-  private static final VarHandle DATA = findField("data");
+  static final VarHandle DATA = findField(DuckDBWritableVector.class, "data");
 
-  private static final VarHandle VALIDITY = findField("validity");
+  static final VarHandle VALIDITY = findField(DuckDBWritableVector.class, "validity");
 
   private TextVectors() {}
 
@@ -102,12 +102,12 @@ final class TextVectors {
         .toArray();
   }
 
-  private static VarHandle findField(String name) {
+  static VarHandle findField(Class<?> owner, String name) {
     try {
-      return MethodHandles.privateLookupIn(DuckDBWritableVector.class, MethodHandles.lookup())
-          .findVarHandle(DuckDBWritableVector.class, name, ByteBuffer.class);
+      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+          .findVarHandle(owner, name, ByteBuffer.class);
     } catch (ReflectiveOperationException failure) {
-      throw new LinkageError("DuckDBWritableVector has no field " + name, failure);
+      throw new LinkageError(owner.getSimpleName() + " has no field " + name, failure);
     }
   }
 }

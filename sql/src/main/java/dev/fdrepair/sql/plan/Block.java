@@ -186,7 +186,11 @@ record Block(
       sql.append(" GROUP BY ")
           .append(grouping.keys().isEmpty() ? "()" : joinTerms(grouping.keys(), ", "));
       sql.append(" HAVING ").append(grouping.having().toSql());
+      TextVolume.guardResults(streamResultTerms(), Term::isAggregate)
+          .ifPresent(guard -> sql.append(" AND ").append(guard));
     }
+    TextVolume.guardResults(streamResultTerms(), Term::isWindow)
+        .ifPresent(guard -> sql.append(" QUALIFY ").append(guard));
     if (!order.isEmpty()) {
       sql.append(" ORDER BY ")
           .append(Operator.of("$*").formatCall(Lists.transform(order, this::formatSortKey)));

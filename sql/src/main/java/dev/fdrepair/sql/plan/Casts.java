@@ -34,15 +34,8 @@ final class Casts {
           'invalid input syntax for an integer: "' || $0 || '"') ELSE $0 END\
           """);
 
-  /**
-   * The engine parses a 64-bit decimal several times as fast, and nine characters always fit in
-   * one.
-   */
   private static final String PARSE_NUMERIC =
-      """
-      CASE WHEN strlen($0) <= 9 AND NOT contains($0, 'e') AND NOT contains($0, 'E') \
-      THEN CAST(CAST($0 AS DECIMAL(18, 9)) AS %1$s) ELSE CAST($0 AS %1$s) END\
-      """;
+      "coalesce(" + EngineSql.formatPlainNumeric("$0") + ", CAST($0 AS %s))";
 
   private static final Operator TO_NUMERIC =
       Operator.of(EngineSql.formatCast("$0", SqlType.NUMERIC));

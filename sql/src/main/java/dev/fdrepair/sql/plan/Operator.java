@@ -24,6 +24,12 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
   static final Operator LESS = of("($0 < $1)");
   static final Operator COUNT_ROWS = ofAggregate("count(*)", "coalesce(sum($0), 0)");
 
+  /**
+   * The value of a subquery that is the same for all rows. The comment distinguishes it from
+   * parentheses.
+   */
+  static final Operator UNCORRELATED_VALUE = of("($0 /* uncorrelated */)");
+
   /** Text as a number, and NULL if it is none. */
   static final Operator TRY_NUMERIC =
       of("TRY_CAST($0 AS " + EngineSql.formatType(SqlType.NUMERIC) + ")");

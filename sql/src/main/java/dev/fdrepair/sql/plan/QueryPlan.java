@@ -47,6 +47,23 @@ public final class QueryPlan {
                 .toList()));
   }
 
+  /**
+   * Returns the indexes of the outputs in their table, if they are distinct columns of the only
+   * one.
+   */
+  public Optional<List<Integer>> findStoredColumns() {
+    ScanSource scan = block.from().findOnlyScan();
+    if (scan == null
+        || !scan.getRelation().isTable()
+        || !block.outputs().stream().allMatch(Term.Column.class::isInstance)) {
+      return Optional.empty();
+    }
+    List<Integer> columns =
+        block.outputs().stream().map(output -> ((Term.Column) output).index()).distinct().toList();
+    return Optional.of(columns)
+        .filter(_ -> !columns.isEmpty() && columns.size() == block.outputs().size());
+  }
+
   /** Returns the outputs if all are constant. */
   public Optional<List<@Nullable Value>> findConstants() {
     return block.outputs().stream().allMatch(Term.Constant.class::isInstance)

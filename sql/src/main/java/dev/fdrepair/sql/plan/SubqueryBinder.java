@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.plan;
 
+import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
@@ -44,7 +45,12 @@ final class SubqueryBinder {
       return Operator.of("ARRAY($0)").apply(output.type().getArrayType(), toTerm(block));
     }
     if (!runsFirst || !hasLiteral(output.type())) {
-      return Operator.of("($0)").apply(output.type(), toTerm(block));
+      if (!isCorrelated) {
+        return Operator.UNCORRELATED_VALUE.apply(output.type(), toTerm(block));
+      }
+      // A condition would evaluate the subquery also for rows that the other conditions remove.
+      return Operator.of(output.type().isString() ? EngineSql.formatReservedText("($0)") : "($0)")
+          .apply(output.type(), toTerm(block));
     }
     List<Term> values = fetchValues(1);
     if (values.size() > 1) {

@@ -8,7 +8,9 @@ import dev.fdrepair.sql.type.ArrayText;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.SqlType;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -50,6 +52,12 @@ sealed interface Term {
 
   default boolean hasKind(Operator.Kind kind) {
     return this instanceof Call call && call.operator().kind() == kind;
+  }
+
+  default boolean isWindow() {
+    return this instanceof Call call
+        && hasKind(Operator.Kind.MULTI_ROW)
+        && call.operator().template().contains(" OVER (");
   }
 
   default boolean isAggregate() {
@@ -135,6 +143,8 @@ sealed interface Term {
   record Call(
       Operator operator, List<Term> operands, SqlType type, int scale, long weight, int depth)
       implements Term {
+    private static final int MAX_LISTED_CONSTANT_COUNT = 500;
+
     Call withScale(int newScale) {
       return new Call(
           operator,
@@ -151,7 +161,26 @@ sealed interface Term {
 
     @Override
     public String toSql() {
-      return operator.formatCall(Lists.transform(operands, Term::toSql));
+      return formatLongList()
+          .orElseGet(() -> operator.formatCall(Lists.transform(operands, Term::toSql)));
+    }
+
+    /** The engine takes 12 KB for each constant of IN. */
+    private Optional<String> formatLongList() {
+      if (operands.size() <= MAX_LISTED_CONSTANT_COUNT || !operator.equals(Operator.IN)) {
+        return Optional.empty();
+      }
+      SqlType memberType = operands.getLast().type();
+      List<String> texts = new ArrayList<>();
+      for (Term member : operands.subList(1, operands.size())) {
+        String text = member instanceof Constant constant ? constant.text() : null;
+        if (text == null || member.type() != memberType || memberType.isArray()) {
+          return Optional.empty();
+        }
+        texts.add(text);
+      }
+      return EngineSql.formatValueList(texts, memberType)
+          .map(list -> operator.formatCall(List.of(operands.getFirst().toSql(), list)));
     }
   }
 }

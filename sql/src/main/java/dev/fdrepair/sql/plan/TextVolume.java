@@ -1,11 +1,14 @@
 package dev.fdrepair.sql.plan;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.fdrepair.sql.engine.EngineSql;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,14 +28,25 @@ final class TextVolume {
   /** An array can have an element of this size for each byte of a text. */
   private static final int ARRAY_ELEMENT_BYTES = 16;
 
-  /** How many computed values can contain each column's text. */
-  private final Map<Term.Column, Long> copyCounts = new LinkedHashMap<>();
+  /** How many computed values can contain the text of each column or uncorrelated subquery. */
+  private final Map<Term, Long> copyCounts = new LinkedHashMap<>();
 
-  private final List<Source> sources;
+  /** The same for aggregates and window functions, which WHERE cannot name. */
+  private final Map<Term, Long> lateCopyCounts = new LinkedHashMap<>();
+
   private long fixedBytes;
 
-  private TextVolume(List<Source> sources) {
-    this.sources = sources;
+  private TextVolume() {}
+
+  /**
+   * Returns the condition for HAVING or QUALIFY that reserves the copies of the results that {@code
+   * isSelected} accepts.
+   */
+  static Optional<String> guardResults(Stream<Term> resultTerms, Predicate<Term> isSelected) {
+    var volume = new TextVolume();
+    resultTerms.forEach(term -> volume.addTerm(term, 0));
+    Map<Term, Long> counts = Maps.filterKeys(volume.lateCopyCounts, isSelected::test);
+    return counts.isEmpty() ? Optional.empty() : Optional.of(formatGuard(0, counts));
   }
 
   /**
@@ -42,11 +56,11 @@ final class TextVolume {
   static List<String> guardConditions(
       List<Source> sources, List<Term> conjuncts, Stream<Term> resultTerms) {
     List<String> conditions = new ArrayList<>();
-    var total = new TextVolume(sources);
+    var total = new TextVolume();
     resultTerms.forEach(term -> total.addTerm(term, 0));
     for (Term conjunct : conjuncts) {
       total.addTerm(conjunct, 0);
-      var volume = new TextVolume(sources);
+      var volume = new TextVolume();
       volume.addTerm(conjunct, 0);
       // The engine chooses the order of conditions. It cannot use this one for a join.
       conditions.add(
@@ -66,21 +80,35 @@ final class TextVolume {
   private void addTerm(Term term, long copyCount) {
     switch (term) {
       case Term.Constant constant -> fixedBytes += copyCount * constant.datum().getLength();
-      case Term.Column column -> {
-        if (copyCount > 0 && sources.contains(column.source())) {
-          copyCounts.merge(column, copyCount, Long::sum);
-        }
-      }
-      case Term.Call call when call.type().isArray() && !call.isAggregate() ->
-          call.operands().forEach(operand -> addTerm(operand, copyCount + ARRAY_ELEMENT_BYTES));
-      case Term.Call call when call.type().isString() && !call.isAggregate() ->
-          call.operands().forEach(operand -> addTerm(operand, copyCount + 1));
+      case Term.Column _ -> addCopies(copyCounts, term, copyCount);
+      case Term.Call call
+          when call.operator().equals(Operator.UNCORRELATED_VALUE) && hasText(call) ->
+          addCopies(copyCounts, call, copyCount);
       case Term.Call call -> {
-        fixedBytes += copyCount * FORMATTED_VALUE_BYTES;
-        call.operands().forEach(operand -> addTerm(operand, 0));
+        long operandCopyCount = 0;
+        if (!hasText(call)) {
+          fixedBytes += copyCount * FORMATTED_VALUE_BYTES;
+        } else if (call.isAggregate() || call.isWindow()) {
+          addCopies(lateCopyCounts, call, copyCount);
+        } else {
+          operandCopyCount = copyCount + (call.type().isArray() ? ARRAY_ELEMENT_BYTES : 1);
+        }
+        for (Term operand : call.operands()) {
+          addTerm(operand, operandCopyCount);
+        }
       }
       case Term.Subquery _ -> fixedBytes += copyCount * FORMATTED_VALUE_BYTES;
     }
+  }
+
+  private static void addCopies(Map<Term, Long> counts, Term term, long copyCount) {
+    if (copyCount > 0) {
+      counts.merge(term, copyCount, Long::sum);
+    }
+  }
+
+  private static boolean hasText(Term term) {
+    return term.type().isString() || term.type().isArray();
   }
 
   private boolean isSmall() {
@@ -89,12 +117,15 @@ final class TextVolume {
   }
 
   private boolean copiesText() {
-    return copyCounts.keySet().stream()
-        .anyMatch(column -> column.type().isString() || column.type().isArray());
+    return copyCounts.keySet().stream().anyMatch(TextVolume::hasText);
   }
 
-  /** It names every copied column, so the engine evaluates it for each row of the expressions. */
   private String formatGuard() {
+    return formatGuard(fixedBytes, copyCounts);
+  }
+
+  /** It names every copied value, so the engine evaluates it for each row of the expressions. */
+  private static String formatGuard(long fixedBytes, Map<Term, Long> copyCounts) {
     List<String> sizes = Lists.newArrayList(Long.toString(fixedBytes));
     copyCounts.forEach((column, copyCount) ->
         sizes.add(

@@ -11,12 +11,19 @@ public record OpenTable(Table table, Columns columns) {
   private static final long HANDLE_BYTES = 2 << 10;
   private static final long COLUMN_BYTES = 200;
 
+  /** Identifies a schema, because a table's columns are only ever added. */
+  public record SchemaId(long tableId, int columnCount) {}
+
   OpenTable(Table table) {
     this(table, Columns.ofTable(table.getSchema()));
   }
 
   public String getName() {
     return table.getDescriptor().getName();
+  }
+
+  public SchemaId getSchemaId() {
+    return new SchemaId(getId(), columns.getFields().size());
   }
 
   long estimateHeapBytes() {

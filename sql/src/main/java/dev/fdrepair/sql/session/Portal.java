@@ -7,6 +7,7 @@ import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class Portal implements AutoCloseable {
   private @Nullable MemoryAccount resultMemory;
   private long savepointSequence;
   private boolean hasLostRows;
+  private Consumer<Session> successListener = _ -> {};
 
   public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
     if (parameters.size() < parsed.parameterCount()) {
@@ -36,6 +38,10 @@ public final class Portal implements AutoCloseable {
     this.statement = query;
     this.arguments = arguments;
     this.resultFormats = FormatCodes.TEXT;
+  }
+
+  void setSuccessListener(Consumer<Session> listener) {
+    successListener = listener;
   }
 
   public FormatCodes getResultFormats() {
@@ -56,6 +62,7 @@ public final class Portal implements AutoCloseable {
     if (result == null) {
       savepointSequence = session.getTransaction().getSavepointSequence();
       result = session.executeStatement(statement, arguments);
+      successListener.accept(session);
       if (result instanceof Result.Rows) {
         resultMemory = session.getMemory().detachMessageAccount();
       }

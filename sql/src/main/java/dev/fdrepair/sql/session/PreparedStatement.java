@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. */
 public final class PreparedStatement {
-  private final ParsedStatement parsed;
+  /** Retains its plan, if it can, at its second execution. */
+  private ParsedStatement parsed;
+
+  private int executionCount;
   private final List<SqlType> declaredTypes;
   private @Nullable List<SqlType> inferredTypes;
   private @Nullable List<Field> describedFields;
@@ -53,12 +56,24 @@ public final class PreparedStatement {
   }
 
   public Portal bindPortal(List<Datum> parameters, FormatCodes resultFormats) {
-    return new Portal(
-        parsed.statement() instanceof Query query
-            ? new ParsedStatement(new StableQuery(query), parsed.parameterCount())
-            : parsed,
-        parameters,
-        resultFormats);
+    Statement statement =
+        parsed.statement() instanceof Query query ? new StableQuery(query) : parsed.statement();
+    var portal =
+        new Portal(
+            new ParsedStatement(statement, parsed.parameterCount()), parameters, resultFormats);
+    if (executionCount < 2) {
+      portal.setSuccessListener(session -> recordExecution(session, parameters));
+    }
+    return portal;
+  }
+
+  private void recordExecution(Session session, List<Datum> arguments) {
+    if (++executionCount == 2) {
+      parsed
+          .statement()
+          .retainPlan(session, arguments)
+          .ifPresent(statement -> parsed = new ParsedStatement(statement, parsed.parameterCount()));
+    }
   }
 
   /**

@@ -17,6 +17,7 @@ import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.RelationName;
+import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import dev.fdrepair.sql.type.SqlException;
@@ -127,6 +128,11 @@ public final class Session implements AutoCloseable {
     return new Planner(new StatementContext(this), arguments, false);
   }
 
+  /** Returns a planner that reads no row. */
+  public Planner createDescriber(List<Datum> arguments) {
+    return new Planner(new StatementContext(this), arguments, true);
+  }
+
   public FdRepairClient getClient() {
     return client;
   }
@@ -235,6 +241,17 @@ public final class Session implements AutoCloseable {
 
   public Relation openReader(OpenTable table) {
     return new TableReader(transaction, table, () -> checkCachedColumns(table), this::acquireCut);
+  }
+
+  /** Returns {@code columns} of the row with {@code key}, as the transaction sees it. */
+  public RowStream readRow(OpenTable table, Key key, List<Integer> columns) {
+    var reader =
+        new TableReader(transaction, table, () -> checkCachedColumns(table), this::acquireCut);
+    try {
+      return reader.readKeys(List.of(key), columns);
+    } finally {
+      reader.close();
+    }
   }
 
   /** Returns the running statement's cut, with the caller as a further user. */
@@ -373,9 +390,7 @@ public final class Session implements AutoCloseable {
     }
     long initialHitCount = tableCacheHitCount;
     Supplier<List<Field>> describer =
-        () ->
-            statement.describeResult(
-                this, new Planner(new StatementContext(this), arguments, true));
+        () -> statement.describeResult(this, createDescriber(arguments));
     List<Field> fields = retryIfTableIsStale(describer);
     if (tableCacheHitCount == initialHitCount
         || statementTables.stream().noneMatch(this::isKnownToBeStale)) {
@@ -388,7 +403,7 @@ public final class Session implements AutoCloseable {
   /** Returns the types that the statement gives to its untyped parameters, by index. */
   Map<Integer, SqlType> inferParameterTypes(Statement statement, List<Datum> arguments) {
     return retryIfTableIsStale(() -> {
-      var planner = new Planner(new StatementContext(this), arguments, true);
+      Planner planner = createDescriber(arguments);
       var _ = statement.describeResult(this, planner);
       return planner.getParameterTypes();
     });
@@ -423,7 +438,7 @@ public final class Session implements AutoCloseable {
   private Result attemptStatement(Statement statement, List<Datum> arguments) {
     readLister =
         () -> {
-          var planner = new Planner(new StatementContext(this), arguments, true);
+          Planner planner = createDescriber(arguments);
           statement.bindReads(this, planner);
           return planner.listReads();
         };

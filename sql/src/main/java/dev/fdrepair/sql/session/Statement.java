@@ -4,6 +4,7 @@ import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import java.util.List;
+import java.util.Optional;
 
 /** A parsed statement. Its arguments are the values of its parameters. Immutable. */
 @FunctionalInterface
@@ -22,6 +23,14 @@ public interface Statement {
   /** Like {@link #describeResult}, for a description that no client receives. */
   default void bindReads(Session session, Planner planner) {
     var _ = describeResult(session, planner);
+  }
+
+  /**
+   * Returns an equivalent statement that runs without a new plan, if there is one. This one has
+   * just succeeded with {@code arguments}.
+   */
+  default Optional<Statement> retainPlan(Session session, List<Datum> arguments) {
+    return Optional.empty();
   }
 
   default boolean isAllowedInFailedTransaction() {

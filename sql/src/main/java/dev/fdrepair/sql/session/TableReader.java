@@ -73,12 +73,20 @@ final class TableReader implements Relation, StatementCut.Reader {
     if (keys.isEmpty()) {
       return scanRows(selection.filter(), columns, limit);
     }
-    if (selection.isKeyOnly() && changesByKey.isEmpty()) {
-      Collection<Row> rows =
-          fetchRows(keys.get(), getColumns().getNames(columns).toArray(String[]::new)).values();
-      return RowStream.of(Iterators.transform(rows.iterator(), Row::values)).limitRows(limit);
+    return (selection.isKeyOnly()
+            ? readKeys(keys.get(), columns)
+            : RowStream.of(lookUpRows(keys.get(), columns, selection.filter())))
+        .limitRows(limit);
+  }
+
+  /** The rows are in memory when this returns. */
+  RowStream readKeys(List<Key> keys, List<Integer> columns) {
+    if (!changesByKey.isEmpty()) {
+      return RowStream.of(lookUpRows(keys, columns, Filter.ALL));
     }
-    return RowStream.of(lookUpRows(keys.get(), columns, selection.filter())).limitRows(limit);
+    Collection<Row> rows =
+        fetchRows(keys, getColumns().getNames(columns).toArray(String[]::new)).values();
+    return RowStream.of(Iterators.transform(rows.iterator(), Row::values));
   }
 
   @Override

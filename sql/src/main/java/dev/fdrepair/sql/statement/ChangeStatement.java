@@ -11,6 +11,7 @@ import dev.fdrepair.sql.session.ChangeSet;
 import dev.fdrepair.sql.session.OpenTable;
 import dev.fdrepair.sql.session.RowChange;
 import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
@@ -62,7 +63,12 @@ public record ChangeStatement(
     }
   }
 
-  private RowChange.Kind getKind() {
+  @Override
+  public Optional<Statement> retainPlan(Session session, List<Datum> arguments) {
+    return PointChange.tryCreate(this, session);
+  }
+
+  RowChange.Kind getKind() {
     return assignments == null ? RowChange.Kind.DELETE : RowChange.Kind.UPDATE;
   }
 

@@ -7,11 +7,13 @@ import dev.fdrepair.sql.relation.RelationName;
 import dev.fdrepair.sql.session.Query;
 import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.Session;
+import dev.fdrepair.sql.session.Statement;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
 import java.util.List;
+import java.util.Optional;
 
 /** SELECT, VALUES or TABLE. */
 public record SelectStatement(QueryTree query) implements Query {
@@ -45,5 +47,10 @@ public record SelectStatement(QueryTree query) implements Query {
       planner.close();
       throw failure;
     }
+  }
+
+  @Override
+  public Optional<Statement> retainPlan(Session session, List<Datum> arguments) {
+    return PointSelect.tryCreate(this, session, arguments);
   }
 }

@@ -119,6 +119,19 @@ class PlannerTest implements PlanContext {
   }
 
   @Test
+  void castsPlainAndOtherTextToNumeric() {
+    assertThat(
+            selectCells(
+                "SELECT t::numeric FROM unnest(ARRAY['0', '-12.5', '007.25', '999999999999', '-0.0000000001', '.5', '5.', '+3', ' 4 ', '1e-3', NULL, '1234567890123.5']) t"))
+        .isEqualTo("0 -12.5 7.25 999999999999 -0.0000000001 0.5 5 3 4 0.001 null 1234567890123.5");
+    for (String text : List.of("", "-", "1.2.3", "1-", "x")) {
+      assertFailure(
+          "SELECT t::numeric FROM unnest(ARRAY['1', '%s']) t".formatted(text),
+          SqlState.INVALID_TEXT_REPRESENTATION);
+    }
+  }
+
+  @Test
   void standaloneConditionIsAFilterOrAnError() {
     Filter filter = SqlParser.parseFilter("value > 9 AND NOT id = 3", COLUMNS.getSchema());
 
