@@ -246,7 +246,7 @@ def main() -> None:
         await_balance(cluster, 3)
         create_table(cluster)
         checker = subprocess.Popen(
-            [Path(os.environ["JAVA_HOME"], "bin/java"), "-Xmx2g"]
+            [os.path.join(os.environ["JAVA_HOME"], "bin/java"), "-Xmx2g"]
             + ["--enable-native-access=ALL-UNNAMED"]
             + ["-cp", f"{options.launcher.parent.parent}/lib/*"]
             + ["dev.fdrepair.testkit.fault.HistoryMain", "--until-end-of-input"]
