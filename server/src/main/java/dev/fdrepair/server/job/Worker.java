@@ -129,6 +129,7 @@ final class Worker {
     }
     return output
         .addAllPhases(phases)
+        .setTraffic(measureTraffic())
         .addAllSpareNodes(exchange.listSpareNodes())
         .setIsWhole(exchange.hasLogicalWorkers())
         .build();
