@@ -42,8 +42,8 @@ public interface GroupCounter {
     return findViolations(columns, selection, List.of());
   }
 
-  /** Makes the next search or lookup run {@code reductions}, without a round of their own. */
-  void attachReductions(ReductionBatch reductions);
+  /** Returns the reductions that the next search or lookup runs, without a round of their own. */
+  ReductionBatch getNextReductions();
 
   /**
    * Returns the summary of each of this worker's {@code keys}, in order. Keys may repeat, and the

@@ -144,6 +144,7 @@ final class DetachFallback {
   void detachMinorities(
       ViolationSet violations,
       Function<Violation, @Nullable Constraint> constraints,
+      SearchRunner searches,
       int iteration,
       PendingRewrites pending,
       VotingIteration.Result result) {
@@ -170,7 +171,7 @@ final class DetachFallback {
       }
     }
     upstreamGroups.removeIf(Group::isKnown);
-    var _ = new SearchRunner(context).lookUpInRounds(List.copyOf(upstreamGroups));
+    searches.lookUpAllGroups(List.copyOf(upstreamGroups));
     for (ViolatingRow row : violations.getRows()) {
       List<ChangedCell> cells =
           listLostCells(

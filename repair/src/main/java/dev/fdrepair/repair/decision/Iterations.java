@@ -47,9 +47,9 @@ final class Iterations {
       }
       SelectedRows rows =
           SelectedRows.indexRows(context, references.addViolations(violations.localGroups()));
-      try (var iteration = new VotingIteration(context, model.get(), index, rows)) {
-        VotingIteration.Status status =
-            iteration.shareStatus(phase.getProgress(), violations.selectedRowCount());
+      try (var iteration =
+          new VotingIteration(context, model.get(), index, rows, violations.selectedRowCount())) {
+        VotingIteration.Status status = iteration.shareStatus(phase.getProgress());
         if (!status.hasViolation()) {
           return List.of();
         }

@@ -62,11 +62,11 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
    * Returns the outcomes of this worker's rows. Those that another worker has computed have only
    * rewrites. Collective.
    *
-   * @param maxRowCount an upper bound of any worker's rows
+   * @param maxRowCount an upper bound of all workers' rows
    * @param stolenOutcomes receives the outcomes of the rows that this worker has stolen
    */
   MinorityRowBatch runTasks(long maxRowCount, Consumer<MinorityRowBatch.Outcome> stolenOutcomes) {
-    var searches = new SearchRunner(context);
+    var searches = new SearchRunner(context, maxRowCount);
     searches.serveLookups();
     int victimCount =
         Math.ceilDiv(maxRowCount, ROWS_PER_TASK) < TaskQueue.MIN_REMAINING_TASK_COUNT

@@ -9,18 +9,39 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the searches of one batch of rows, and looks up the groups that they request. A worker
  * advances at its own pace, by direct lookups. It enters a round only with the lookups that those
  * cannot serve, or when it has finished, and answers the others' lookups meanwhile.
+ *
+ * <p>On a large cluster, a call carries about one key, so many lookups take rounds. All workers
+ * turn to direct lookups together, because one that needs a round would wait until the others had
+ * completed their searches. The pass task owns an instance.
  */
-record SearchRunner(EngineContext context) {
+final class SearchRunner {
   private static final int SEARCHES_PER_TASK = 8;
 
-  /** On a large cluster a call carries about one key, so rounds are cheaper much sooner. */
-  private static final int SPARSE_CALL_DIVISOR = 8;
+  /** About the keys of all batches of one search. */
+  private static final int KEYS_PER_ROW = 6;
+
+  /** A worker with this many times the keys that are expected of each takes rounds. */
+  private static final int MAX_KEY_SKEW = 8;
+
+  private final EngineContext context;
+  private final double maxCallCount;
+
+  /** An estimate of the keys that all workers have yet to look up. It is equal on all of them. */
+  private long remainingKeyCount;
+
+  /** {@code rowCount} is an upper bound of the searches of all workers. */
+  SearchRunner(EngineContext context, long rowCount) {
+    this.context = context;
+    maxCallCount = context.parameters().get(Parameter.MAX_DIRECT_CALL_COUNT);
+    remainingKeyCount = KEYS_PER_ROW * rowCount;
+  }
 
   /** Lets other workers look up groups here, until the next round. */
   void serveLookups() {
@@ -90,18 +111,30 @@ record SearchRunner(EngineContext context) {
     }
   }
 
+  /** Sets the summary of each group. Collective. */
+  void lookUpAllGroups(List<Group> groups) {
+    serveLookups();
+    lookUpDirectly(groups);
+    var _ = lookUpInRounds(groups.stream().filter(group -> !group.isKnown()).toList());
+  }
+
   /** Sets the summary of each group, and returns whether any worker had one. Collective. */
-  boolean lookUpInRounds(List<Group> groups) {
+  private boolean lookUpInRounds(List<Group> groups) {
+    Supplier<long[]> keyCount = context.counter().getNextReductions().addSums(groups.size());
     Optional<List<GroupSummary>> summaries =
         context.counter().lookUpGroupsIfAny(Lists.transform(groups, Group::getKey));
     for (int i = 0; i < groups.size(); i++) {
       groups.get(i).setSummary(summaries.orElseThrow().get(i));
     }
+    if (summaries.isPresent()) {
+      // Each batch has about half of the keys of the previous one.
+      remainingKeyCount = keyCount.get()[0];
+    }
     return summaries.isPresent();
   }
 
   /** Advances incomplete searches, and leaves in {@code waiting} those that need a round. */
-  void advanceWithoutRounds(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
+  private void advanceWithoutRounds(List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
     List<RowEvaluation> ready = new ArrayList<>(waiting);
     waiting.clear();
     while (!ready.isEmpty()) {
@@ -114,9 +147,10 @@ record SearchRunner(EngineContext context) {
   }
 
   private void lookUpDirectly(List<Group> groups) {
-    double maxCallCount = context.parameters().get(Parameter.MAX_DIRECT_CALL_COUNT);
-    if (context.exchange().getWorkerCount() <= maxCallCount
-        || groups.size() <= maxCallCount / SPARSE_CALL_DIVISOR) {
+    int workerCount = context.exchange().getWorkerCount();
+    if (workerCount <= maxCallCount
+        || (remainingKeyCount <= maxCallCount * workerCount
+            && groups.size() <= MAX_KEY_SKEW * maxCallCount)) {
       List<@Nullable GroupSummary> summaries =
           context.counter().lookUpGroupsDirectly(Lists.transform(groups, Group::getKey));
       for (int i = 0; i < groups.size(); i++) {

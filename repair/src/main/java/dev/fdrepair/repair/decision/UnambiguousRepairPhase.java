@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import java.util.function.Supplier;
@@ -40,9 +39,8 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
               cells.getFirstEntry(cells.getRowCount()),
               cells::getRowOfEntry,
               cells::getGroup);
-      var reduction = new ReductionBatch();
-      Supplier<long[]> batchCount = reduction.addMaximums(plan.getBatchCount());
-      context.counter().attachReductions(reduction);
+      Supplier<long[]> batchCount =
+          context.counter().getNextReductions().addMaximums(plan.getBatchCount());
       var result = new Result(new ErrorCounts(), new GroupKeySet(context));
       // The lookups of the first batch bring the number of batches.
       for (int batch = 0; batch == 0 || batch < batchCount.get()[0]; batch++) {

@@ -84,18 +84,28 @@ final class VotingIteration implements AutoCloseable {
   private final DecisionModel model;
   private final int iteration;
   private final SelectedRows rows;
+
+  /** That of all workers. */
+  private final long selectedRowCount;
+
   private final SupportAggregator supports;
   private final MajoritySamples samples;
   private final SearchRunner searches;
 
-  VotingIteration(EngineContext context, DecisionModel model, int iteration, SelectedRows rows) {
+  VotingIteration(
+      EngineContext context,
+      DecisionModel model,
+      int iteration,
+      SelectedRows rows,
+      long selectedRowCount) {
+    this.selectedRowCount = selectedRowCount;
     this.context = context;
     this.model = model;
     this.iteration = iteration;
     this.rows = rows;
     supports = new SupportAggregator(context);
     samples = new MajoritySamples(context, model.costs().getErrorModel());
-    searches = new SearchRunner(context);
+    searches = new SearchRunner(context, selectedRowCount);
   }
 
   int getIndex() {
@@ -106,12 +116,8 @@ final class VotingIteration implements AutoCloseable {
     return model;
   }
 
-  /**
-   * Reads the selected rows, and returns the status after the first round of the support.
-   *
-   * @param selectedRowCount that of all workers
-   */
-  Status shareStatus(IterationProgress progress, long selectedRowCount) {
+  /** Reads the selected rows, and returns the status after the first round of the support. */
+  Status shareStatus(IterationProgress progress) {
     long[] editFilter = new long[OverruledEdits.FILTER_LENGTH];
     boolean hasViolation = false;
     boolean hasExactViolation = false;
@@ -225,6 +231,7 @@ final class VotingIteration implements AutoCloseable {
         fallback.detachMinorities(
             loadSides(batch, result),
             constraints.getConstraints(batch),
+            searches,
             iteration,
             pending,
             result);

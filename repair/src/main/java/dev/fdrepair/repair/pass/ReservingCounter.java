@@ -66,8 +66,8 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   }
 
   @Override
-  public void attachReductions(ReductionBatch reductions) {
-    delegate.attachReductions(reductions);
+  public ReductionBatch getNextReductions() {
+    return delegate.getNextReductions();
   }
 
   @Override

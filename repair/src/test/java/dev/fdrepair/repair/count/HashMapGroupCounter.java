@@ -90,7 +90,7 @@ final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
-  public void attachReductions(ReductionBatch reductions) {
+  public ReductionBatch getNextReductions() {
     throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
@@ -25,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * and receives one message, so a slow machine hardly delays the round.
  *
  * <p>The workers form groups of consecutive indexes, and the fastest member of a group is its
- * <em>hub</em>. The members send to their hub, the hubs to each other, and each hub to its members.
- * Among 400 workers, a hub sends and receives 38 messages. The worker's task owns an instance.
+ * <em>hub</em>, which each round {@linkplain HubElection chooses} for the next. The members send to
+ * their hub, the hubs to each other, and each hub to its members. Among 400 workers, a hub sends
+ * and receives 38 messages. The worker's task owns an instance.
  */
 final class HubRouter {
   static final int TAG_COUNT = 3;
@@ -45,8 +47,9 @@ final class HubRouter {
   private final Mailbox mailbox;
   private final List<List<Integer>> groups;
   private final List<Integer> members;
-  private final List<Integer> hubs;
-  private final int hub;
+  private final HubElection election;
+  private List<Integer> hubs;
+  private int hub;
 
   /**
    * @param payloads by sender, and null for those that take another route
@@ -72,6 +75,7 @@ final class HubRouter {
     hubs = groups.stream().map(group -> group.stream().max(speedOrder).orElseThrow()).toList();
     members = groups.get(workers.localIndex() / groupSize);
     hub = hubs.get(workers.localIndex() / groupSize);
+    election = new HubElection(members.size());
   }
 
   /** Returns the limit on the sum of one worker's payloads in a round. */
@@ -118,6 +122,8 @@ final class HubRouter {
       sender.sendMessage(hub, firstTag, request.build().toByteArray());
       response = parseMessage(mailbox.awaitMessage(firstTag + 2, hub));
     }
+    hubs = response.getNextHubsList();
+    hub = hubs.get(workers.localIndex() / groups.getFirst().size());
     @Nullable ByteString[] incoming = new ByteString[payloads.length];
     for (ExchangeBundle bundle : parseBundles(List.of(response))) {
       for (int peer = 0; peer < incoming.length; peer++) {
@@ -136,7 +142,11 @@ final class HubRouter {
       HubMessage ownRequest, BinaryOperator<byte[]> combiner, int firstTag) {
     boolean hasPayloads = ownRequest.getBundlesCount() > 0;
     List<HubMessage> requests = receiveMessages(members, firstTag, ownRequest);
-    HubMessage groupTotal = combineMessages(requests, combiner);
+    long[] busyNanos = requests.stream().mapToLong(HubMessage::getMaxBusyNanos).toArray();
+    HubMessage groupTotal =
+        combineMessages(requests, combiner).toBuilder()
+            .addNextHubs(members.get(election.electHub(members.indexOf(hub), busyNanos)))
+            .build();
     HubMessage ownTransfer =
         sendMessages(
             hubs,
@@ -197,6 +207,7 @@ final class HubRouter {
             .orElseThrow();
     return HubMessage.newBuilder()
         .setUsesBundles(messages.stream().anyMatch(HubMessage::getUsesBundles))
+        .addAllNextHubs(Iterables.concat(Lists.transform(messages, HubMessage::getNextHubsList)))
         .setMaxBusyNanos(
             messages.stream().mapToLong(HubMessage::getMaxBusyNanos).max().orElseThrow())
         .setContribution(UnsafeByteOperations.unsafeWrap(reduced))

@@ -160,10 +160,11 @@ final class WorkerMonitor {
   /** Releases a worker that has delivered its output, and yields its traffic if that is known. */
   CompletableFuture<WorkerTraffic> finishWorker() {
     context.liveness().setTimeoutCount(nodeId, 0);
-    CompletableFuture<WorkerTraffic> response = context
-        .transport()
-        .call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
-        .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
+    CompletableFuture<WorkerTraffic> response =
+        context
+            .transport()
+            .call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
+            .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
     WorkerOutput result = output.resultNow();
     return result.hasTraffic() ? CompletableFuture.completedFuture(result.getTraffic()) : response;
   }

@@ -49,6 +49,29 @@ class LossyExchangeTest {
     }
   }
 
+  /** In each round another third of the workers is slow, so the hubs keep changing. */
+  @Test
+  void everyPayloadArrivesWhileTheHubsChange() {
+    try (var simulation = new Simulation(3)) {
+      simulation.getNetwork().setLossRate(0.1);
+      List<Integer> nodeIds = IntStream.range(0, 31).boxed().toList();
+      BiConsumer<Exchange, Scheduler> job =
+          (exchange, scheduler) -> {
+            for (int step = 0; step < 6; step++) {
+              scheduler.sleep(Duration.ofSeconds((exchange.getWorkerIndex() + step) % 3));
+              checkRounds(exchange);
+            }
+          };
+
+      CompletableFuture<?> workers =
+          Futures.collectResults(
+              nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id, job)).toList());
+      simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
+
+      assertThat(workers).isCompleted();
+    }
+  }
+
   /** Worker 0 serves each interval later than a call's timeout, and calls nobody. */
   @Test
   void requestsAreAnsweredInTheirIntervalAlthoughMessagesAreLost() {
