@@ -54,6 +54,9 @@ public final class LiveTable {
   /** The rows of the last scan, which are probably merged, and the writes since then. */
   private record ScannedLayers(LayerStack layers, Memtable laterWrites) {}
 
+  /** A compaction for the memtables would sweep the loads so far, and so read the whole table. */
+  private static final int DEFERRED_MEMTABLE_FACTOR = 3;
+
   private final TableFiles files;
   private LayerStack layers;
   private OpenCompaction compaction;
@@ -221,7 +224,8 @@ public final class LiveTable {
 
   public boolean needsCompaction() {
     StorageLimits limits = files.getLimits();
-    if (isCompactionRequested || estimateHeapBytes() >= limits.compactionHeapBytes()) {
+    long factor = isAwaitingLoads() ? DEFERRED_MEMTABLE_FACTOR : 1;
+    if (isCompactionRequested || estimateHeapBytes() >= factor * limits.compactionHeapBytes()) {
       return true;
     }
     return !isAwaitingLoads()
