@@ -15,7 +15,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.base.BaseSegment;
-import dev.fdrepair.storage.base.RowCopy;
+import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
@@ -236,7 +236,7 @@ public final class TableStore implements AutoCloseable {
                   .anyMatch(live -> live.base().equals(segment)),
               "a compaction has replaced %s",
               segment.getFileName());
-          RowCopy.writeCopy(disk, path, segment);
+          segment.writeRowCopy(disk, path);
         };
     var _ = readRows(Executors.callable(writer));
   }

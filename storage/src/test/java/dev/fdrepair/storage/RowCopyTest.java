@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.storage.base.BaseSegment;
-import dev.fdrepair.storage.base.RowCopy;
+import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.segment.SegmentLimits;
@@ -19,6 +19,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import dev.fdrepair.storage.copy.RecordCache;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.file.CorruptFileException;
 
 class RowCopyTest {
   private static final Path PATH = Path.of("/copies/copy.rows");
@@ -27,6 +30,7 @@ class RowCopyTest {
   private final SegmentLimits limits = new SegmentLimits(1 << 17, 1 << 28);
   private final StoreFixture fixture =
       new StoreFixture(StoreFixture.SCHEMA, new StorageLimits(limits, limits, 12, 1 << 20));
+  private final RecordCache cache = new RecordCache(0);
   private final List<List<String>> rows = new ArrayList<>();
 
   @Test
@@ -38,6 +42,42 @@ class RowCopyTest {
     Arrays.fill(segment, Long.BYTES, segment.length / 2, (byte) 0);
 
     checkRows();
+    assertThat(copy.isDamaged()).isFalse();
+  }
+
+  @Test
+  void batchesReadScatteredCellsFromTheCopyAndDenseOnesFromTheColumns() {
+    loadRows(40_000, id -> id % 7 == 0 ? null : createText(id % 40));
+    RowCopy copy = createCopy();
+    fixture.putCell("id1000", 2, "changed");
+    rows.get(1_000).set(2, "changed");
+    RowBatch batch = Iterables.getOnlyElement(fixture.store.openLive().getBatches());
+
+    for (int step : new int[] {1, 20, 500, 100}) {
+      int[] selected = IntStream.range(0, rows.size() / step).map(i -> i * step).toArray();
+      int[] columns = random.ints(selected.length, 0, 3).toArray();
+      assertThat(StoreFixture.toStrings(StoreFixture.visitCells(batch.getColumn(2), selected)))
+          .isEqualTo(Arrays.stream(selected).mapToObj(row -> rows.get(row).get(2)).toList());
+      assertThat(StoreFixture.toStrings(Arrays.asList(batch.getValues(selected, columns))))
+          .isEqualTo(
+              IntStream.range(0, selected.length)
+                  .mapToObj(i -> rows.get(selected[i]).get(columns[i]))
+                  .toList());
+      assertThat(copy.findCachedRow(1_500) != null).isEqualTo(step >= 100);
+    }
+    assertThat(copy.isDamaged()).isFalse();
+  }
+
+  @Test
+  void threadsThatOverwriteEachOthersCachedRowsReadTheRightCells() {
+    loadRows(2_000, id -> createText(id % 200));
+    RowCopy copy = createCopy();
+
+    assertThat(
+            random.ints(400_000, 0, rows.size()).parallel()
+                .filter(row -> !copy.readRow(row).getValue(2).toString().equals(rows.get(row).get(2)))
+                .count())
+        .isZero();
     assertThat(copy.isDamaged()).isFalse();
   }
 
@@ -77,15 +117,16 @@ class RowCopyTest {
     byte[] content = fixture.disk.readFile(PATH);
     int detectedCount = 0;
     for (int offset = 0; offset < content.length; offset++) {
-      try (var copy = new RowCopy(fixture.disk, PATH)) {
+      byte original = content[offset];
+      content[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      try (RowCopy copy = openCopy(getSegment())) {
         getSegment().setRowCopy(copy);
         checkRows();
-        byte original = content[offset];
-        content[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-        checkRows();
-        content[offset] = original;
         detectedCount += copy.isDamaged() ? 1 : 0;
+      } catch (CorruptFileException failure) {
+        assertThat(failure).hasMessageContaining(PATH.toString());
       }
+      content[offset] = original;
     }
     assertThat(detectedCount).isGreaterThan(600);
   }
@@ -93,11 +134,12 @@ class RowCopyTest {
   @Test
   void copyOfAnotherSegmentIsRejected() {
     loadRows(20, _ -> createText(6));
-    RowCopy copy = createCopy();
+    createCopy().close();
     var other = new RowCopyTest();
     var _ = other.fixture.files.createName(FileKind.SEGMENT);
     other.loadRows(20, _ -> other.createText(7));
 
+    RowCopy copy = openCopy(other.getSegment());
     other.getSegment().setRowCopy(copy);
 
     other.checkRows();
@@ -123,9 +165,13 @@ class RowCopyTest {
 
   private RowCopy createCopy() {
     fixture.store.writeRowCopy(getSegment(), fixture.disk, PATH);
-    var copy = new RowCopy(fixture.disk, PATH);
+    RowCopy copy = openCopy(getSegment());
     getSegment().setRowCopy(copy);
     return copy;
+  }
+
+  private RowCopy openCopy(BaseSegment segment) {
+    return new RowCopy(fixture.disk, PATH, segment.getFileName(), cache);
   }
 
   private void checkRows() {

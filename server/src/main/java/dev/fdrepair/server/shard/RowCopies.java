@@ -8,7 +8,9 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.base.BaseSegment;
-import dev.fdrepair.storage.base.RowCopy;
+import dev.fdrepair.storage.copy.RowCopy;
+import dev.fdrepair.storage.copy.RecordCache;
+import com.google.common.base.Suppliers;
 import dev.fdrepair.storage.file.FileKind;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,12 +49,16 @@ final class RowCopies {
 
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
 
+  /** Holds the rows that a nightly pass reads, which are about 3% of a dense node's. */
+  private static final int RECORD_CACHE_DIVISOR = 12;
+
   private final Environment environment;
   private final Disk disk;
   private final Path directory;
   private final long cacheBytes;
   private final Supplier<List<TableStore>> ledStores;
   private final Supplier<List<TableStore>> localStores;
+  private final Supplier<RecordCache> recordCache;
 
   /** By file name. It lacks the file that is being written. */
   @GuardedBy("this")
@@ -94,6 +100,7 @@ final class RowCopies {
     this.directory = directory;
     this.cacheBytes = cacheBytes;
     this.ledStores = ledStores;
+    recordCache = Suppliers.memoize(() -> new RecordCache(cacheBytes / RECORD_CACHE_DIVISOR));
   }
 
   /** Whether a copy is being written. It stays true between two consecutive ones. */
@@ -172,7 +179,7 @@ final class RowCopies {
     entry.lastUseNanos = now;
     try {
       if (entry.copy == null) {
-        entry.copy = new RowCopy(disk, directory.resolve(name));
+        entry.copy = new RowCopy(disk, directory.resolve(name), segment.getFileName(), recordCache.get());
       }
       if (!entry.copy.isDamaged()) {
         segment.setRowCopy(entry.copy);
@@ -218,7 +225,7 @@ final class RowCopies {
     for (Source source : sources) {
       if (source.store().getReadCount() >= MIN_READ_COUNT
           && !entries.containsKey(getCopyName(source.segment()))
-          && source.store().readRows(source.segment()::supportsRowCopy)) {
+          && source.segment().supportsRowCopy()) {
         return Optional.of(source);
       }
     }

@@ -29,6 +29,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import dev.fdrepair.storage.copy.RowCopy;
+import dev.fdrepair.storage.copy.RowCopyWriter;
+import dev.fdrepair.storage.copy.CopiedColumn;
+import dev.fdrepair.core.env.Disk;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import dev.fdrepair.core.table.ColumnVector;
 
 /**
  * A segment of table rows as it was encoded. All layer stacks that have the segment share one
@@ -48,7 +55,6 @@ public final class BaseSegment implements RowBatch {
   private final Supplier<List<KeyFormats>> keyFormats;
   private final WholeRowReader wholeRows;
   private final long fileBytes;
-  private final Supplier<Boolean> supportsRowCopy;
   private volatile @Nullable RowCopy rowCopy;
 
   private final ColumnCache<Map<Integer, ColumnIndex>> inMemoryIndexes =
@@ -72,9 +78,6 @@ public final class BaseSegment implements RowBatch {
     columnCount = files.getSchema().getColumnCount();
     isSmall = segment.getRowCount() < files.getLimits().compactionRowCount();
     wholeRows = new WholeRowReader(segment, columnCount);
-    supportsRowCopy =
-        Suppliers.memoize(
-            () -> columnCount <= WholeRowReader.MAX_COLUMN_COUNT && segment.getRowHashes() != null);
     histories =
         Suppliers.memoize(
             () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
@@ -147,8 +150,8 @@ public final class BaseSegment implements RowBatch {
 
   /** Returns the verified cells of {@code row}, or null if they must be read one by one. */
   public @Nullable Value @Nullable [] readWholeRow(int row) {
-    @Nullable Value[] cells = readCopiedRow(row);
-    return cells == null ? wholeRows.readRow(row) : cells;
+    RowCopy.Row copied = readCopiedRow(row);
+    return copied == null ? wholeRows.readRow(row) : copied.getValues(columnCount);
   }
 
   /** Whether a read of {@code cellCount} cells of a row is faster through {@link #readWholeRow}. */
@@ -167,24 +170,44 @@ public final class BaseSegment implements RowBatch {
   }
 
   /** Like {@link Segment#findRow}, for a caller that will read the row's cells. */
-  int findRowForRead(PrimaryKey key) {
+  public int findRowForRead(PrimaryKey key) {
     return segment.findCandidateRow(
         key.hash(),
         row -> {
-          @Nullable Value[] cells = readCopiedRow(row);
-          return cells == null ? segment.hasKey(row, key) : selectKey(cells).equals(key.values());
+          RowCopy.Row copied = readCopiedRow(row);
+          return copied == null
+              ? segment.hasKey(row, key)
+              : key.values().equals(Lists.transform(segment.getKeyColumnIndexes(), copied::getValue));
         });
   }
 
-  List<Value> selectKey(@Nullable Value[] cells) {
-    return Lists.transform(segment.getKeyColumnIndexes(), column -> requireNonNull(cells[column]));
+  /** Like {@link #getColumn}, but reads scattered cells from the row copy if there is one. */
+  ColumnVector getCopiedColumn(int column) {
+    RowCopy copy = column == SegmentDelta.HISTORY_COLUMN ? null : findRowCopy();
+    return copy == null ? getColumn(column) : new CopiedColumn(getColumn(column), copy, column);
+  }
+
+  @Override
+  public @Nullable Value getValue(int row, int column) {
+    RowCopy copy = column == SegmentDelta.HISTORY_COLUMN ? null : findRowCopy();
+    RowCopy.Row cached = copy == null ? null : copy.findCachedRow(row);
+    return cached == null ? getColumn(column).getValue(row) : cached.getValue(column);
   }
 
   public boolean supportsRowCopy() {
-    return supportsRowCopy.get();
+    return isDurable() && !isSmall && columnCount <= WholeRowReader.MAX_COLUMN_COUNT;
   }
 
-  /** Makes reads by key use {@code copy} until it is closed. */
+  public void writeRowCopy(Disk disk, Path path) {
+    RowCopyWriter.writeCopy(
+        disk,
+        path,
+        fileName,
+        IntStream.range(0, columnCount).mapToObj(this::getColumn).toList(),
+        getRowCount());
+  }
+
+  /** Makes reads of scattered rows use {@code copy} until it is closed. */
   public void setRowCopy(RowCopy copy) {
     rowCopy = copy;
   }
@@ -194,14 +217,14 @@ public final class BaseSegment implements RowBatch {
     return fileBytes;
   }
 
-  private @Nullable RowCopy findRowCopy() {
+  @Nullable RowCopy findRowCopy() {
     RowCopy copy = rowCopy;
     return copy != null && copy.isUsable() ? copy : null;
   }
 
-  private @Nullable Value @Nullable [] readCopiedRow(int row) {
+  private RowCopy.@Nullable Row readCopiedRow(int row) {
     RowCopy copy = findRowCopy();
-    return copy == null ? null : copy.readRow(this, wholeRows.getHasher(), row);
+    return copy == null ? null : copy.readRow(row);
   }
 
   public String getFileName() {

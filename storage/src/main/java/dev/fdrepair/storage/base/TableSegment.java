@@ -33,6 +33,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.fdrepair.storage.copy.RowCopy;
 
 /**
  * A segment of table rows as one layer stack sees it: through its deltas, and without its deleted
@@ -96,7 +97,7 @@ public record TableSegment(
 
   @Override
   public ColumnVector getColumn(int column) {
-    ColumnVector vector = base.getColumn(column);
+    ColumnVector vector = base.getCopiedColumn(column);
     for (int i = 0; i < deltas.size(); i++) {
       ChangedCells cells = deltas.get(i).findCells(column);
       vector = cells == null ? vector : cells.applyTo(vector);
@@ -113,19 +114,56 @@ public record TableSegment(
         return cells.getValues().getValue(cell);
       }
     }
-    return base.getColumn(column).getValue(row);
+    return base.getValue(row, column);
   }
 
   @Override
   public @Nullable Value[] getValues(int[] rows, int[] columns) {
     int[] positions = rows.clone();
     EncodedColumn[] sources = findDeltaCells(rows, columns, positions);
+    RowCopy copy = base.findRowCopy();
+    if (copy != null) {
+      return readWithCopy(copy, columns, sources, positions);
+    }
     for (int i = 0; i < rows.length; i++) {
       if (sources[i] == null) {
         sources[i] = base.getColumn(columns[i]);
       }
     }
     return EncodedColumn.readCells(sources, positions);
+  }
+
+  /** Takes the cells that have no source from {@code copy} if possible. */
+  private @Nullable Value[] readWithCopy(
+      RowCopy copy, int[] columns, EncodedColumn[] sources, int[] positions) {
+    int[] baseCells =
+        IntStream.range(0, columns.length)
+            .filter(cell -> sources[cell] == null && columns[cell] != SegmentDelta.HISTORY_COLUMN)
+            .toArray();
+    RowCopy.@Nullable Row[] copiedRows =
+        copy.readSparseRows(Arrays.stream(baseCells).map(cell -> positions[cell]).toArray());
+    @Nullable Value[] values = new Value[columns.length];
+    var unreadCells = new BitSet();
+    unreadCells.set(0, columns.length);
+    for (int i = 0; i < baseCells.length; i++) {
+      RowCopy.Row row = copiedRows[i];
+      if (row != null) {
+        values[baseCells[i]] = row.getValue(columns[baseCells[i]]);
+        unreadCells.clear(baseCells[i]);
+      }
+    }
+    int[] cells = unreadCells.stream().toArray();
+    var cellSources = new EncodedColumn[cells.length];
+    Arrays.setAll(
+        cellSources,
+        i -> sources[cells[i]] == null ? base.getColumn(columns[cells[i]]) : sources[cells[i]]);
+    @Nullable Value[] otherValues =
+        EncodedColumn.readCells(
+            cellSources, Arrays.stream(cells).map(cell -> positions[cell]).toArray());
+    for (int i = 0; i < cells.length; i++) {
+      values[cells[i]] = otherValues[i];
+    }
+    return values;
   }
 
   /** Returns the verified cells of {@code row}, or null if they must be read one by one. */
@@ -456,7 +494,7 @@ public record TableSegment(
 
   /** Returns what the deltas from {@code firstDelta} on add to the sum of the column's hashes. */
   private long computeHashChange(int firstDelta, int column, CellHasher hasher) {
-    ColumnVector vector = base.getColumn(column);
+    ColumnVector vector = base.getCopiedColumn(column);
     long change = 0;
     for (int i = 0; i < deltas.size(); i++) {
       ChangedCells cells = deltas.get(i).findCells(column);

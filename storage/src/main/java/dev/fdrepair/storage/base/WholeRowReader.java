@@ -1,9 +1,11 @@
 package dev.fdrepair.storage.base;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.ReadScope;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +32,22 @@ final class WholeRowReader {
 
   private static final int MIN_CELL_COUNT = 3;
 
+  private record HasherKey(long seed, int columnCount) {}
+
+  /** All segments of a table have one seed. */
+  private static final LoadingCache<HasherKey, List<CellHasher>> HASHERS =
+      CacheBuilder.newBuilder()
+          .maximumSize(16)
+          .build(
+              CacheLoader.from(key ->
+                  IntStream.range(0, key.columnCount())
+                      .mapToObj(column -> new CellHasher(key.seed(), column))
+                      .toList()));
+
   private final Segment segment;
   private final int columnCount;
   private final long cacheId = RowCache.createSegmentId();
   private final Supplier<Optional<RowHashes>> usableHashes;
-
-  private final Supplier<RowHasher> hasher;
 
   WholeRowReader(Segment segment, int columnCount) {
     this.segment = segment;
@@ -44,13 +57,6 @@ final class WholeRowReader {
             columnCount <= MAX_COLUMN_COUNT && segment.getMaxRowBytes() <= MAX_ROW_BYTES
                 ? Optional.ofNullable(segment.getRowHashes())
                 : Optional.empty());
-    hasher =
-        Suppliers.memoize(() -> new RowHasher(requireNonNull(segment.getRowHashes()), columnCount));
-  }
-
-  /** The segment must have row hashes. */
-  RowHasher getHasher() {
-    return hasher.get();
   }
 
   boolean isFasterFor(int cellCount) {
@@ -96,9 +102,16 @@ final class WholeRowReader {
     } catch (IndexOutOfBoundsException | NegativeArraySizeException _) {
       return null;
     }
-    long[] storedHash = new long[1];
-    hashes.gatherHashes(rows, 0, 1, storedHash);
-    return storedHash[0] == getHasher().hashRow(cells) ? cells : null;
+    long[] remainder = new long[1];
+    hashes.gatherHashes(rows, 0, 1, remainder);
+    List<CellHasher> hashers = HASHERS.getUnchecked(new HasherKey(hashes.getSeed(), columnCount));
+    for (int column = 0; column < columnCount; column++) {
+      Value cell = cells[column];
+      if (cell != null && hashes.getColumns().get(column)) {
+        remainder[0] -= hashers.get(column).hashCell(cell.getBytes(), 0, cell.getLength());
+      }
+    }
+    return remainder[0] == 0 ? cells : null;
   }
 
   private static int[] repeatRow(int row, int count) {

@@ -5,7 +5,6 @@ import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionReader;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +20,19 @@ import org.jspecify.annotations.Nullable;
  * only the symbols.
  */
 public final class RowRecordReader {
-  private final int[] bitWidths;
+  private final int[] bitOffsets;
   private final BitSet inlinedColumns = new BitSet();
   private final ValueDictionary[] dictionaries;
-  private final int fieldByteCount;
 
   public RowRecordReader(SectionReader header) {
-    bitWidths = new int[header.readCount((int) (header.getRemainingBytes() / Long.BYTES))];
-    dictionaries = new ValueDictionary[bitWidths.length];
-    for (int column = 0; column < bitWidths.length; column++) {
-      bitWidths[column] = header.readCount(Integer.SIZE - 1);
+    dictionaries =
+        new ValueDictionary[header.readCount((int) (header.getRemainingBytes() / Long.BYTES))];
+    bitOffsets = new int[dictionaries.length + 1];
+    for (int column = 0; column < dictionaries.length; column++) {
+      bitOffsets[column + 1] = bitOffsets[column] + header.readCount(Integer.SIZE - 1);
       inlinedColumns.set(column, header.readCount(1) == 1);
       dictionaries[column] = new ValueDictionary(header, Integer.MAX_VALUE - 1);
     }
-    fieldByteCount = Math.ceilDiv(Arrays.stream(bitWidths).sum(), Byte.SIZE);
   }
 
   public long estimateHeapBytes() {
@@ -44,31 +42,54 @@ public final class RowRecordReader {
   }
 
   /**
-   * Returns cells that the caller must verify. Damage can also fail a bounds check.
+   * Returns {@code columnCount} cells of the record at {@code start}. Those beyond its own are NULL.
    *
-   * @param record has 8 more bytes after its end
+   * @param bytes has 8 more bytes after the record's end
    */
-  public @Nullable Value[] decodeRecord(byte[] record) {
-    @Nullable Value[] cells = new Value[bitWidths.length];
-    int bitOffset = 0;
-    int entryOffset = fieldByteCount;
-    for (int column = 0; column < cells.length; column++) {
-      long bits = ByteStrings.loadWord(record, bitOffset / Byte.SIZE) >>> (bitOffset % Byte.SIZE);
-      int field = (int) (bits & ((1L << bitWidths[column]) - 1));
-      bitOffset += bitWidths[column];
-      if (field == 0) {
-        continue;
-      }
-      ValueDictionary dictionary = dictionaries[column];
-      if (inlinedColumns.get(column)) {
-        int start = Objects.checkFromIndexSize(entryOffset, field - 1, record.length);
-        entryOffset += field - 1;
-        cells[column] =
-            Value.wrap(dictionary.expandEntry(Arrays.copyOfRange(record, start, entryOffset)));
-      } else {
-        cells[column] = Value.wrap(dictionary.decodeEntry(field, ReadBlocks.UNTRACKED));
+  public @Nullable Value[] decodeRecord(byte[] bytes, int start, int columnCount) {
+    @Nullable Value[] cells = new Value[columnCount];
+    int entryOffset = start + getFieldByteCount();
+    for (int column = 0; column < Math.min(columnCount, dictionaries.length); column++) {
+      int field = readField(bytes, start, column);
+      if (field != 0) {
+        cells[column] = Value.wrap(decodeField(bytes, entryOffset, column, field));
+        entryOffset += inlinedColumns.get(column) ? field - 1 : 0;
       }
     }
     return cells;
+  }
+
+  /** Like {@link #decodeRecord}, for one cell. */
+  public byte @Nullable [] decodeCell(byte[] bytes, int start, int column) {
+    int field = column < dictionaries.length ? readField(bytes, start, column) : 0;
+    if (field == 0) {
+      return null;
+    }
+    int entryOffset = start + getFieldByteCount();
+    if (inlinedColumns.get(column)) {
+      for (int other = inlinedColumns.nextSetBit(0);
+          other < column;
+          other = inlinedColumns.nextSetBit(other + 1)) {
+        entryOffset += Math.max(0, readField(bytes, start, other) - 1);
+      }
+    }
+    return decodeField(bytes, entryOffset, column, field);
+  }
+
+  private byte[] decodeField(byte[] bytes, int entryOffset, int column, int field) {
+    return inlinedColumns.get(column)
+        ? dictionaries[column].expandEntry(
+            Arrays.copyOfRange(bytes, entryOffset, entryOffset + field - 1))
+        : dictionaries[column].decodeEntry(field, ReadBlocks.UNTRACKED);
+  }
+
+  private int readField(byte[] bytes, int start, int column) {
+    int bitOffset = bitOffsets[column];
+    long bits = ByteStrings.loadWord(bytes, start + bitOffset / Byte.SIZE) >>> (bitOffset % Byte.SIZE);
+    return (int) (bits & ((1L << (bitOffsets[column + 1] - bitOffset)) - 1));
+  }
+
+  private int getFieldByteCount() {
+    return Math.ceilDiv(bitOffsets[dictionaries.length], Byte.SIZE);
   }
 }

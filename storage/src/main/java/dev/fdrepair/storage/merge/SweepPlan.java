@@ -118,7 +118,7 @@ final class SweepPlan {
   private static boolean tryAddChange(
       List<SegmentChanges> targets, PrimaryKey key, int partIndex, int partRow) {
     for (SegmentChanges target : targets) {
-      int row = target.segment.segment().findRow(key);
+      int row = target.segment.base().findRowForRead(key);
       if (row != Segment.NO_ROW && !target.segment.deletedRows().get(row)) {
         target.addChange(row, partIndex, partRow);
         return true;
