@@ -5,9 +5,12 @@ import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.base.BaseSegment;
+import dev.fdrepair.storage.copy.RecordCache;
 import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.directory.StorageLimits;
+import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import java.nio.file.Path;
@@ -19,9 +22,6 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import dev.fdrepair.storage.copy.RecordCache;
-import dev.fdrepair.core.table.RowBatch;
-import dev.fdrepair.storage.file.CorruptFileException;
 
 class RowCopyTest {
   private static final Path PATH = Path.of("/copies/copy.rows");
@@ -74,8 +74,11 @@ class RowCopyTest {
     RowCopy copy = createCopy();
 
     assertThat(
-            random.ints(400_000, 0, rows.size()).parallel()
-                .filter(row -> !copy.readRow(row).getValue(2).toString().equals(rows.get(row).get(2)))
+            random
+                .ints(400_000, 0, rows.size())
+                .parallel()
+                .filter(
+                    row -> !copy.readRow(row).getValue(2).toString().equals(rows.get(row).get(2)))
                 .count())
         .isZero();
     assertThat(copy.isDamaged()).isFalse();

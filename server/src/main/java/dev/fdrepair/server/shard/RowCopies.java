@@ -2,15 +2,15 @@ package dev.fdrepair.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.base.BaseSegment;
-import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.copy.RecordCache;
-import com.google.common.base.Suppliers;
+import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.file.FileKind;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -179,7 +179,8 @@ final class RowCopies {
     entry.lastUseNanos = now;
     try {
       if (entry.copy == null) {
-        entry.copy = new RowCopy(disk, directory.resolve(name), segment.getFileName(), recordCache.get());
+        entry.copy =
+            new RowCopy(disk, directory.resolve(name), segment.getFileName(), recordCache.get());
       }
       if (!entry.copy.isDamaged()) {
         segment.setRowCopy(entry.copy);

@@ -1,15 +1,17 @@
 package dev.fdrepair.storage.base;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.copy.CopiedColumn;
+import dev.fdrepair.storage.copy.RowCopy;
+import dev.fdrepair.storage.copy.RowCopyWriter;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
@@ -23,19 +25,14 @@ import dev.fdrepair.storage.segment.KeyFormats;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.storage.copy.RowCopy;
-import dev.fdrepair.storage.copy.RowCopyWriter;
-import dev.fdrepair.storage.copy.CopiedColumn;
-import dev.fdrepair.core.env.Disk;
-import java.nio.file.Path;
 import java.util.stream.IntStream;
-import dev.fdrepair.core.table.ColumnVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment of table rows as it was encoded. All layer stacks that have the segment share one
@@ -175,10 +172,18 @@ public final class BaseSegment implements RowBatch {
         key.hash(),
         row -> {
           RowCopy.Row copied = readCopiedRow(row);
-          return copied == null
-              ? segment.hasKey(row, key)
-              : key.values().equals(Lists.transform(segment.getKeyColumnIndexes(), copied::getValue));
+          return copied == null ? segment.hasKey(row, key) : hasKey(copied, key);
         });
+  }
+
+  private boolean hasKey(RowCopy.Row row, PrimaryKey key) {
+    List<Integer> columns = segment.getKeyColumnIndexes();
+    for (int i = 0; i < columns.size(); i++) {
+      if (!key.values().get(i).equals(row.getValue(columns.get(i)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Like {@link #getColumn}, but reads scattered cells from the row copy if there is one. */
@@ -189,6 +194,12 @@ public final class BaseSegment implements RowBatch {
 
   @Override
   public @Nullable Value getValue(int row, int column) {
+    RowCopy.Row copied = column == SegmentDelta.HISTORY_COLUMN ? null : readCopiedRow(row);
+    return copied == null ? getColumn(column).getValue(row) : copied.getValue(column);
+  }
+
+  /** Like {@link #getValue}, for a caller that has read the column unless it has read the row. */
+  @Nullable Value getRecentValue(int row, int column) {
     RowCopy copy = column == SegmentDelta.HISTORY_COLUMN ? null : findRowCopy();
     RowCopy.Row cached = copy == null ? null : copy.findCachedRow(row);
     return cached == null ? getColumn(column).getValue(row) : cached.getValue(column);

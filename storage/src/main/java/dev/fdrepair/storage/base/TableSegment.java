@@ -14,6 +14,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.copy.RowCopy;
 import dev.fdrepair.storage.delta.ChangedCells;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.history.HistoryColumn;
@@ -33,7 +34,6 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.fdrepair.storage.copy.RowCopy;
 
 /**
  * A segment of table rows as one layer stack sees it: through its deltas, and without its deleted
@@ -107,6 +107,11 @@ public record TableSegment(
 
   @Override
   public @Nullable Value getValue(int row, int column) {
+    return readCell(row, column, /* isRecent= */ false);
+  }
+
+  /** {@code isRecent} selects {@link BaseSegment#getRecentValue}. */
+  @Nullable Value readCell(int row, int column, boolean isRecent) {
     for (int i = deltas.size() - 1; i >= 0; i--) {
       ChangedCells cells = deltas.get(i).findCells(column);
       int cell = cells == null ? -1 : cells.findCell(row);
@@ -114,7 +119,7 @@ public record TableSegment(
         return cells.getValues().getValue(cell);
       }
     }
-    return base.getValue(row, column);
+    return isRecent ? base.getRecentValue(row, column) : base.getValue(row, column);
   }
 
   @Override

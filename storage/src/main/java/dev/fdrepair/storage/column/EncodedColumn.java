@@ -17,7 +17,7 @@ public final class EncodedColumn implements ColumnVector {
   static final int FIRST_OCCURRENCE_ENCODING = 1;
 
   /** The objects of a column that has no symbols. */
-  static final int FIXED_HEAP_BYTES = 560;
+  private static final int FIXED_HEAP_BYTES = 560;
 
   private static final int PREFETCH_CALLS_PER_CELL = 4;
 

@@ -35,14 +35,9 @@ public final class RowRecordReader {
     }
   }
 
-  public long estimateHeapBytes() {
-    return Arrays.stream(dictionaries)
-        .mapToLong(dictionary -> EncodedColumn.FIXED_HEAP_BYTES + dictionary.estimateSymbolBytes())
-        .sum();
-  }
-
   /**
-   * Returns {@code columnCount} cells of the record at {@code start}. Those beyond its own are NULL.
+   * Returns {@code columnCount} cells of the record at {@code start}. Those beyond its own are
+   * NULL.
    *
    * @param bytes has 8 more bytes after the record's end
    */
@@ -85,7 +80,8 @@ public final class RowRecordReader {
 
   private int readField(byte[] bytes, int start, int column) {
     int bitOffset = bitOffsets[column];
-    long bits = ByteStrings.loadWord(bytes, start + bitOffset / Byte.SIZE) >>> (bitOffset % Byte.SIZE);
+    long bits =
+        ByteStrings.loadWord(bytes, start + bitOffset / Byte.SIZE) >>> (bitOffset % Byte.SIZE);
     return (int) (bits & ((1L << (bitOffsets[column + 1] - bitOffset)) - 1));
   }
 

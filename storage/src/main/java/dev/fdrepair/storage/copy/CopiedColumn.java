@@ -3,9 +3,9 @@ package dev.fdrepair.storage.copy;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A column whose scattered cells are read from the segment's {@link RowCopy}. */
 public record CopiedColumn(ColumnVector original, RowCopy copy, int column)
@@ -65,7 +65,8 @@ public record CopiedColumn(ColumnVector original, RowCopy copy, int column)
     }
     int remainingCount = 0;
     for (int start = 0; start < rowCount; start += MAX_CHUNK_ROW_COUNT) {
-      int[] chunk = Arrays.copyOfRange(rows, start, Math.min(rowCount, start + MAX_CHUNK_ROW_COUNT));
+      int[] chunk =
+          Arrays.copyOfRange(rows, start, Math.min(rowCount, start + MAX_CHUNK_ROW_COUNT));
       RowCopy.@Nullable Row[] copiedRows = copy.readSparseRows(chunk);
       for (int i = 0; i < chunk.length; i++) {
         RowCopy.Row row = copiedRows[i];

@@ -1,10 +1,10 @@
 package dev.fdrepair.storage.copy;
 
+import dev.fdrepair.core.Hashes;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.concurrent.atomic.AtomicLong;
-import dev.fdrepair.core.Hashes;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,6 @@ import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.MappedPages;
-import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.column.InMemorySection;
 import dev.fdrepair.storage.column.RowRecordReader;
 import dev.fdrepair.storage.file.FileKind;
@@ -42,16 +41,12 @@ public final class RowCopy implements AutoCloseable {
   private final String segmentName;
   private final RecordCache cache;
   private final long firstKey;
-  private final ColumnCache<Directory> directory;
+  private final Supplier<Directory> directory;
   private volatile boolean isDamaged;
 
   /** Has verified copies of the header and the first rows. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Directory(RowRecordReader records, MemorySegment pages, int[] firstRows) {
-    long estimateHeapBytes() {
-      return records.estimateHeapBytes() + (long) Integer.BYTES * firstRows.length;
-    }
-
     int findPage(int row) {
       int position = Arrays.binarySearch(firstRows, row);
       return position >= 0 ? position : -position - 2;
@@ -96,7 +91,7 @@ public final class RowCopy implements AutoCloseable {
     arena = Arena.ofShared();
     try {
       FramedFile file = FramedFile.open(disk, path, FileKind.ROW_COPY, arena);
-      directory = new ColumnCache<>(() -> readDirectory(file), Directory::estimateHeapBytes);
+      directory = Suppliers.memoize(() -> readDirectory(file));
     } catch (RuntimeException failure) {
       arena.close();
       throw failure;
@@ -127,20 +122,12 @@ public final class RowCopy implements AutoCloseable {
   /** Like {@link #readRow}, but returns null instead of reading a page. */
   public @Nullable Row findCachedRow(int row) {
     byte[] entry = cache.findEntry(firstKey + row);
-    if (entry == null || !isIntact(entry, row)) {
-      return null;
-    }
-    try {
-      return new Row(directory.getColumns().records(), entry);
-    } catch (RuntimeException _) {
-      isDamaged = true;
-      return null;
-    }
+    return entry != null && isIntact(entry, row) ? new Row(directory.get().records(), entry) : null;
   }
 
   /**
-   * Returns those of {@code rows} that are cached. It also reads the
-   * others, in parallel, unless they are so close to each other that their columns are cheaper.
+   * Returns those of {@code rows} that are cached. It also reads the others, in parallel, unless
+   * they are so close to each other that their columns are cheaper.
    */
   public @Nullable Row[] readSparseRows(int[] rows) {
     int count = rows.length;
@@ -183,7 +170,7 @@ public final class RowCopy implements AutoCloseable {
   private void prefetchRow(int row) {
     var _ =
         tryRead(() -> {
-          Directory open = directory.getColumns();
+          Directory open = directory.get();
           MappedPages.prefetchPages(open.slicePage(open.findPage(row)));
           return null;
         });
@@ -203,7 +190,7 @@ public final class RowCopy implements AutoCloseable {
   }
 
   private @Nullable Row readUncachedRow(int row) {
-    Directory open = directory.getColumns();
+    Directory open = directory.get();
     int page = open.findPage(row);
     MemorySegment content = open.slicePage(page);
     int offset = 0;

@@ -37,8 +37,8 @@ public final class RowCopyWriter {
   }
 
   /**
-   * Writes and fsyncs the copy of {@code columns}. The file is complete only after their blocks have
-   * been verified.
+   * Writes and fsyncs the copy of {@code columns}. The file is complete only after their blocks
+   * have been verified.
    */
   public static void writeCopy(
       Disk disk, Path path, String segmentName, List<EncodedColumn> columns, int rowCount) {

@@ -104,7 +104,8 @@ public final class LayerSweep {
   /** Takes several sweeps if the plan of one would not fit into the heap of two builders. */
   private static SegmentList mergeParts(
       TableFiles files, SegmentList input, List<OverlayPart> parts, boolean recordsChanges) {
-    long maxChangeCount = 2 * files.getLimits().otherSegments().maxHeapBytes() / HEAP_BYTES_PER_CHANGE;
+    long maxChangeCount =
+        2 * files.getLimits().otherSegments().maxHeapBytes() / HEAP_BYTES_PER_CHANGE;
     SegmentList merged = input.withSegments(input.segments());
     int start = 0;
     while (start < parts.size()) {
