@@ -97,6 +97,11 @@ public final class RoundTrace {
     }
   }
 
+  /** Sets the number of the next round, for a node that repeats a round or has skipped some. */
+  public synchronized void setRoundCount(int count) {
+    roundCount = count;
+  }
+
   public synchronized void setWorkerCount(int count) {
     workerCount = count;
   }

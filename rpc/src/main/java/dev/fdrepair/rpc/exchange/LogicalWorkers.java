@@ -10,6 +10,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
+import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.LogicalExchange.RoundEntry;
 import dev.fdrepair.rpc.proto.HostPosition;
@@ -31,7 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Runs one node's <em>logical workers</em>, whose indexes do not depend on the nodes that host
@@ -62,6 +63,11 @@ final class LogicalWorkers {
 
   /** Only the host's task writes it. */
   private volatile long requestWaitNanos;
+
+  private enum Purpose {
+    REASSIGNMENT,
+    ROUNDS
+  }
 
   private record Subset(Membership membership, NetworkExchange exchange) {}
 
@@ -198,20 +204,25 @@ final class LogicalWorkers {
     }
   }
 
-  private NetworkExchange openSubset(Membership membership, int step, List<Integer> nodes) {
+  /** The nodes that have lost a worker are slow, and those that have gained one are busy. */
+  private IntToDoubleFunction estimateSpeeds(WorkerAssignment assignment) {
     Multiset<Integer> initialNodes =
         HashMultiset.create(Lists.transform(host.plan().nodesByWorker(), List::getFirst));
-    Multiset<Integer> currentNodes =
-        HashMultiset.create(host.state().getAssignment().nodesByWorker());
-    // A host that has lost a worker is slow, and one that has gained one is busy. Only the
-    // assignment of a completed reassignment is equal on all nodes.
-    IntPredicate hasChanged =
-        node -> step > 0 && initialNodes.count(node) != currentNodes.count(node);
+    Multiset<Integer> nodes = HashMultiset.create(assignment.nodesByWorker());
+    return node ->
+        initialNodes.count(node) == nodes.count(node)
+            ? host.plan().speedsByNode().applyAsDouble(node)
+            : 0;
+  }
+
+  private NetworkExchange openSubset(
+      Membership membership, Purpose purpose, List<Integer> nodes, IntToDoubleFunction speeds) {
     NetworkExchange exchange =
         job.openSubset(
-            Hashes.combineHashes(membership.computeHash(), step),
+            Hashes.combineHashes(membership.computeHash(), purpose == Purpose.ROUNDS ? 1 : 0),
             nodes,
-            node -> hasChanged.test(node) ? 0 : host.plan().speedsByNode().applyAsDouble(node));
+            speeds,
+            purpose == Purpose.ROUNDS ? host.trace() : new RoundTrace());
     subsets.add(new Subset(membership, exchange));
     abortOutdatedSubsets();
     return exchange;
@@ -221,7 +232,7 @@ final class LogicalWorkers {
     List<Integer> nodes =
         job.listNodes().stream().filter(node -> !membership.isLost(node)).toList();
     byte[] message =
-        openSubset(membership, 0, nodes)
+        openSubset(membership, Purpose.REASSIGNMENT, nodes, host.plan().speedsByNode())
             .reduceAll(
                 HostPositions.newBuilder().addPositions(describePosition()).build().toByteArray(),
                 Bytes::concat);
@@ -291,7 +302,10 @@ final class LogicalWorkers {
 
   private byte[] runRounds(Membership membership) {
     WorkerAssignment assignment = host.state().getAssignment();
-    NetworkExchange exchange = openSubset(membership, 1, assignment.listHostNodes());
+    NetworkExchange exchange =
+        openSubset(
+            membership, Purpose.ROUNDS, assignment.listHostNodes(), estimateSpeeds(assignment));
+    host.trace().setRoundCount(setup.getResultsCount() + assignment.firstRound());
     WorkerPlacement placement = assignment.createPlacement();
     List<LogicalExchange> primaries = instances.listPrimaries();
     while (true) {

@@ -238,11 +238,19 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
    * Opens an exchange among some of the nodes, which closes with this one. Each of them calls it,
    * at most once for the same {@code subsetId}.
    */
-  NetworkExchange openSubset(long subsetId, List<Integer> nodes, IntToDoubleFunction speedsByNode) {
+  NetworkExchange openSubset(
+      long subsetId,
+      List<Integer> nodes,
+      IntToDoubleFunction speedsByNode,
+      RoundTrace subsetTrace) {
     long exchangeId = Hashes.combineHashes(workers.exchangeId(), subsetId);
     NetworkExchange subset =
         service.openExchange(
-            exchangeId, nodes, nodes.indexOf(getNodeId(getWorkerIndex())), speedsByNode, trace);
+            exchangeId,
+            nodes,
+            nodes.indexOf(getNodeId(getWorkerIndex())),
+            speedsByNode,
+            subsetTrace);
     subsets.add(subset);
     mailbox.addCloseListener(subset::abort);
     return subset;

@@ -4,6 +4,7 @@ import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.controller.Cancellation;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -20,8 +21,17 @@ public record JobContext(
     NetworkExchange exchange,
     Consumer<Phase> phaseListener,
     Cancellation cancellation) {
-  /** Returns the context of a node's further logical workers, whose phases are not timed. */
-  public JobContext withoutPhaseListener() {
-    return new JobContext(shards, shardCount, exchange, _ -> {}, cancellation);
+  /** Returns a context that reports a phase only if {@code filter} is true at its start. */
+  public JobContext withPhaseFilter(BooleanSupplier filter) {
+    return new JobContext(
+        shards,
+        shardCount,
+        exchange,
+        phase -> {
+          if (filter.getAsBoolean()) {
+            phaseListener.accept(phase);
+          }
+        },
+        cancellation);
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -38,7 +40,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -200,6 +204,9 @@ public final class LocalSnapshots {
     if (localParts.isEmpty() && !isReplayable) {
       return Optional.empty();
     }
+    // The node reports the phases of its first worker that has not been replaced.
+    Set<Integer> timedParts =
+        new ConcurrentSkipListSet<>(Lists.transform(localParts, PartDescriptor::getNumber));
     Function<LogicalWorker, R> worker =
         exchange -> {
           PartDescriptor part = placement.getPart(exchange.getWorkerIndex());
@@ -208,7 +215,7 @@ public final class LocalSnapshots {
                   .map(shard -> isReplayable ? shard.withCommonOrder() : shard)
                   .toList();
           return readShare(
-              localParts.indexOf(part) == 0 ? job : job.withoutPhaseListener(),
+              job.withPhaseFilter(() -> Iterables.getFirst(timedParts, -1) == part.getNumber()),
               input,
               new WorkerShare(placement.weightKeys(exchange), shards),
               rules,
@@ -223,7 +230,14 @@ public final class LocalSnapshots {
       byte[] result =
           hosts.runLogicalWorkers(
               balancer.planWorkers(job, placement, logLimits, partJob.hedges),
-              exchange -> readUnderLease(() -> worker.apply(exchange)).toByteArray(),
+              exchange -> {
+                try {
+                  return readUnderLease(() -> worker.apply(exchange)).toByteArray();
+                } catch (RuntimeException failure) {
+                  timedParts.remove(exchange.getWorkerIndex());
+                  throw failure;
+                }
+              },
               partJob::combineResults);
       return Optional.of(partJob.parseResult(result));
     } finally {
