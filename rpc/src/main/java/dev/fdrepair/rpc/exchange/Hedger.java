@@ -1,5 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
+import dev.fdrepair.core.memory.MemoryAccount;
+
 import com.google.protobuf.Int64Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.proto.HostTimes;
@@ -25,12 +27,15 @@ final class Hedger {
   /** A rebalance interrupts a round on all nodes, so one should move all workers that are ready. */
   private static final Duration MIN_REBALANCE_INTERVAL = Duration.ofMillis(300);
 
+  /** A standby ends if less than one part in this many of the jobs' memory is left. */
+  private static final int MEMORY_RESERVE_DIVISOR = 8;
+
   private final HostContext host;
   private final WorkerInstances instances;
   private final HostPace pace;
   private final Runnable rebalanceRequester;
 
-  /** The workers of other nodes that this one can run. */
+  /** The workers that this node can run. */
   private final List<Integer> candidates;
 
   private final Set<Integer> polledNodes = ConcurrentHashMap.newKeySet();
@@ -47,7 +52,7 @@ final class Hedger {
     this.rebalanceRequester = rebalanceRequester;
     candidates =
         IntStream.range(0, host.plan().getWorkerCount())
-            .filter(worker -> host.plan().nodesByWorker().get(worker).indexOf(host.localNode()) > 0)
+            .filter(worker -> host.plan().nodesByWorker().get(worker).contains(host.localNode()))
             .boxed()
             .toList();
     rebalanceNanos = host.scheduler().getNanoTime();
@@ -105,16 +110,20 @@ final class Hedger {
     boolean hasWaited = wasIdle && isIdle;
     wasIdle = isIdle;
     Optional<LogicalExchange> standby = instances.findStandby();
-    if (instances.listPrimaries().isEmpty() || host.mailbox().getMemory().isPoolNearlyFull()) {
-      // A spare follows no round, and a standby must not take the memory of the primaries.
-      standby.ifPresent(worker -> instances.stopStandby(worker, "the node has no capacity"));
+    MemoryAccount memory = host.mailbox().getMemory();
+    if (instances.listPrimaries().isEmpty()) {
+      standby.ifPresent(worker -> instances.stopStandby(worker, "a spare follows no round"));
+      return;
+    }
+    if (memory.getAvailableBytes() < memory.getLimitBytes() / MEMORY_RESERVE_DIVISOR) {
+      standby.ifPresent(worker -> instances.failStandby(worker, "the primaries need its memory"));
       return;
     }
     WorkerAssignment assignment = host.state().getAssignment();
     standby.ifPresent(worker -> pollNode(assignment, worker.getWorkerIndex()));
-    if (hasWaited && (standby.isEmpty() || !isPrimaryLate)) {
+    if (hasWaited && !memory.isPoolNearlyFull() && (standby.isEmpty() || !isPrimaryLate)) {
       candidates.stream()
-          .filter(worker -> !instances.hasStarted(worker))
+          .filter(instances::canStartStandby)
           .forEach(worker -> pollNode(assignment, worker));
     }
     host.state().signalChange();
@@ -157,7 +166,7 @@ final class Hedger {
           && host.scheduler().getNanoTime() - rebalanceNanos >= MIN_REBALANCE_INTERVAL.toNanos()) {
         rebalanceRequester.run();
       }
-    } else if (isLate && !instances.hasStarted(worker) && (standby.isEmpty() || !isPrimaryLate)) {
+    } else if (isLate && instances.canStartStandby(worker) && (standby.isEmpty() || !isPrimaryLate)) {
       standby.ifPresent(other -> instances.stopStandby(other, "its primary is no longer late"));
       LOGGER.info("Node {} is late, so a standby replays its worker {}", node, worker);
       isPrimaryLate = true;

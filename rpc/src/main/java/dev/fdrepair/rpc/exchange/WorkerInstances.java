@@ -1,5 +1,8 @@
 package dev.fdrepair.rpc.exchange;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MapMaker;
@@ -46,6 +49,10 @@ final class WorkerInstances {
   @GuardedBy("this")
   private boolean isClosed;
 
+  /** A standby of these would probably fail again. */
+  @GuardedBy("this")
+  private final Set<Integer> failedWorkers = new HashSet<>();
+
   WorkerInstances(
       HostContext host, Function<LogicalWorker, byte[]> function, BinaryOperator<byte[]> combiner) {
     this.host = host;
@@ -66,9 +73,9 @@ final class WorkerInstances {
     return Optional.ofNullable(instancesByWorker.get(worker));
   }
 
-  /** Whether this host has ever had an instance of {@code worker}. */
-  synchronized boolean hasStarted(int worker) {
-    return tasksByWorker.containsKey(worker);
+  /** Whether this host has no instance of {@code worker}, and none has failed here. */
+  synchronized boolean canStartStandby(int worker) {
+    return !isClosed && !instancesByWorker.containsKey(worker) && !failedWorkers.contains(worker);
   }
 
   /** Starts, promotes and ends instances. The host's state must have {@code assignment}. */
@@ -104,9 +111,9 @@ final class WorkerInstances {
     host.state().signalChange();
   }
 
-  /** Does nothing if the host has had an instance of {@code worker}. */
+  
   synchronized void startStandby(int worker, BooleanSupplier permit) {
-    if (!isClosed && !hasStarted(worker)) {
+    if (canStartStandby(worker)) {
       var _ = startInstance(worker, false, permit);
     }
   }
@@ -119,6 +126,16 @@ final class WorkerInstances {
     }
     LOGGER.info("The standby of worker {} ends: {}", standby.getWorkerIndex(), reason);
     standby.abort(createEnd(reason));
+  }
+
+  /** Like {@link #stopStandby}, and starts no further one of its worker. */
+  void failStandby(LogicalExchange standby, String reason) {
+    synchronized (this) {
+      if (!standby.isPrimary() && standby.equals(instancesByWorker.get(standby.getWorkerIndex()))) {
+        failedWorkers.add(standby.getWorkerIndex());
+      }
+    }
+    stopStandby(standby, reason);
   }
 
   /** Makes every instance throw {@code reason}, and starts no further one. */
@@ -186,7 +203,7 @@ final class WorkerInstances {
 
   private void handleFailure(LogicalExchange instance, FdRepairException failure) {
     // Another message could contain cell values.
-    stopStandby(
+    failStandby(
         instance,
         failure.getCode() == ErrorCode.UNAVAILABLE
             ? failure.getMessage()
