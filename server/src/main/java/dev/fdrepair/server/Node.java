@@ -102,7 +102,6 @@ public final class Node implements AutoCloseable {
   private final VersionFollower versions;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
-  private volatile BooleanSupplier warmUpDetector = () -> false;
   private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
   private volatile Consumer<NodeStatus.Builder> credentialsReporter = _ -> {};
 
@@ -152,6 +151,7 @@ public final class Node implements AutoCloseable {
     this.drain =
         new NodeDrain(environment.scheduler(), controllerClient::getShardMap, options.getNodeId());
     raft.setDrainDetector(drain::isDraining);
+    raft.setSlowdownDetector(workers.getSlowdown()::isSlow);
     this.versions = new VersionFollower(environment.disk(), options);
     this.membership = new MembershipService(environment, transport, raft, controller, shardMapView);
     this.shards =
@@ -275,7 +275,7 @@ public final class Node implements AutoCloseable {
 
   /** Lets a pass avoid this node while {@code detector} says that it is compiling its code. */
   void setWarmUpDetector(BooleanSupplier detector) {
-    warmUpDetector = detector;
+    workers.getSlowdown().setWarmUpDetector(detector);
   }
 
   /** Makes {@link #getStatus} show the state of {@code credentials}. */
@@ -373,10 +373,7 @@ public final class Node implements AutoCloseable {
             options.jobMemoryBytes(),
             scratchSpace,
             new WorkBalancer(
-                scheduler,
-                shards,
-                controllerClient::getShardMap,
-                () -> warmUpDetector.getAsBoolean()));
+                scheduler, shards, controllerClient::getShardMap, workers.getSlowdown()));
     new ConnectionKeepAlive(
             scheduler,
             transport,

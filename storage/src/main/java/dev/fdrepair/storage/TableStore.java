@@ -375,6 +375,13 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /** Whether a load is sending its rows to this replica. */
+  public boolean hasRunningLoads() {
+    synchronized (state) {
+      return state.live.hasRunningLoads();
+    }
+  }
+
   /** Whether compaction has fallen so far behind that the leader should refuse new writes. */
   public boolean isWriteBacklogFull() {
     synchronized (state) {

@@ -1,9 +1,8 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.core.memory.MemoryAccount;
-
 import com.google.protobuf.Int64Value;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.HostTimes;
 import java.time.Duration;
 import java.util.List;
@@ -166,7 +165,9 @@ final class Hedger {
           && host.scheduler().getNanoTime() - rebalanceNanos >= MIN_REBALANCE_INTERVAL.toNanos()) {
         rebalanceRequester.run();
       }
-    } else if (isLate && instances.canStartStandby(worker) && (standby.isEmpty() || !isPrimaryLate)) {
+    } else if (isLate
+        && instances.canStartStandby(worker)
+        && (standby.isEmpty() || !isPrimaryLate)) {
       standby.ifPresent(other -> instances.stopStandby(other, "its primary is no longer late"));
       LOGGER.info("Node {} is late, so a standby replays its worker {}", node, worker);
       isPrimaryLate = true;

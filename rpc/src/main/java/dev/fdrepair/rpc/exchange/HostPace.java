@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 /** One host's busy time in each round, and its comparison with that of another. Thread-safe. */
 final class HostPace {
   /** About the cost of a move whose standby is ready. */
-  static final Duration MIN_DELAY = Duration.ofMillis(200);
+  static final Duration MIN_DELAY = Duration.ofMillis(100);
 
   /** A move must shorten the other host's rounds by this factor. */
   private static final double MIN_GAIN = 1.15;
@@ -17,9 +17,9 @@ final class HostPace {
   private static final double MIN_MEAN_RATIO = 1.5;
 
   /**
-   * A standby needs half of the busy time so far, and starts after a delay of a quarter of that.
+   * A standby needs half of the busy time so far, and starts after a delay of an eighth of that.
    */
-  private static final int BUSY_TIME_PER_DELAY = 8;
+  private static final int BUSY_TIME_PER_DELAY = 16;
 
   private final List<Round> rounds = new ArrayList<>();
 

@@ -1,8 +1,5 @@
 package dev.fdrepair.rpc.exchange;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MapMaker;
@@ -12,9 +9,11 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -111,7 +110,6 @@ final class WorkerInstances {
     host.state().signalChange();
   }
 
-  
   synchronized void startStandby(int worker, BooleanSupplier permit) {
     if (canStartStandby(worker)) {
       var _ = startInstance(worker, false, permit);

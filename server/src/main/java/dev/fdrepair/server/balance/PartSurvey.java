@@ -201,7 +201,9 @@ public final class PartSurvey {
           if (areMostWarm && report.getIsWarmingUp() && !report.getHasRunLargePass()) {
             return COLD_SPEED;
           }
-          return isSlow(report.getProbeSpeed()) ? report.getProbeSpeed() / medianProbeSpeed : 1;
+          return isSlow(report.getProbeSpeed())
+              ? report.getProbeSpeed() / medianProbeSpeed
+              : 1.0 / Math.max(1, report.getSlowdownFactor());
         })
         .toArray();
   }

@@ -9,12 +9,12 @@ import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
 import dev.fdrepair.server.job.JobContext;
+import dev.fdrepair.server.job.Slowdown;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartReports;
 import dev.fdrepair.server.shard.ShardHost;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Finds out what a job's nodes can read, and whether any is very slow. Thread-safe. */
@@ -29,18 +29,15 @@ public final class WorkBalancer {
   private final Scheduler scheduler;
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
-  private final BooleanSupplier warmUpDetector;
+  private final Slowdown slowdown;
   private volatile boolean hasRunLargePass;
 
   public WorkBalancer(
-      Scheduler scheduler,
-      ShardHost host,
-      Supplier<ShardMap> shardMaps,
-      BooleanSupplier warmUpDetector) {
+      Scheduler scheduler, ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown) {
     this.scheduler = scheduler;
     this.host = host;
     this.shardMaps = shardMaps;
-    this.warmUpDetector = warmUpDetector;
+    this.slowdown = slowdown;
   }
 
   /**
@@ -51,10 +48,13 @@ public final class WorkBalancer {
   public PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isLarge) {
     NetworkExchange exchange = job.exchange();
     var report =
-        PartReports.Report.newBuilder().addAllAssignedShards(job.shards()).addAllCopies(copies);
+        PartReports.Report.newBuilder()
+            .addAllAssignedShards(job.shards())
+            .addAllCopies(copies)
+            .setSlowdownFactor((float) slowdown.getFactor());
     if (isLarge && exchange.getWorkerCount() > 1) {
       report.setProbeSpeed((float) scheduler.measureSpeed(SHORT_PROBE_DURATION));
-      report.setHasRunLargePass(hasRunLargePass).setIsWarmingUp(warmUpDetector.getAsBoolean());
+      report.setHasRunLargePass(hasRunLargePass).setIsWarmingUp(slowdown.isWarmingUp());
     }
     int node = exchange.getNodeId(exchange.getWorkerIndex());
     for (int shard : Iterables.concat(job.shards(), host.listActiveShards(job.shardCount()))) {

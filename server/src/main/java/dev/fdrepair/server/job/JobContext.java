@@ -6,6 +6,7 @@ import dev.fdrepair.server.controller.Cancellation;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * What one worker's function runs with.
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
  * @param shards the local shards to read; each of the table's {@code shardCount} shards belongs to
  *     exactly one worker
  * @param phaseListener receives each phase when it starts, on the worker's task
+ * @param finishedShardListener receives the number of shards whose rows a task has processed
  * @param cancellation the function waits through this for everything but {@code exchange}
  */
 public record JobContext(
@@ -20,6 +22,7 @@ public record JobContext(
     int shardCount,
     NetworkExchange exchange,
     Consumer<Phase> phaseListener,
+    IntConsumer finishedShardListener,
     Cancellation cancellation) {
   /** Returns a context that reports a phase only if {@code filter} is true at its start. */
   public JobContext withPhaseFilter(BooleanSupplier filter) {
@@ -32,6 +35,7 @@ public record JobContext(
             phaseListener.accept(phase);
           }
         },
+        finishedShardListener,
         cancellation);
   }
 }

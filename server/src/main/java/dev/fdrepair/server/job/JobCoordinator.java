@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -181,14 +182,18 @@ public final class JobCoordinator {
           monitors.stream()
               .filter(monitor -> monitor.getOutput().state() == Future.State.SUCCESS)
               .toList();
+      Map<Integer, WorkerOutput> outputs = new TreeMap<>();
+      ended.forEach(monitor -> outputs.put(monitor.getNodeId(), monitor.getOutput().resultNow()));
+      Map<Integer, Double> slowdowns = Slowdown.computeFactors(outputs);
       monitors.stream()
           .filter(monitor -> !monitor.getOutput().isDone())
-          .forEach(WorkerMonitor::cancelWorker);
-      List<WorkerOutput> outputs =
-          ended.stream().map(monitor -> monitor.getOutput().resultNow()).toList();
+          .forEach(monitor -> monitor.cancelWorker(slowdowns.get(monitor.getNodeId())));
       List<WorkerTraffic> traffic =
-          cancellation.awaitAll(ended.stream().map(WorkerMonitor::finishWorker).toList());
-      return JobResult.combineOutputs(type.resultParser(), outputs, traffic);
+          cancellation.awaitAll(
+              ended.stream()
+                  .map(monitor -> monitor.finishWorker(slowdowns.get(monitor.getNodeId())))
+                  .toList());
+      return JobResult.combineOutputs(type.resultParser(), List.copyOf(outputs.values()), traffic);
     } catch (FdRepairException failure) {
       job.getEnd().cancel(false);
       List<WorkerMonitor> monitors = job.getMonitors();

@@ -7,6 +7,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.exchange.Membership;
+import dev.fdrepair.server.job.proto.FinishRequest;
 import dev.fdrepair.server.job.proto.Incarnation;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.JobMembership;
@@ -34,8 +35,8 @@ final class JobMethods {
       defineMethod("job.poll", PollRequest.parser(), WorkerStatus.parser());
 
   /** Cancels the worker if it still runs, and releases its result. */
-  static final Method<JobId, WorkerTraffic> FINISH =
-      defineMethod("job.finish", JobId.parser(), WorkerTraffic.parser());
+  static final Method<FinishRequest, WorkerTraffic> FINISH =
+      defineMethod("job.finish", FinishRequest.parser(), WorkerTraffic.parser());
 
   /** Fails the worker's exchange, and responds with its status once it has ended. */
   static final Method<JobId, WorkerStatus> STOP =

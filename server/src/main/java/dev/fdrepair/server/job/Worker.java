@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -59,11 +60,18 @@ final class Worker {
   /** The latest membership that this node has asked the coordinator for. */
   private volatile Membership proposal = Membership.INITIAL;
 
+  private final AtomicInteger finishedShardCount = new AtomicInteger();
+  private final boolean isWarmingUp;
   private final PollLease lease;
   private final NeighborMonitor neighbors;
 
   Worker(
-      StartJobRequest request, Scheduler scheduler, Transport transport, NetworkExchange exchange) {
+      StartJobRequest request,
+      Scheduler scheduler,
+      Transport transport,
+      NetworkExchange exchange,
+      boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
     this.request = request;
     this.scheduler = scheduler;
     this.transport = transport;
@@ -104,6 +112,11 @@ final class Worker {
     return request;
   }
 
+  /** Whether the job's times say something about this node's machine. */
+  boolean showsSpeed() {
+    return !isWarmingUp && (request.getShardsCount() > 0 || finishedShardCount.get() > 0);
+  }
+
   WorkerOutput runFunction(BiFunction<JobContext, ByteString, Optional<ByteString>> function) {
     var context =
         new JobContext(
@@ -111,6 +124,7 @@ final class Worker {
             request.getShardCount(),
             exchange,
             this::startPhase,
+            finishedShardCount::addAndGet,
             cancellation);
     var output = WorkerOutput.newBuilder();
     startTrace();
@@ -130,6 +144,10 @@ final class Worker {
     return output
         .addAllPhases(phases)
         .setTraffic(measureTraffic())
+        .setShardCount(
+            finishedShardCount.get() == 0
+                ? 0
+                : Math.max(finishedShardCount.get(), request.getShardsCount()))
         .addAllSpareNodes(exchange.listSpareNodes())
         .setIsWhole(exchange.hasLogicalWorkers())
         .build();

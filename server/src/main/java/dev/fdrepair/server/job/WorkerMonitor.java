@@ -13,6 +13,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.NodeLiveness;
+import dev.fdrepair.server.job.proto.FinishRequest;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
@@ -138,8 +139,13 @@ final class WorkerMonitor {
 
   /** If the request is lost, the worker ends with its lease or when the next attempt starts. */
   void cancelWorker() {
+    cancelWorker(null);
+  }
+
+  /** Also tells the node its {@link Slowdown}. */
+  void cancelWorker(@Nullable Double slowdownFactor) {
     stopPolling();
-    context.transport().send(nodeId, JobMethods.FINISH, jobId);
+    context.transport().send(nodeId, JobMethods.FINISH, createFinishRequest(slowdownFactor));
   }
 
   /** Stops the worker, waits for its end, and yields the damage that it found in what it read. */
@@ -158,12 +164,12 @@ final class WorkerMonitor {
   }
 
   /** Releases a worker that has delivered its output, and yields its traffic if that is known. */
-  CompletableFuture<WorkerTraffic> finishWorker() {
+  CompletableFuture<WorkerTraffic> finishWorker(@Nullable Double slowdownFactor) {
     context.liveness().setTimeoutCount(nodeId, 0);
     CompletableFuture<WorkerTraffic> response =
         context
             .transport()
-            .call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
+            .call(nodeId, JobMethods.FINISH, createFinishRequest(slowdownFactor), RESPONSE_TIMEOUT)
             .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
     WorkerOutput result = output.resultNow();
     return result.hasTraffic() ? CompletableFuture.completedFuture(result.getTraffic()) : response;
@@ -188,6 +194,14 @@ final class WorkerMonitor {
           }
         });
     return response;
+  }
+
+  private FinishRequest createFinishRequest(@Nullable Double slowdownFactor) {
+    FinishRequest.Builder request = FinishRequest.newBuilder().setJobId(jobId.getId());
+    if (slowdownFactor != null) {
+      request.setSlowdownFactor(slowdownFactor.floatValue());
+    }
+    return request.build();
   }
 
   private PollRequest createPoll(Duration pollHoldTime) {

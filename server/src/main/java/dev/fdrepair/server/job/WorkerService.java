@@ -14,6 +14,7 @@ import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.job.proto.FinishRequest;
 import dev.fdrepair.server.job.proto.Incarnation;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.PollRequest;
@@ -46,6 +47,7 @@ public final class WorkerService {
   private final Scheduler scheduler;
   private final Transport transport;
   private final ExchangeService exchanges;
+  private final Slowdown slowdown;
   private final Map<String, BiFunction<JobContext, ByteString, Optional<ByteString>>> functions =
       new HashMap<>();
   private final Set<String> backgroundJobTypes = new HashSet<>();
@@ -63,6 +65,11 @@ public final class WorkerService {
     this.scheduler = environment.scheduler();
     this.transport = transport;
     this.exchanges = exchanges;
+    slowdown = new Slowdown(scheduler);
+  }
+
+  public Slowdown getSlowdown() {
+    return slowdown;
   }
 
   /**
@@ -97,7 +104,7 @@ public final class WorkerService {
     dispatcher.register(JobMethods.POLL, this::pollWorker);
     dispatcher.register(JobMethods.STOP, this::stopWorker);
     dispatcher.register(
-        JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
+        JobMethods.FINISH, request -> CompletableFuture.completedFuture(finishJob(request)));
   }
 
   synchronized boolean hasRunningWorker() {
@@ -155,7 +162,8 @@ public final class WorkerService {
     }
     long jobId = request.getJobId();
     if (!workers.containsKey(jobId)) {
-      var worker = new Worker(request, scheduler, transport, openExchange(request));
+      var worker =
+          new Worker(request, scheduler, transport, openExchange(request), slowdown.isWarmingUp());
       startWorkerTask(request.getJobType(), worker);
       workers.put(jobId, worker);
       worker.getNeighbors().start();
@@ -230,6 +238,14 @@ public final class WorkerService {
       throw new FdRepairException(ErrorCode.NOT_FOUND, "node " + nodeId + " has no such job");
     }
     return worker;
+  }
+
+  private synchronized WorkerTraffic finishJob(FinishRequest request) {
+    Worker worker = workers.get(request.getJobId());
+    if (request.hasSlowdownFactor() && worker != null && worker.showsSpeed()) {
+      slowdown.recordFactor(request.getSlowdownFactor());
+    }
+    return finishWorker(request.getJobId());
   }
 
   @CanIgnoreReturnValue

@@ -265,8 +265,11 @@ public final class LocalSnapshots {
     ScratchDirectory.Space scratchSpace = scratchDirectory.openSpace();
     try {
       WorkerContext context = openContext(job, input, share, rules, budgetBytes, scratchSpace);
-      return reader.apply(
-          new WorkerInput(context, share, job, rules.referenceFingerprint(), promotionWaiter));
+      R result =
+          reader.apply(
+              new WorkerInput(context, share, job, rules.referenceFingerprint(), promotionWaiter));
+      job.finishedShardListener().accept(share.parts().size());
+      return result;
     } finally {
       try {
         verifyReads(share.parts());

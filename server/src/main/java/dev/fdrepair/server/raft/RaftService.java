@@ -54,6 +54,7 @@ public final class RaftService {
 
   private volatile BooleanSupplier diskHangDetector = () -> false;
   private volatile BooleanSupplier drainDetector = () -> false;
+  private volatile BooleanSupplier slowdownDetector = () -> false;
 
   /** Creates a service whose groups have no shard map, so that no node is ever replaced. */
   public RaftService(
@@ -117,6 +118,7 @@ public final class RaftService {
             membership,
             () -> diskHangDetector.getAsBoolean(),
             () -> drainDetector.getAsBoolean(),
+            () -> slowdownDetector.getAsBoolean(),
             group,
             Placement.ofInitialNodes(initialNodes),
             executor);
@@ -147,6 +149,11 @@ public final class RaftService {
   /** Like {@link #setDiskHangDetector}, for a node whose disk works. */
   public void setDrainDetector(BooleanSupplier detector) {
     drainDetector = detector;
+  }
+
+  /** Like {@link #setDrainDetector}, but a leader stays while its state machine is busy. */
+  public void setSlowdownDetector(BooleanSupplier detector) {
+    slowdownDetector = detector;
   }
 
   /**

@@ -250,6 +250,10 @@ public final class LiveTable {
     return layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
   }
 
+  public boolean hasRunningLoads() {
+    return runningLoadCount > 0;
+  }
+
   public boolean hasExpectedLoads() {
     return runningLoadCount > 0 || (possibleLoadCount > 0 && hasSmallLoadBacklog());
   }

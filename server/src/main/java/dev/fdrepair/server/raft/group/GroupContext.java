@@ -26,6 +26,7 @@ public record GroupContext(
     MembershipView membership,
     BooleanSupplier isDiskHung,
     BooleanSupplier isDraining,
+    BooleanSupplier isSlow,
     GroupId group,
     Placement initialPlacement,
     Executor executor) {

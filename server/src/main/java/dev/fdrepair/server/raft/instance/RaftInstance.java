@@ -308,12 +308,16 @@ public final class RaftInstance<R> implements MessageSender.Owner {
 
   @Override
   public boolean hasImpairedDisk() {
-    return hasImpairedDisk || isDraining();
+    return hasImpairedDisk || isDraining() || yieldsLeadership();
   }
 
   @Override
   public long getImpairedDiskFreeBytes() {
-    return isDraining() ? 0 : impairedDiskFreeBytes;
+    if (isDraining()) {
+      return 0;
+    }
+    // A slow node is still a better leader than one that is draining or has a full disk.
+    return !hasImpairedDisk && yieldsLeadership() ? Long.MAX_VALUE : impairedDiskFreeBytes;
   }
 
   public boolean hasDiskFailure() {
@@ -421,7 +425,9 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   /** MicroRaft counts a candidate's own vote even if its log has its removal. */
   private boolean canCampaign() {
     boolean isPreferredLeader =
-        parts.peers().getPlacement().replicas().getFirst().equals(parts.id()) && !isDraining();
+        parts.peers().getPlacement().replicas().getFirst().equals(parts.id())
+            && !isDraining()
+            && !parts.context().isSlow().getAsBoolean();
     return isActive()
         && !electionTimer.isAwaitingWinner()
         && (isPreferredLeader || parts.context().hasElapsed(startNanos, CAMPAIGN_DELAY));
@@ -443,6 +449,12 @@ public final class RaftInstance<R> implements MessageSender.Owner {
                 result.complete(false);
               }
             });
+  }
+
+  /** A change of the leader would make an open load or pass repeat its work. */
+  private boolean yieldsLeadership() {
+    return parts.context().isSlow().getAsBoolean()
+        && !(isLeader() && parts.stateMachine().isBusy());
   }
 
   private boolean isDraining() {

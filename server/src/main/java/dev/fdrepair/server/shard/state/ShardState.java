@@ -198,6 +198,10 @@ final class ShardState implements AutoCloseable {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 
+  boolean hasRunningLoads() {
+    return Iterables.any(tables.values(), table -> table.store().hasRunningLoads());
+  }
+
   boolean isAnyOperationOpen(Predicate<OperationKind> kindFilter) {
     return Iterables.any(
         tables.values(),

@@ -211,7 +211,7 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   /** The leader holds an open operation's unstaged work, which a handover would discard. */
   @Override
   public boolean isBusy() {
-    return state.isAnyOperationOpen(_ -> true);
+    return state.isAnyOperationOpen(_ -> true) || state.hasRunningLoads();
   }
 
   /** Other loads queue behind an open one, whose steps are requests too. */

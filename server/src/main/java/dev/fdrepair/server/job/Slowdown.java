@@ -1,0 +1,102 @@
+package dev.fdrepair.server.job;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
+import com.google.common.math.Quantiles;
+import dev.fdrepair.client.admin.proto.PhaseTime;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.job.proto.WorkerOutput;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How many times as long as the median node this one has taken for equal work, in its last large
+ * job. A slow node hands over its leaders, and with them its share of the following jobs and loads.
+ * It then gets no work that could show its recovery, so the verdict expires. Thread-safe.
+ */
+public final class Slowdown {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Slowdown.class);
+
+  /** The nodes that take over have 1.5 times the work, and some of those are slow too. */
+  private static final double MIN_SLOW_FACTOR = 2.25;
+
+  /** On shared hosts, most slow machines stay so for longer; see journal/design/hedging.md. */
+  private static final Duration HOLD_TIME = Duration.ofMinutes(15);
+
+  /** A shorter job mostly measures pauses. */
+  private static final double MIN_MEDIAN_BUSY_SECONDS = 2;
+
+  /** That of a node whose workers have all been replaced, and which has no time of its own. */
+  private static final double REPLACED_NODE_FACTOR = 3;
+
+  private final Scheduler scheduler;
+  private volatile BooleanSupplier warmUpDetector = () -> false;
+  private volatile @Nullable Verdict verdict;
+
+  private record Verdict(double factor, long nanos) {}
+
+  Slowdown(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the factor of each node that has read shards, or none after a short job. */
+  static Map<Integer, Double> computeFactors(Map<Integer, WorkerOutput> outputsByNode) {
+    Map<Integer, WorkerOutput> readers =
+        Maps.filterValues(outputsByNode, output -> output.getShardCount() > 0);
+    if (readers.isEmpty()
+        || Quantiles.median()
+                .compute(Collections2.transform(readers.values(), Slowdown::sumBusySeconds))
+            < MIN_MEDIAN_BUSY_SECONDS) {
+      return Map.of();
+    }
+    Map<Integer, Double> secondsPerShard =
+        Maps.transformValues(readers, output -> sumBusySeconds(output) / output.getShardCount());
+    double median = Quantiles.median().compute(secondsPerShard.values());
+    Map<Integer, Double> factors =
+        new HashMap<>(Maps.transformValues(secondsPerShard, seconds -> seconds / median));
+    for (WorkerOutput output : readers.values()) {
+      output.getSpareNodesList().forEach(node -> factors.put(node, REPLACED_NODE_FACTOR));
+    }
+    return factors;
+  }
+
+  /** A job that starts while {@code detector} is true says little about the machine. */
+  public void setWarmUpDetector(BooleanSupplier detector) {
+    warmUpDetector = detector;
+  }
+
+  public boolean isWarmingUp() {
+    return warmUpDetector.getAsBoolean();
+  }
+
+  public boolean isSlow() {
+    return getFactor() > 1;
+  }
+
+  /** Returns 1 unless the node is slow. */
+  public double getFactor() {
+    Verdict last = verdict;
+    return last != null && scheduler.getNanoTime() - last.nanos < HOLD_TIME.toNanos()
+        ? last.factor
+        : 1;
+  }
+
+  public void recordFactor(double factor) {
+    if (factor >= MIN_SLOW_FACTOR) {
+      LOGGER.info(
+          "This node has taken {} times as long as most for a job, and hands over its leaders for {} minutes",
+          Math.round(10 * factor) / 10.0,
+          HOLD_TIME.toMinutes());
+    }
+    verdict = factor >= MIN_SLOW_FACTOR ? new Verdict(factor, scheduler.getNanoTime()) : null;
+  }
+
+  private static double sumBusySeconds(WorkerOutput output) {
+    return output.getPhasesList().stream().mapToDouble(PhaseTime::getBusySeconds).sum();
+  }
+}
