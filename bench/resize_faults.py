@@ -22,7 +22,7 @@ from typing import Any
 
 TABLE = "contacts"
 ROW_COUNT = 200_000
-ROUTER_ADDRESS = "10.77.0.1"
+ROUTER_ADDRESS = "203.0.113.1"
 FAULT_SECONDS = 5
 RESIZE_TIMEOUT_SECONDS = 1_200
 PARTITION_FIELDS = {
@@ -38,7 +38,7 @@ def run_shell(script: str) -> None:
 
 
 def get_host(node: int) -> str:
-    return f"10.77.1.{node + 1}"
+    return f"198.51.100.{node + 1}"
 
 
 class Cluster:
