@@ -74,7 +74,11 @@ final class BlockQueue {
     return submitBlocks(List.of(block));
   }
 
-  /** Ends the holding. It precedes {@link LoadWorkers#finish}, also after a failure. */
+  synchronized boolean hasHeldBlocks() {
+return !heldBlocks.isEmpty();
+}
+
+/** Ends the holding. It precedes {@link LoadWorkers#finish}, also after a failure. */
   synchronized void submitHeldBlocks() {
     isHolding = false;
     if (!heldBlocks.isEmpty()) {

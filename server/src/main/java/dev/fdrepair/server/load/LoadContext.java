@@ -22,6 +22,7 @@ import java.util.function.Function;
  * What the parts of the load service share.
  *
  * @param workerCount the threads of all {@link LoadWorkers}
+ * @param shardQueue for encoding small loads, and for counting
  */
 record LoadContext(
     int nodeId,
@@ -30,7 +31,7 @@ record LoadContext(
     ShardHost shards,
     MemoryBudget memory,
     AtomicInteger workerCount,
-    SourceQueue sourceQueue,
+    TaskQueue sourceQueue, TaskQueue shardQueue,
     BlockBatcher batcher) {
   Scheduler getScheduler() {
     return calls.scheduler();

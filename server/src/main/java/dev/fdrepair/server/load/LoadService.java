@@ -61,7 +61,7 @@ public final class LoadService {
       ControllerClient controller,
       ShardHost shards) {
     var calls = new NodeCalls(environment.scheduler(), transport);
-    var sourceQueue = new SourceQueue(environment.scheduler());
+    var sourceQueue = new TaskQueue(environment.scheduler());
     context =
         new LoadContext(
             nodeId,
@@ -69,8 +69,7 @@ public final class LoadService {
             controller,
             shards,
             environment.memory(),
-            new AtomicInteger(),
-            sourceQueue,
+            new AtomicInteger(), sourceQueue, new TaskQueue(environment.scheduler()),
             new BlockBatcher(calls, sourceQueue::hasWaiters));
   }
 

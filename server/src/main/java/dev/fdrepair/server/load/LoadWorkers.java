@@ -67,7 +67,7 @@ final class LoadWorkers {
    * Completes, also after a failure, once all tasks have run and the workers have written their
    * last segments.
    */
-  synchronized CompletableFuture<?> finish() {
+  synchronized CompletableFuture<Boolean> finish() {
     if (!isFinishing) {
       isFinishing = true;
       workers.stream().filter(worker -> worker.isIdle).forEach(this::wakeWorker);

@@ -62,6 +62,7 @@ final class ShardLoad {
   private final AtomicBoolean hasAllRows = new AtomicBoolean();
   private final AtomicBoolean isStaging = new AtomicBoolean();
   private final long openedVersion;
+private final long openedNanos;
   private final Runnable endDeferral;
   private final Trace.Span uploadSpan;
 
@@ -86,7 +87,8 @@ final class ShardLoad {
     this.shard = shard;
     this.store = store;
     this.uploadSpan = startSpan("receive");
-    this.openedVersion = store.getVersion();
+    this.openedNanos = context.getScheduler().getNanoTime();
+this.openedVersion = store.getVersion();
     this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
     var firstWriter =
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
@@ -137,9 +139,7 @@ final class ShardLoad {
       FinishShardRequest request, List<Long> precedingOperationIds) {
     startLastSegment(request);
     if (isStaging.compareAndSet(false, true)) {
-      useWriterAfter(
-          uploadResult,
-          openWriter -> {
+      useWriterBeforeUploads(openWriter -> {
             Trace.Span span = startSpan("stage");
             Futures.onCompletion(outcome, (_, _) -> span.close());
 
@@ -176,8 +176,7 @@ final class ShardLoad {
           if (request.hasSource()) {
             submitSplits(request.getSource());
           }
-          useWriterAfter(
-              finishWorkers(),
+          useWriterAfter(blocks.hasHeldBlocks() ? context.shardQueue().submitTask(openedNanos, shardNumber, this::finishWorkers) : finishWorkers(),
               openWriter -> {
                 if (!request.hasSource()) {
                   checkRowCount(request.getExpectedRowCount());
@@ -269,7 +268,13 @@ final class ShardLoad {
     Futures.onCompletion(condition, (_, _) -> executor.execute(() -> useWriter(action)));
   }
 
-  private void useWriter(Consumer<LoadWriter> action) {
+  /** Other loads wait for the lock while {@code action} runs, which follows this load's upload. */
+private void useWriterBeforeUploads(Consumer<LoadWriter> action) {
+Futures.onCompletion(uploadResult, (_, _) -> Futures.logFailure("Staging a load", context.shardQueue().submitTask(Long.MIN_VALUE, shardNumber,
+() -> CompletableFuture.runAsync(() -> useWriter(action), executor))));
+}
+
+private void useWriter(Consumer<LoadWriter> action) {
     if (writer == null || outcome.isDone()) {
       return;
     }
@@ -291,7 +296,7 @@ final class ShardLoad {
     }
   }
 
-  private CompletableFuture<?> finishWorkers() {
+  private CompletableFuture<Boolean> finishWorkers() {
     blocks.submitHeldBlocks();
     return workers.finish();
   }

@@ -16,7 +16,7 @@ class SourceQueueTest {
   @Test
   void startsWaitingTasksByTheirStartTimeAfterAFailure() {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
-      var queue = new SourceQueue(scheduler);
+      var queue = new TaskQueue(scheduler);
       List<CompletableFuture<Boolean>> releases =
           Stream.generate(CompletableFuture<Boolean>::new)
               .limit(scheduler.getParallelism())

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import java.util.function.Supplier;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
@@ -10,36 +11,34 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Starts the tasks that read a node's sources, one per core, and in the same order on all nodes.
- * Concurrent loads then reach their commit one after another, while the later ones use the cores.
- * Otherwise each would be the last on some node, and all would queue for the table's lock together.
+ * Starts tasks in the order of their priorities, one per core. Thirty concurrent loads would
+ * otherwise have so many runnable threads that requests wait for a core, whatever their priority.
  * Thread-safe.
  */
-final class SourceQueue {
+final class TaskQueue {
   /** A task that is large or blocked delays the next one by no more than this. */
   private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
   private final Queue<Waiter> waiters =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Waiter::startTimeMillis).thenComparingLong(Waiter::uploadId));
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::tieBreaker));
   private int usedSlotCount;
 
-  private record Waiter(long startTimeMillis, long uploadId, CompletableFuture<Boolean> slot) {}
+  private record Waiter(long priority, long tieBreaker, CompletableFuture<Boolean> slot) {}
 
-  SourceQueue(Scheduler scheduler) {
+  TaskQueue(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  <T> CompletableFuture<T> submitTask(long startTimeMillis, long uploadId, Callable<T> task) {
-    return acquireSlot(startTimeMillis, uploadId)
+  /** Calls {@code starter}, which must not block, after those with a lower {@code priority}. */
+  <T> CompletableFuture<T> submitTask(long priority, long tieBreaker, Supplier<CompletableFuture<T>> starter) {
+    return acquireSlot(priority, tieBreaker)
         .thenCompose(_ -> {
           var slotEnd = new CompletableFuture<Boolean>();
           Futures.onCompletion(slotEnd, (_, _) -> releaseSlot());
           Scheduler.Timer timer =
               scheduler.schedule(MAX_SLOT_DURATION, () -> slotEnd.complete(true));
-          return scheduler
-              .startBackgroundTask("load-source", task)
+          return starter.get()
               .whenComplete((_, _) -> {
                 timer.cancel();
                 slotEnd.complete(true);
@@ -51,13 +50,13 @@ final class SourceQueue {
     return !waiters.isEmpty();
   }
 
-  private synchronized CompletableFuture<Boolean> acquireSlot(long startTimeMillis, long uploadId) {
+  private synchronized CompletableFuture<Boolean> acquireSlot(long priority, long tieBreaker) {
     var slot = new CompletableFuture<Boolean>();
     if (usedSlotCount < scheduler.getParallelism()) {
       usedSlotCount++;
       slot.complete(true);
     } else {
-      waiters.add(new Waiter(startTimeMillis, uploadId, slot));
+      waiters.add(new Waiter(priority, tieBreaker, slot));
     }
     return slot;
   }
