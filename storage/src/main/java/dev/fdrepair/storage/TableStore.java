@@ -94,6 +94,7 @@ public final class TableStore implements AutoCloseable {
   private final StoreHost host;
   private final TableState state;
   private final LogMaintenance logMaintenance;
+  private final CompactionStep compactionStep;
   private final BackgroundJob compaction;
   private final List<BackgroundJob> jobs;
   private final Executor flushExecutor;
@@ -107,8 +108,8 @@ public final class TableStore implements AutoCloseable {
     this.host = host;
     this.state = state;
     this.logMaintenance = new LogMaintenance(files, state);
-    this.compaction =
-        new BackgroundJob("compaction", files, host, state, new CompactionStep(files, host, state));
+    this.compactionStep = new CompactionStep(files, host, state);
+    this.compaction = new BackgroundJob("compaction", files, host, state, compactionStep);
     this.jobs =
         List.of(
             compaction,
@@ -494,6 +495,10 @@ public final class TableStore implements AutoCloseable {
     synchronized (state) {
       state.live.removeRepair(repairOperationId);
     }
+  }
+
+  public CompactionStep getCompactionStep() {
+    return compactionStep;
   }
 
   /** Makes a compaction due, however small the overlays are. */

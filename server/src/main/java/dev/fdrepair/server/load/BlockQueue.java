@@ -75,10 +75,10 @@ final class BlockQueue {
   }
 
   synchronized boolean hasHeldBlocks() {
-return !heldBlocks.isEmpty();
-}
+    return !heldBlocks.isEmpty();
+  }
 
-/** Ends the holding. It precedes {@link LoadWorkers#finish}, also after a failure. */
+  /** Ends the holding. It precedes {@link LoadWorkers#finish}, also after a failure. */
   synchronized void submitHeldBlocks() {
     isHolding = false;
     if (!heldBlocks.isEmpty()) {

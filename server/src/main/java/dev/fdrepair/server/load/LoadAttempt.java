@@ -140,9 +140,15 @@ final class LoadAttempt {
                   .build();
             });
     boolean holdsLock = request.getPlan().getId().getOperationId() != 0;
-Supplier<CompletableFuture<SendPartResponse>> starter = () -> context.getScheduler().startBackgroundTask("load-source", task);
-// All nodes read in one order, or else each load would be the last on some node.
-CompletableFuture<SendPartResponse> reading = holdsLock ? starter.get() : context.sourceQueue().submitTask(request.getStartTimeMillis(), id.getUploadId(), starter);
+    Supplier<CompletableFuture<SendPartResponse>> starter =
+        () -> context.getScheduler().startBackgroundTask("load-source", task);
+    // All nodes read in one order, or else each load would be the last on some node.
+    CompletableFuture<SendPartResponse> reading =
+        holdsLock
+            ? starter.get()
+            : context
+                .sourceQueue()
+                .submitTask(request.getStartTimeMillis(), id.getUploadId(), starter);
     return new RunningPart(
         sender, reading.thenCompose(response -> sender.getCompletion().thenApply(_ -> response)));
   }

@@ -31,7 +31,8 @@ record LoadContext(
     ShardHost shards,
     MemoryBudget memory,
     AtomicInteger workerCount,
-    TaskQueue sourceQueue, TaskQueue shardQueue,
+    TaskQueue sourceQueue,
+    TaskQueue shardQueue,
     BlockBatcher batcher) {
   Scheduler getScheduler() {
     return calls.scheduler();

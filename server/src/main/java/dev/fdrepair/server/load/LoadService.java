@@ -69,7 +69,9 @@ public final class LoadService {
             controller,
             shards,
             environment.memory(),
-            new AtomicInteger(), sourceQueue, new TaskQueue(environment.scheduler()),
+            new AtomicInteger(),
+            sourceQueue,
+            new TaskQueue(environment.scheduler()),
             new BlockBatcher(calls, sourceQueue::hasWaiters));
   }
 

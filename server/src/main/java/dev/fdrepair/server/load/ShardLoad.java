@@ -62,7 +62,7 @@ final class ShardLoad {
   private final AtomicBoolean hasAllRows = new AtomicBoolean();
   private final AtomicBoolean isStaging = new AtomicBoolean();
   private final long openedVersion;
-private final long openedNanos;
+  private final long openedNanos;
   private final Runnable endDeferral;
   private final Trace.Span uploadSpan;
 
@@ -88,7 +88,7 @@ private final long openedNanos;
     this.store = store;
     this.uploadSpan = startSpan("receive");
     this.openedNanos = context.getScheduler().getNanoTime();
-this.openedVersion = store.getVersion();
+    this.openedVersion = store.getVersion();
     this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
     var firstWriter =
         new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
@@ -140,29 +140,29 @@ this.openedVersion = store.getVersion();
     startLastSegment(request);
     if (isStaging.compareAndSet(false, true)) {
       useWriterBeforeUploads(openWriter -> {
-            Trace.Span span = startSpan("stage");
-            Futures.onCompletion(outcome, (_, _) -> span.close());
+        Trace.Span span = startSpan("stage");
+        Futures.onCompletion(outcome, (_, _) -> span.close());
 
-            if (workers.dependsOnStoredRows()
-                && (store.getVersion() != openedVersion || !precedingOperationIds.isEmpty())) {
-              throw new FdRepairException(
-                  ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
-            }
-            FeedSettings settings = plan.getSettings();
-            LoadEffect effect =
-                openWriter.computeEffect(
-                    new StagingBase(store, precedingOperationIds),
-                    plan.getSampleSize(),
-                    settings.getDryRun() || settings.hasMaxChangeShare());
-            FinishShardResponse.Builder response =
-                LoadMessages.encodeEffect(effect, workers.getRowCount());
-            StagedLoad load = uploadedLoad != null ? uploadedLoad : openWriter.finish();
-            if (plan.hasIfNewerColumn()) {
-              recounter = new LoadRecounter(store, load);
-            }
-            span.markDone();
-            stageFiles(request.getId(), load, response.setStagedRowCount(load.rowCount()).build());
-          });
+        if (workers.dependsOnStoredRows()
+            && (store.getVersion() != openedVersion || !precedingOperationIds.isEmpty())) {
+          throw new FdRepairException(
+              ErrorCode.UNAVAILABLE, "the table has changed since the row sizes were checked");
+        }
+        FeedSettings settings = plan.getSettings();
+        LoadEffect effect =
+            openWriter.computeEffect(
+                new StagingBase(store, precedingOperationIds),
+                plan.getSampleSize(),
+                settings.getDryRun() || settings.hasMaxChangeShare());
+        FinishShardResponse.Builder response =
+            LoadMessages.encodeEffect(effect, workers.getRowCount());
+        StagedLoad load = uploadedLoad != null ? uploadedLoad : openWriter.finish();
+        if (plan.hasIfNewerColumn()) {
+          recounter = new LoadRecounter(store, load);
+        }
+        span.markDone();
+        stageFiles(request.getId(), load, response.setStagedRowCount(load.rowCount()).build());
+      });
     }
     return pollResult(outcome);
   }
@@ -176,7 +176,10 @@ this.openedVersion = store.getVersion();
           if (request.hasSource()) {
             submitSplits(request.getSource());
           }
-          useWriterAfter(blocks.hasHeldBlocks() ? context.shardQueue().submitTask(openedNanos, shardNumber, this::finishWorkers) : finishWorkers(),
+          useWriterAfter(
+              blocks.hasHeldBlocks()
+                  ? context.shardQueue().submitTask(openedNanos, shardNumber, this::finishWorkers)
+                  : finishWorkers(),
               openWriter -> {
                 if (!request.hasSource()) {
                   checkRowCount(request.getExpectedRowCount());
@@ -269,12 +272,21 @@ this.openedVersion = store.getVersion();
   }
 
   /** Other loads wait for the lock while {@code action} runs, which follows this load's upload. */
-private void useWriterBeforeUploads(Consumer<LoadWriter> action) {
-Futures.onCompletion(uploadResult, (_, _) -> Futures.logFailure("Staging a load", context.shardQueue().submitTask(Long.MIN_VALUE, shardNumber,
-() -> CompletableFuture.runAsync(() -> useWriter(action), executor))));
-}
+  private void useWriterBeforeUploads(Consumer<LoadWriter> action) {
+    Futures.onCompletion(
+        uploadResult,
+        (_, _) ->
+            Futures.logFailure(
+                "Staging a load",
+                context
+                    .shardQueue()
+                    .submitTask(
+                        Long.MIN_VALUE,
+                        shardNumber,
+                        () -> CompletableFuture.runAsync(() -> useWriter(action), executor))));
+  }
 
-private void useWriter(Consumer<LoadWriter> action) {
+  private void useWriter(Consumer<LoadWriter> action) {
     if (writer == null || outcome.isDone()) {
       return;
     }

@@ -1,14 +1,13 @@
 package dev.fdrepair.server.load;
 
-import java.util.function.Supplier;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Starts tasks in the order of their priorities, one per core. Thirty concurrent loads would
@@ -21,7 +20,8 @@ final class TaskQueue {
 
   private final Scheduler scheduler;
   private final Queue<Waiter> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::tieBreaker));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::tieBreaker));
   private int usedSlotCount;
 
   private record Waiter(long priority, long tieBreaker, CompletableFuture<Boolean> slot) {}
@@ -31,14 +31,16 @@ final class TaskQueue {
   }
 
   /** Calls {@code starter}, which must not block, after those with a lower {@code priority}. */
-  <T> CompletableFuture<T> submitTask(long priority, long tieBreaker, Supplier<CompletableFuture<T>> starter) {
+  <T> CompletableFuture<T> submitTask(
+      long priority, long tieBreaker, Supplier<CompletableFuture<T>> starter) {
     return acquireSlot(priority, tieBreaker)
         .thenCompose(_ -> {
           var slotEnd = new CompletableFuture<Boolean>();
           Futures.onCompletion(slotEnd, (_, _) -> releaseSlot());
           Scheduler.Timer timer =
               scheduler.schedule(MAX_SLOT_DURATION, () -> slotEnd.complete(true));
-          return starter.get()
+          return starter
+              .get()
               .whenComplete((_, _) -> {
                 timer.cancel();
                 slotEnd.complete(true);

@@ -58,6 +58,7 @@ public final class ShardHost {
   private final DecisionRelay decisions;
   private final long rowHashSecret;
   private final RowCopies rowCopies;
+  private final CompactionHedger hedger;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
   private int registeredGroupCount;
 
@@ -83,6 +84,13 @@ public final class ShardHost {
                 replicasByShard.values().stream()
                     .flatMap(replica -> replica.listStores().stream())
                     .toList());
+    this.hedger =
+        new CompactionHedger(
+            environment.scheduler(),
+            controller.getRouter(),
+            nodeId,
+            replicasByShard.values(),
+            this::getReplica);
     this.rowHashSecret = rowHashSecret;
     this.environment = environment;
     this.clock = clock;
@@ -126,6 +134,7 @@ public final class ShardHost {
         .registerHandlers(dispatcher);
     new GlobalIndexService(environment, controller, this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
+    hedger.start(dispatcher);
     new SplitService(
             environment.scheduler(),
             controller.getRouter(),
@@ -230,6 +239,7 @@ public final class ShardHost {
 
   private boolean isCompacting() {
     return rowCopies.isBusy()
+        || hedger.isHedging()
         || replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
   }
 

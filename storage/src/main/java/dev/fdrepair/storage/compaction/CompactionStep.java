@@ -12,23 +12,77 @@ import dev.fdrepair.storage.change.ChangeRecorder;
 import dev.fdrepair.storage.change.proto.ChangeArchive;
 import dev.fdrepair.storage.change.proto.StoredChangeLog;
 import dev.fdrepair.storage.directory.StoreHost;
+import dev.fdrepair.storage.directory.SweepMonitor;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.Overlay;
 import dev.fdrepair.storage.state.TableState;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One compaction by a shard's leader. A first log command fixes its input on every replica, and a
  * second replaces that input with the leader's files. The replicas thus share their segments,
- * deltas and indexes, and only one of them computes those.
+ * deltas and indexes, and only one of them computes those, unless a follower {@linkplain #runHedge
+ * hedges} a slow leader.
  */
-public record CompactionStep(TableFiles files, StoreHost host, TableState state)
-    implements BackgroundJob.Step {
+public final class CompactionStep implements BackgroundJob.Step {
+  private final TableFiles files;
+  private final StoreHost host;
+  private final TableState state;
+  private final CompactionPace pace;
+
   private record Output(SegmentList base, ChangeArchive changes) {}
+
+  /** Has every replica fsync {@code fileNames}, and then take them as the compaction's result. */
+  @FunctionalInterface
+  public interface Installer {
+    CompletableFuture<?> installBase(String baseFileName, List<String> fileNames);
+  }
+
+  public CompactionStep(TableFiles files, StoreHost host, TableState state) {
+    this.files = files;
+    this.host = host;
+    this.state = state;
+    this.pace = new CompactionPace(files.getScheduler());
+  }
+
+  public CompactionPace getPace() {
+    return pace;
+  }
+
+  /** Returns the begin position of the open compaction if it is worth a hedge, and otherwise 0. */
+  public long findLargeCompaction() {
+    synchronized (state) {
+      return countKeys(state.live.getCompactionInput()) >= files.getLimits().compactionRowCount()
+          ? state.live.getCompaction().getPosition()
+          : 0;
+    }
+  }
+
+  /** Returns the installer of a leader. */
+  public Installer createInstaller(long beginPosition) {
+    return (baseFileName, fileNames) ->
+        host.proposeCompactionFinish(beginPosition, baseFileName, fileNames);
+  }
+
+  /** On a follower, computes the compaction of {@code beginPosition} if that is still open. */
+  public void runHedge(long beginPosition, Installer installer) {
+    List<String> newFileNames = Collections.synchronizedList(new ArrayList<>());
+    try (var _ = files.openLease();
+        var _ = startSpan("hedge")) {
+      compactInput(beginPosition, createMonitor(beginPosition), newFileNames)
+          .ifPresent(output -> installOutput(output, installer));
+    } finally {
+      host.releaseFiles(newFileNames);
+    }
+  }
 
   @Override
   public boolean isDue() {
@@ -39,35 +93,68 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
   public void runStep(List<String> newFileNames) {
     files.getScheduler().await(host.proposeCompactionBegin());
     long beginPosition;
+    boolean isLarge;
+    synchronized (state) {
+      beginPosition = state.live.getCompaction().getPosition();
+      isLarge = findLargeCompaction() != 0;
+    }
+    if (beginPosition == 0) {
+      return;
+    }
+    SweepMonitor monitor = createMonitor(beginPosition);
+    if (isLarge) {
+      pace.recordStart(beginPosition, monitor);
+    }
+    Optional<Output> output = Optional.empty();
+    try {
+      output = compactInput(beginPosition, monitor, newFileNames);
+    } finally {
+      if (isLarge) {
+        pace.recordEnd(output.isPresent());
+      }
+    }
+    output.ifPresent(result -> installOutput(result, createInstaller(beginPosition)));
+  }
+
+  private SweepMonitor createMonitor(long beginPosition) {
+    return new SweepMonitor(() -> isSuperseded(beginPosition));
+  }
+
+  private static long countKeys(LayerStack input) {
+    return input.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
+  }
+
+  /** Returns nothing if another compaction has replaced that of {@code beginPosition}. */
+  private Optional<Output> compactInput(
+      long beginPosition, SweepMonitor monitor, List<String> newFileNames) {
     LayerStack input;
     StoredChangeLog changeLog;
     List<Integer> indexedColumns;
     boolean updatesIndexes;
     synchronized (state) {
-      beginPosition = state.live.getCompaction().getPosition();
+      if (isSuperseded(beginPosition)) {
+        return Optional.empty();
+      }
       input = state.live.getCompactionInput();
       changeLog = state.changes.toMessage();
       indexedColumns = state.live.getIndexedColumns();
       updatesIndexes = state.live.needsIndexUpdate();
     }
-    if (beginPosition == 0) {
-      return;
-    }
-    Output output;
     try {
-      output =
-          ReadScope.readVerified(
-              () -> writeBase(input, changeLog, indexedColumns, updatesIndexes, newFileNames));
+      Output output =
+          ReadScope.readVerified(() ->
+              writeBase(input, changeLog, indexedColumns, updatesIndexes, monitor, newFileNames));
+      return Optional.of(output).filter(_ -> !isSuperseded(beginPosition));
     } catch (FdRepairException failure) {
-      // Once another leader's compaction has replaced the input, its files may have been deleted.
+      // Once another replica's compaction has replaced the input, its files may have been deleted.
       if (isSuperseded(beginPosition)) {
-        return;
+        return Optional.empty();
       }
       throw failure;
     }
-    if (isSuperseded(beginPosition)) {
-      return;
-    }
+  }
+
+  private void installOutput(Output output, Installer installer) {
     Set<String> fileNames = new TreeSet<>();
     output.base().collectFileNames(fileNames);
     fileNames.addAll(Archive.listFileNames(output.changes().getArchive()));
@@ -75,9 +162,7 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       span.markDone();
       files
           .getScheduler()
-          .await(
-              host.proposeCompactionFinish(
-                  beginPosition, output.base().fileName(), List.copyOf(fileNames)));
+          .await(installer.installBase(output.base().fileName(), List.copyOf(fileNames)));
     }
   }
 
@@ -104,6 +189,7 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
       StoredChangeLog changeLog,
       List<Integer> indexedColumns,
       boolean updatesIndexes,
+      SweepMonitor monitor,
       List<String> newFileNames) {
     SegmentList compacted;
     ChangeArchive changes;
@@ -115,8 +201,10 @@ public record CompactionStep(TableFiles files, StoreHost host, TableState state)
           files.getMemory().getGuaranteedBytes(MemoryPool.COMPACTION) / 2,
           files.getScheduler()::sleep);
       try (Trace.Span span = startSpan("sweep")) {
-        span.setField("rows", input.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum());
-        compacted = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
+        span.setField("rows", countKeys(input));
+        compacted =
+            Compactor.compactLayers(
+                files.withSweepMonitor(monitor), input, newFileNames, this::hasWriteBacklog);
       }
       try (var _ = startSpan("record")) {
         changes = ChangeRecorder.recordChanges(files, changeLog, input, newFileNames::add);

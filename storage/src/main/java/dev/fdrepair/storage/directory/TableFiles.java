@@ -42,6 +42,7 @@ public final class TableFiles {
   private final long rowHashSeed;
   private final MappingReclaimer reclaimer;
   private final FileCache cache;
+  private final SweepMonitor sweepMonitor;
 
   public TableFiles(Environment environment, Path directory, Schema schema) {
     this(environment, directory, schema, StorageLimits.DEFAULT);
@@ -65,6 +66,27 @@ public final class TableFiles {
     this.rowHashSeed = rowHashSeed;
     this.reclaimer = reclaimer;
     this.cache = new FileCache(environment.disk(), reclaimer);
+    this.sweepMonitor = new SweepMonitor(() -> false);
+  }
+
+  private TableFiles(TableFiles source, SweepMonitor sweepMonitor) {
+    environment = source.environment;
+    directory = source.directory;
+    schema = source.schema;
+    limits = source.limits;
+    rowHashSeed = source.rowHashSeed;
+    reclaimer = source.reclaimer;
+    cache = source.cache;
+    this.sweepMonitor = sweepMonitor;
+  }
+
+  /** Returns a copy with the same mappings, whose sweeps report to {@code monitor}. */
+  public TableFiles withSweepMonitor(SweepMonitor monitor) {
+    return new TableFiles(this, monitor);
+  }
+
+  public SweepMonitor getSweepMonitor() {
+    return sweepMonitor;
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.directory.BuilderPermit;
 import dev.fdrepair.storage.directory.HelperTasks;
+import dev.fdrepair.storage.directory.SweepMonitor;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -41,6 +42,7 @@ public final class LayerSweep {
   private final List<OverlayPart> parts;
   private final TombstoneList storedTombstones;
   private final LayerMerger merger;
+  private final SweepMonitor monitor;
   private final @Nullable ChangeWriter changeWriter;
   private final RowDifferences rowDifferences;
   private final long maxComparisonBytes;
@@ -54,6 +56,7 @@ public final class LayerSweep {
     this.parts = plan.parts;
     this.storedTombstones = input.tombstones();
     this.merger = merger;
+    this.monitor = files.getSweepMonitor();
     this.rowDifferences = new RowDifferences(files.getSchema().getColumnCount());
     this.maxComparisonBytes =
         files.getLimits().otherSegments().maxHeapBytes() / COMPARISON_HEAP_DIVISOR;
@@ -107,6 +110,9 @@ public final class LayerSweep {
     long maxChangeCount =
         2 * files.getLimits().otherSegments().maxHeapBytes() / HEAP_BYTES_PER_CHANGE;
     SegmentList merged = input.withSegments(input.segments());
+    files
+        .getSweepMonitor()
+        .planChanges(parts.stream().mapToLong(OverlayPart::getChangeCount).sum());
     int start = 0;
     while (start < parts.size()) {
       int end = start + 1;
@@ -179,6 +185,7 @@ public final class LayerSweep {
     for (SegmentChanges target = targets.poll(); target != null; target = targets.poll()) {
       onSegmentTaken.accept(target.segment);
       mergeSegment(target);
+      monitor.recordChanges(target.getCount());
     }
     if (changeWriter != null) {
       changeWriter.finish();

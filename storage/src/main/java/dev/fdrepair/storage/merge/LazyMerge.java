@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ public final class LazyMerge {
   private record SegmentColumn(Segment segment, int column) {}
 
   private final Overlay overlay;
-  private final Lock computationLock = new ReentrantLock();
+  private final ReentrantLock computationLock = new ReentrantLock();
   private final Map<SegmentColumn, ColumnIndex> indexes = new ConcurrentHashMap<>();
   private volatile Supplier<@Nullable SegmentList> result = () -> null;
   private volatile boolean isReleased;
@@ -88,6 +87,9 @@ public final class LazyMerge {
             for (LazyMerge merge : merges) {
               merge.computationLock.lock();
               lockedMerges.add(merge);
+              if (lockedMerges.size() == 1) {
+                files.getSweepMonitor().setReaderDetector(merge.computationLock::hasQueuedThreads);
+              }
               pending.add(merge.overlay);
               SegmentList result = merge.findResult();
               if (result == null && lockedMerges.size() > firstResultIndex) {

@@ -32,6 +32,7 @@ import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.file.ReadScope;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,10 @@ public final class ShardReplica {
 
   public List<TableStore> listStores() {
     return stateMachine.getState().listStores();
+  }
+
+  public Map<Long, TableStore> getStoresByTableId() {
+    return stateMachine.getState().getStoresByTableId();
   }
 
   public boolean isCompacting() {

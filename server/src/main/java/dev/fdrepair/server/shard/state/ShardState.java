@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard.state;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -30,6 +31,7 @@ import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.directory.Messages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -177,6 +179,11 @@ final class ShardState implements AutoCloseable {
   BackupCuts.Cut captureSplitCut(OperationAttempt split, long position) {
     splitCuts.captureCut(split, getTable(split.getTableId()), position, latestTime);
     return splitCuts.getCut(split);
+  }
+
+  /** Returns a view. Thread-safe. */
+  Map<Long, TableStore> getStoresByTableId() {
+    return Maps.transformValues(tables, ShardTable::store);
   }
 
   void startDueWork() {

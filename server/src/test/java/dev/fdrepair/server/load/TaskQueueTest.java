@@ -12,7 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SourceQueueTest {
+class TaskQueueTest {
   @Test
   void startsWaitingTasksByTheirStartTimeAfterAFailure() {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
@@ -22,12 +22,16 @@ class SourceQueueTest {
               .limit(scheduler.getParallelism())
               .toList();
       for (CompletableFuture<Boolean> release : releases) {
-        var _ = queue.submitTask(0, 0, () -> scheduler.await(release));
+        var _ = queue.submitTask(0, 0, () -> release);
       }
       List<Integer> order = new CopyOnWriteArrayList<>();
       List<CompletableFuture<Boolean>> results = new ArrayList<>();
       for (int startTimeMillis : List.of(3, 1, 2)) {
-        results.add(queue.submitTask(startTimeMillis, 0, () -> order.add(startTimeMillis)));
+        results.add(
+            queue.submitTask(
+                startTimeMillis,
+                0,
+                () -> CompletableFuture.completedFuture(order.add(startTimeMillis))));
       }
 
       releases.getFirst().completeExceptionally(new IllegalStateException());
