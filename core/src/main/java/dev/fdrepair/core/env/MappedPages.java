@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Tells Linux which pages of a mapped file to read. By default a page fault reads the device's
@@ -32,6 +33,12 @@ public final class MappedPages {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_EPOCH = 5;
   private static final int POLLS_AFTER_LAST_FAULT = 100;
+
+  /**
+   * Fewer major faults within {@link #POLLS_AFTER_LAST_FAULT} polls start no prefetching. A process
+   * whose files are all cached has a few too, and prefetching makes its point reads a tenth slower.
+   */
+  private static final int MIN_FAULT_COUNT = 32;
 
   private static final PrefetchBudget BUDGET = new PrefetchBudget();
 
@@ -79,6 +86,8 @@ public final class MappedPages {
       MemorySegment usage = arena.allocate(ValueLayout.JAVA_LONG, RUSAGE_FIELD_COUNT);
       long faultCount = Functions.countMajorFaults(usage);
       long lastFaultPoll = -POLLS_AFTER_LAST_FAULT;
+      long[] earlierFaultCounts = new long[POLLS_AFTER_LAST_FAULT];
+      Arrays.fill(earlierFaultCounts, faultCount);
       for (long poll = 0; ; poll++) {
         Thread.sleep(POLL_INTERVAL);
         long previousCount = faultCount;
@@ -91,7 +100,12 @@ public final class MappedPages {
                     - previousSectorCount);
         BUDGET.startInterval(
             Math.max(faultCount - previousCount, readBytes / Functions.PAGE_BYTES));
-        lastFaultPoll = faultCount == previousCount ? lastFaultPoll : poll;
+        int slot = (int) (poll % POLLS_AFTER_LAST_FAULT);
+        if (faultCount > previousCount
+            && faultCount - earlierFaultCounts[slot] >= MIN_FAULT_COUNT) {
+          lastFaultPoll = poll;
+        }
+        earlierFaultCounts[slot] = faultCount;
         faultEpoch =
             poll - lastFaultPoll < POLLS_AFTER_LAST_FAULT
                 ? 1 + (int) (poll / POLLS_PER_EPOCH)
