@@ -30,8 +30,12 @@ The group and value of a rewrite is a hash that any shard can compute, and the l
 and the other passes' copies, are at least the winner's lead. Without the copies, a second pass that spread the value further would look like an independent majority.
 An error costs little in one direction only: the next pass repeats a repair that was reverted in vain.
 
-Each shard sends its rewrites' hashes to every shard. That is quadratic: at 800 shards and 50,000 rewrites per shard and night, about 1 GB per shard
-and night (an estimate). Partitioning the hashes over the shards, or a job, is the next step for clusters of that size.
+At first each shard sent its rewrites' hashes to every shard. That is quadratic: at 800 shards and 50,000 rewrites per shard and night, about 1 GB per shard
+and night (an estimate). Now each shard owns a range of the hashes. At its first query it fetches that range of every shard's counts, which are sorted anyway, and a query goes to
+one owner. A hash is stored once with its count, because a rule such as `feed -> source_system` gives all rows one hash, and so one owner. The pages are addressed by hash and not by
+offset, so a new leader can continue them. The bytes are now linear; the number of small requests is still the square of the shard count. A job would avoid that, but an undo has no workers.
+
+With 3 million rows on three nodes and four cores, a load of 400,000 rows took 3.2 s, its pass 11.5 s, and their undo 5.0 s (one run).
 
 ## Undoing several loads
 

@@ -50,6 +50,10 @@ It uses forms and no scripts, so that the content security policy can forbid the
 On a pass with a million decisions, three nodes and four busy cores, the first request after a restart took 1.6 s, and the next four 0.68, 0.59, 0.57 and 0.42 s. Directly after the pass, they took 2.5, 1.3, 0.68 and 0.77 s. The goal of one second
 thus holds only once a node has served the page. It was not profiled; each request scans the log's decision ids. There, `accept` took 2.0 s, `resolve` 1.4 s, and a reject of 250,551 decisions 3.6 s, each once and with the JVM's start.
 
+Three changes removed most of that: the log's decision ids are read in batches, the first page of decisions has 16 and not 16,384 divided by the shards, and a record is decoded only if
+its id is requested. They were measured only together. On idle nodes, the first request took 1.6 s before, and 0.35, 0.36 and 0.59 s on three nodes after; later ones 0.65 to 0.85 s, and 0.19 s.
+Within seconds of a restart it still takes about 3 s, because the warm-up pass has the cores. The start-up cache now has the page's classes too; the figures are without it.
+
 ## Not built
 
 `delete --purge` has to rewrite segments, deltas, tombstones, patches and their decision blocks, archives of logs and changes, retained snapshots, retained indexes and Raft logs. The controller now also has cell values, in resolutions and

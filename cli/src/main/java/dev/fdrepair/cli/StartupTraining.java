@@ -5,16 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeJvm;
+import dev.fdrepair.cli.report.ReviewPage;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.formats.io.TemporaryDirectory;
 import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.NodeProcess;
+import dev.fdrepair.server.metrics.WebPage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /**
@@ -58,6 +62,9 @@ public final class StartupTraining {
       }
       runCommand(path, "--help");
       COMMANDS.forEach(command -> runCommand(path, command + " --cluster DIR"));
+      var _ =
+          new ReviewPage(nodes.getFirst().getClient())
+              .renderPage(new WebPage.Request(Role.ADMIN, Map.of("table", "t"), "token"));
     }
   }
 

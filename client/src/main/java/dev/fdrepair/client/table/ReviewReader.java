@@ -38,6 +38,9 @@ public final class ReviewReader {
    */
   private static final int BUFFERED_DECISION_COUNT = 16_384;
 
+  /** Most readers stop after a few decisions, so the pages start small and double. */
+  private static final int FIRST_PAGE_SIZE = 16;
+
   /** The current and the next page, and the many small messages that they become. */
   private static final long PAGE_COPY_COUNT = 12;
 
@@ -191,7 +194,7 @@ public final class ReviewReader {
               .setTableId(table.getTableId())
               .setOperationId(pass.getOperationId())
               .setStartTimeMillis(pass.getSnapshotTimeMillis())
-              .setPageSize(BUFFERED_DECISION_COUNT / filter.getShardCount());
+              .setPageSize(FIRST_PAGE_SIZE);
       nextPage = fetchPage(0);
     }
 
@@ -205,6 +208,8 @@ public final class ReviewReader {
       if (!page.getIsPassConfirmed()) {
         table.confirmPass(pass);
       }
+      request.setPageSize(
+          Math.min(2 * request.getPageSize(), BUFFERED_DECISION_COUNT / request.getShardCount()));
       nextPage = page.hasNextBlock() ? fetchPage(page.getNextBlock()) : null;
       return page.getDecisionsList().iterator();
     }

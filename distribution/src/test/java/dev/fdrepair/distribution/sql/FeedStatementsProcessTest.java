@@ -91,6 +91,11 @@ class FeedStatementsProcessTest {
                 "SELECT operation, count(*) FROM fdrepair.changes('followed', ?) c WHERE c.id < '4' GROUP BY 1",
                 cursor))
         .containsExactlyInAnyOrder("upsert,1", "delete,1");
+    assertThat(
+            sql.selectRows(
+                "SELECT * FROM fdrepair.changes WHERE since = ? AND id < '4' AND 'followed' = table_name",
+                cursor))
+        .containsExactlyInAnyOrder("upsert,1,Hull,a", "delete,2,null,null");
     assertThat(sql.selectRows(CHANGES, nextCursor)).isEmpty();
   }
 

@@ -3,7 +3,6 @@ package dev.fdrepair.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.client.load.proto.LoadUndoCounts;
@@ -18,38 +17,53 @@ import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.StagedFile;
+import dev.fdrepair.server.shard.proto.SupportRange;
+import dev.fdrepair.server.shard.proto.SupportRangeRequest;
 import dev.fdrepair.server.shard.proto.SupportRequest;
 import dev.fdrepair.server.shard.proto.SupportResponse;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.undo.Dependency;
+import dev.fdrepair.storage.undo.HashCounts;
 import dev.fdrepair.storage.undo.LoadUndoWriter;
-import dev.fdrepair.storage.undo.SupportIndex;
+import dev.fdrepair.storage.undo.SupportCounter;
 import dev.fdrepair.storage.undo.UndoneLoad;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
- * Computes the patches of the undo of a load. It keeps each local shard's {@link SupportIndex} for
- * the other shards until the undo has ended. Thread-safe.
+ * Computes the patches of the undo of a load. Each shard counts its own rows' support, and owns one
+ * range of the hashes, whose counts it sums over all shards. So each count and each query crosses
+ * the network once. The service keeps both until the undo has ended. Thread-safe.
  */
 final class LoadUndoService {
   private static final Method<SupportRequest, SupportResponse> COUNT_SUPPORT =
       Method.of("shard.countSupport", Role.NODE, SupportRequest.parser(), SupportResponse.parser())
           .withTrafficClass(TrafficClass.BULK);
 
-  /** The first query of a shard builds its index. */
+  private static final Method<SupportRangeRequest, SupportRange> READ_RANGE =
+      Method.of(
+              "shard.readSupportRange",
+              Role.NODE,
+              SupportRangeRequest.parser(),
+              SupportRange.parser())
+          .withTrafficClass(TrafficClass.BULK);
+
+  private static final int MAX_PAGE_HASH_COUNT = 1 << 15;
+
+  /** The first query of a shard builds its counts. */
   private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(10);
 
   private static final Duration RELEASE_INTERVAL = Duration.ofSeconds(5);
@@ -60,9 +74,14 @@ final class LoadUndoService {
   private final Scheduler scheduler;
   private final IntFunction<ShardReplica> replicas;
   private final ControllerClient controller;
-  private final Map<IndexId, CompletableFuture<SupportIndex>> indexes = new HashMap<>();
+  private final Map<IndexId, CompletableFuture<HashCounts>> indexes = new HashMap<>();
 
-  private record IndexId(ShardReplica replica, long tableId, long operationId) {}
+  private enum Scope {
+    OWN_ROWS,
+    OWNED_HASHES
+  }
+
+  private record IndexId(ShardReplica replica, long tableId, long operationId, Scope scope) {}
 
   LoadUndoService(
       Scheduler scheduler, IntFunction<ShardReplica> replicas, ControllerClient controller) {
@@ -73,6 +92,7 @@ final class LoadUndoService {
 
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(COUNT_SUPPORT, this::countSupport);
+    dispatcher.register(READ_RANGE, this::readRange);
   }
 
   /** Runs on the shard's Raft executor. The task may run on any thread. */
@@ -80,7 +100,7 @@ final class LoadUndoService {
     UndoneLoad load = openLoad(table, undo);
     return () -> {
       LoadUndoWriter.Result result =
-          LoadUndoWriter.writePatch(load, hashes -> queryAllShards(undo, hashes));
+          LoadUndoWriter.writePatch(load, hashes -> queryOwners(undo, hashes));
       return UndoTasks.describePatch(result.patch())
           .setLoadUndo(
               LoadUndoCounts.newBuilder()
@@ -107,81 +127,156 @@ final class LoadUndoService {
                 .toList()));
   }
 
-  private long[] queryAllShards(OperationAttempt undo, long[] hashes) {
-    SupportRequest template =
-        SupportRequest.newBuilder().setOperation(undo).addAllHashes(Longs.asList(hashes)).build();
-    List<Integer> shards =
-        IntStream.range(0, undo.getShardCount())
-            .boxed()
-            .collect(Collectors.toCollection(ArrayList::new));
-    // The shards start at different peers.
-    Collections.rotate(shards, (int) hashes[0]);
-    long[] counts = new long[hashes.length];
-    for (List<Integer> batch : Lists.partition(shards, MAX_CONCURRENT_QUERIES)) {
-      List<CompletableFuture<SupportResponse>> responses =
-          batch.stream()
-              .map(shard ->
-                  controller
-                      .getRouter()
-                      .callLeader(
-                          shard,
-                          COUNT_SUPPORT,
-                          template.toBuilder().setShard(shard).build(),
-                          QUERY_TIMEOUT))
-              .toList();
-      for (SupportResponse response : scheduler.await(Futures.collectResults(responses))) {
-        for (int match = 0; match < response.getIndexesCount(); match++) {
-          counts[response.getIndexes(match)] += response.getCounts(match);
-        }
-      }
+  /** The ranges divide the upper 32 bits of a signed hash evenly. */
+  private static int findOwner(long hash, int shardCount) {
+    return (int) ((((hash >> Integer.SIZE) - Integer.MIN_VALUE) * shardCount) >> Integer.SIZE);
+  }
+
+  /** For the shard count as {@code owner}, it overflows to the successor of the greatest hash. */
+  private static long getFirstHash(int owner, int shardCount) {
+    return (Math.ceilDiv((long) owner << Integer.SIZE, shardCount) + Integer.MIN_VALUE)
+        << Integer.SIZE;
+  }
+
+  private long[] queryOwners(OperationAttempt undo, long[] hashes) {
+    Map<Integer, List<Integer>> indexesByOwner = new LinkedHashMap<>();
+    for (int index = 0; index < hashes.length; index++) {
+      indexesByOwner
+          .computeIfAbsent(findOwner(hashes[index], undo.getShardCount()), _ -> new ArrayList<>())
+          .add(index);
     }
+    // All owners must sum their ranges at the same time, and the requests together are one batch.
+    Map<Integer, CompletableFuture<SupportResponse>> responses = new LinkedHashMap<>();
+    indexesByOwner.forEach((owner, hashIndexes) ->
+        responses.put(
+            owner,
+            controller
+                .getRouter()
+                .callLeader(
+                    owner,
+                    COUNT_SUPPORT,
+                    SupportRequest.newBuilder()
+                        .setShard(owner)
+                        .setOperation(undo)
+                        .addAllHashes(Lists.transform(hashIndexes, index -> hashes[index]))
+                        .build(),
+                    QUERY_TIMEOUT)));
+    long[] counts = new long[hashes.length];
+    indexesByOwner.forEach((owner, hashIndexes) -> {
+      SupportResponse response = scheduler.await(requireNonNull(responses.get(owner)));
+      for (int index = 0; index < hashIndexes.size(); index++) {
+        counts[hashIndexes.get(index)] = response.getCounts(index);
+      }
+    });
     return counts;
   }
 
   private CompletableFuture<SupportResponse> countSupport(SupportRequest request) {
     OperationAttempt undo = request.getOperation();
-    var id =
-        new IndexId(replicas.apply(request.getShard()), undo.getTableId(), undo.getOperationId());
-    return openIndex(id, undo)
-        .thenCompose(index ->
-            id.replica()
-                .readInTask(
-                    ShardReplica.selectLiveTable(id.tableId()),
-                    table -> {
-                      checkOpen(table, id);
-                      return () -> countRows(index, request);
-                    }));
+    return readIndex(
+        createId(request.getShard(), undo, Scope.OWNED_HASHES),
+        table -> () -> sumRange(table, undo, request.getShard()),
+        counts ->
+            SupportResponse.newBuilder()
+                .addAllCounts(Lists.transform(request.getHashesList(), counts::getCount))
+                .build());
   }
 
-  private static SupportResponse countRows(SupportIndex index, SupportRequest request) {
-    SupportResponse.Builder response = SupportResponse.newBuilder();
-    for (int hashIndex = 0; hashIndex < request.getHashesCount(); hashIndex++) {
-      long count = index.countRows(request.getHashes(hashIndex));
-      if (count > 0) {
-        response.addIndexes(hashIndex).addCounts(count);
-      }
+  private CompletableFuture<SupportRange> readRange(SupportRangeRequest request) {
+    return readIndex(
+        createId(request.getShard(), request.getOperation(), Scope.OWN_ROWS),
+        table -> {
+          UndoneLoad load = openLoad(table, request.getOperation());
+          return () -> SupportCounter.countSupport(load);
+        },
+        counts -> {
+          SupportRange.Builder range = SupportRange.newBuilder();
+          long lastHash =
+              counts.visitRange(
+                  request.getFirstHash(),
+                  request.getLastHash(),
+                  MAX_PAGE_HASH_COUNT,
+                  (hash, count) -> range.addHashes(hash).addCounts(count));
+          return range.setLastHash(lastHash).build();
+        });
+  }
+
+  /** The owners start at different shards, so that all shards count their rows at once. */
+  private HashCounts sumRange(ShardTable table, OperationAttempt undo, int owner) {
+    int shardCount = undo.getShardCount();
+    Deque<SupportRangeRequest> pending = new ArrayDeque<>();
+    for (int offset = 0; offset < shardCount; offset++) {
+      pending.add(
+          SupportRangeRequest.newBuilder()
+              .setShard((owner + offset) % shardCount)
+              .setOperation(undo)
+              .setFirstHash(getFirstHash(owner, shardCount))
+              .setLastHash(getFirstHash(owner + 1, shardCount) - 1)
+              .build());
     }
-    return response.build();
+    var counts = new HashCounts(table.store().getFiles());
+    try {
+      while (!pending.isEmpty()) {
+        Map<SupportRangeRequest, CompletableFuture<SupportRange>> pages = new LinkedHashMap<>();
+        while (!pending.isEmpty() && pages.size() < MAX_CONCURRENT_QUERIES) {
+          SupportRangeRequest request = pending.remove();
+          pages.put(
+              request,
+              controller
+                  .getRouter()
+                  .callLeader(request.getShard(), READ_RANGE, request, QUERY_TIMEOUT));
+        }
+        pages.forEach((request, response) -> {
+          SupportRange page = scheduler.await(response);
+          for (int index = 0; index < page.getHashesCount(); index++) {
+            counts.add(page.getHashes(index), page.getCounts(index));
+          }
+          if (page.getLastHash() < request.getLastHash()) {
+            pending.add(request.toBuilder().setFirstHash(page.getLastHash() + 1).build());
+          }
+        });
+      }
+    } catch (RuntimeException failure) {
+      counts.close();
+      throw failure;
+    }
+    counts.finish();
+    return counts;
   }
 
-  private synchronized CompletableFuture<SupportIndex> openIndex(
-      IndexId id, OperationAttempt undo) {
-    CompletableFuture<SupportIndex> index = indexes.get(id);
+  private IndexId createId(int shard, OperationAttempt undo, Scope scope) {
+    return new IndexId(replicas.apply(shard), undo.getTableId(), undo.getOperationId(), scope);
+  }
+
+  private <T> CompletableFuture<T> readIndex(
+      IndexId id,
+      Function<ShardTable, Callable<HashCounts>> builder,
+      Function<HashCounts, T> reader) {
+    return openIndex(id, builder)
+        .thenCompose(counts -> readInTask(id, _ -> () -> reader.apply(counts)));
+  }
+
+  private static <T> CompletableFuture<T> readInTask(
+      IndexId id, Function<ShardTable, Callable<T>> taskFactory) {
+    return id.replica()
+        .readInTask(
+            ShardReplica.selectLiveTable(id.tableId()),
+            table -> {
+              checkOpen(table, id);
+              return taskFactory.apply(table);
+            });
+  }
+
+  private synchronized CompletableFuture<HashCounts> openIndex(
+      IndexId id, Function<ShardTable, Callable<HashCounts>> builder) {
+    CompletableFuture<HashCounts> index = indexes.get(id);
     if (index != null && !index.isCompletedExceptionally()) {
       return index;
     }
     if (index == null) {
       scheduleRelease(id);
     }
-    index =
-        id.replica()
-            .readInTask(
-                ShardReplica.selectLiveTable(id.tableId()),
-                table -> {
-                  checkOpen(table, id);
-                  UndoneLoad load = openLoad(table, undo);
-                  return () -> new SupportIndex(load);
-                });
+    index = readInTask(id, builder);
     indexes.put(id, index);
     return index;
   }
@@ -203,7 +298,7 @@ final class LoadUndoService {
   }
 
   private synchronized void releaseIndex(IndexId id) {
-    var _ = requireNonNull(indexes.remove(id)).thenAccept(SupportIndex::close);
+    var _ = requireNonNull(indexes.remove(id)).thenAccept(HashCounts::close);
   }
 
   private static boolean isOpen(ShardTable table, IndexId id) {

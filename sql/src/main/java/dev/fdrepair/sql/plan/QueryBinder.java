@@ -45,8 +45,12 @@ record QueryBinder(Planner planner) {
       scope.addCommonTable(table.alias().name(), binder);
     }
     var items = new FromBinder(planner);
+    QueryTree.Body body =
+        query.body() instanceof QueryTree.Select select
+            ? ChangesView.rewriteSelect(select)
+            : query.body();
     FromClause from =
-        switch (query.body()) {
+        switch (body) {
           case QueryTree.Select select -> items.bindClause(select.from(), scope);
           case QueryTree.SetOperation operation -> bindSetOperation(operation, scope);
           case QueryTree.Values values -> bindValues(values, scope);
@@ -56,8 +60,7 @@ record QueryBinder(Planner planner) {
     Block block =
         new SelectBinder(planner, from, scope)
             .bindSelect(
-                query.body() instanceof QueryTree.Select select ? select : SELECT_ALL,
-                query.order())
+                body instanceof QueryTree.Select select ? select : SELECT_ALL, query.order())
             .withRange(
                 evaluateRowCount(query.limit(), "LIMIT", Block.NO_LIMIT),
                 evaluateRowCount(query.offset(), "OFFSET", 0));

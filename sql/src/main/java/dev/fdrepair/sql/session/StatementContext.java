@@ -59,7 +59,7 @@ final class StatementContext implements PlanContext {
     if (relationName.equals(new RelationName(RelationName.VIEW_SCHEMA, "changes"))) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
-          "fdrepair.changes has the columns of a table, so it takes arguments: fdrepair.changes('table', 'cursor')");
+          "fdrepair.changes has the columns of a table, so select from it alone WHERE table_name = 'table' AND since = 'cursor', or from fdrepair.changes('table', 'cursor')");
     }
     return View.findView(relationName)
         .map(view -> view.openRelation(session.getClient(), memory))

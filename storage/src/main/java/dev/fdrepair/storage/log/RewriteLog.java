@@ -8,6 +8,8 @@ import dev.fdrepair.storage.patch.DecisionBlocks;
 import dev.fdrepair.storage.patch.Patch;
 import dev.fdrepair.storage.patch.PatchFormat;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,6 +19,8 @@ import java.util.function.Supplier;
  * the two cannot disagree. Thread-safe; its methods read files, so they belong in a task.
  */
 public final class RewriteLog {
+  private static final int ID_BATCH_SIZE = 4096;
+
   private final long operationId;
   private final Patch patch;
   private final long markerPosition;
@@ -67,6 +71,18 @@ public final class RewriteLog {
   public long getDecisionId(int index) {
     Patch.Entry entry = patch.getEntry(index);
     return PatchFormat.readDecisionId(entry.segment(), entry.row());
+  }
+
+  /**
+   * Returns the decision ids of some consecutive entries, of which the first is {@code index}. That
+   * is much cheaper than reading each id.
+   */
+  public LongList readDecisionIds(int index) {
+    Patch.Entry first = patch.getEntry(index);
+    int end = Math.min(first.segment().getRowCount(), first.row() + ID_BATCH_SIZE);
+    var ids = new LongArrayList(end - first.row());
+    PatchFormat.visitDecisionIds(first.segment(), first.row(), end, ids::add);
+    return ids;
   }
 
   /** Like {@link #getDecisionId}, for the decision's confidence. */

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.patch;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +153,21 @@ public final class PatchFormat {
 
   public static long readDecisionId(Segment segment, int row) {
     return Ids.readCell(segment, row).decisionId();
+  }
+
+  /** Passes the decision id of each row from {@code start} to {@code end}, exclusive, in order. */
+  public static void visitDecisionIds(Segment segment, int start, int end, LongConsumer visitor) {
+    ColumnVector column = segment.getColumn(IDS_COLUMN);
+    int[] codes = new int[end - start];
+    column.gatherCodes(IntStream.range(start, end).toArray(), codes.length, codes);
+    column.visitValues(
+        codes,
+        codes.length,
+        (_, bytes, offset, length) ->
+            visitor.accept(
+                ByteBuffer.wrap(bytes)
+                    .getLong(
+                        offset + (length == Ids.DECISION_ID_OFFSET ? 0 : Ids.DECISION_ID_OFFSET))));
   }
 
   public static float readConfidence(Segment segment, int row) {

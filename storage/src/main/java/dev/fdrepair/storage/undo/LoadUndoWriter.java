@@ -94,7 +94,10 @@ public final class LoadUndoWriter {
         .forEach(log -> restorePositions.add(log.getMarkerPosition()));
   }
 
-  /** {@code supportCounter} sums {@link SupportIndex#countRows} over all shards, for each hash. */
+  /**
+   * {@code supportCounter} sums the counts of {@link SupportCounter} over all shards, for each
+   * hash.
+   */
   public static Result writePatch(UndoneLoad load, UnaryOperator<long[]> supportCounter) {
     SetMultimap<List<Value>, LoggedCell> spreadByKey =
         new SpreadFinder(load, supportCounter).findRewrites();
@@ -256,7 +259,7 @@ public final class LoadUndoWriter {
     List<LaterRewrite> rewrites = new ArrayList<>();
     if (!load.getLaterLogs().isEmpty()
         && IntStream.range(0, schema.getColumnCount())
-            .anyMatch(column -> SupportIndex.isRewritten(row, column))) {
+            .anyMatch(column -> SupportCounter.isRewritten(row, column))) {
       for (RewriteLog log : load.getLaterLogs()) {
         for (LogEntry entry : log.findEntries(key)) {
           if (!entry.superseded()

@@ -34,7 +34,10 @@ final class SpreadFinder {
   /** {@code lead} is the number of cells by which the new value outnumbered the old one. */
   private record Candidate(List<Value> key, LoggedCell rewrite, long lead, long[] groupValues) {}
 
-  /** {@code supportCounter} sums {@link SupportIndex#countRows} over all shards, for each hash. */
+  /**
+   * {@code supportCounter} sums the counts of {@link SupportCounter} over all shards, for each
+   * hash.
+   */
   SpreadFinder(UndoneLoad load, UnaryOperator<long[]> supportCounter) {
     this.load = load;
     this.supportCounter = supportCounter;
@@ -54,9 +57,9 @@ final class SpreadFinder {
             vote.key(), new LoggedCell(log.getOperationId(), vote.column()), lead, groupValues));
     for (long groupValue : groupValues) {
       indexesByHash.putIfAbsent(groupValue, indexesByHash.size());
-      indexesByHash.putIfAbsent(SupportIndex.hashCopies(groupValue), indexesByHash.size());
+      indexesByHash.putIfAbsent(SupportCounter.hashCopies(groupValue), indexesByHash.size());
       indexesByHash.putIfAbsent(
-          SupportIndex.hashCopiesOfPass(groupValue, log.getOperationId()), indexesByHash.size());
+          SupportCounter.hashCopiesOfPass(groupValue, log.getOperationId()), indexesByHash.size());
     }
     if (Math.max(indexesByHash.size(), candidates.size()) >= BATCH_HASH_COUNT) {
       resolveCandidates();
@@ -73,9 +76,9 @@ final class SpreadFinder {
       for (long groupValue : candidate.groupValues()) {
         long loadedCount = counter.applyAsLong(groupValue);
         long copyCount =
-            counter.applyAsLong(SupportIndex.hashCopies(groupValue))
+            counter.applyAsLong(SupportCounter.hashCopies(groupValue))
                 - counter.applyAsLong(
-                    SupportIndex.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
+                    SupportCounter.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
         if (loadedCount > 0 && loadedCount + copyCount >= candidate.lead()) {
           spreadByKey.put(candidate.key(), candidate.rewrite());
         }

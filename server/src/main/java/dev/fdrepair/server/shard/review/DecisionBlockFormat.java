@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.client.table.proto.DecisionPage;
 import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.proto.DecisionRecordOrBuilder;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Decision;
@@ -16,6 +17,7 @@ import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,32 +63,41 @@ public final class DecisionBlockFormat {
             : truncateValues(summary.representative().decodeDecision()).content());
   }
 
-  static List<DecisionRecord> readBlock(byte[] block) throws InvalidProtocolBufferException {
+  /** Decodes only the records whose id and confidence {@code filter} accepts. */
+  static List<DecisionRecord> readBlock(byte[] block, Predicate<DecisionRecordOrBuilder> filter)
+      throws InvalidProtocolBufferException {
     if (block[0] != BLOCK_MARKER) {
-      return DecisionPage.parseFrom(block).getDecisionsList();
+      return DecisionPage.parseFrom(block).getDecisionsList().stream().filter(filter).toList();
     }
     var reader = new MessageReader(block);
     reader.skipBytes(1);
     List<DecisionRecord> records = new ArrayList<>();
     while (reader.hasRemaining()) {
-      records.add(readRecord(reader));
+      DecisionRecord.Builder record = readTotals(reader);
+      ByteSlice content = reader.readSlice();
+      if (filter.test(record)) {
+        records.add(addContent(record, content));
+      }
     }
     return records;
   }
 
-  private static DecisionRecord readRecord(MessageReader reader) {
-    DecisionRecord.Builder record =
-        DecisionRecord.newBuilder()
-            .setId(reader.readFixedLong())
-            .setConfidence(Float.intBitsToFloat(reader.readFixedInt()))
-            .setExpectedDamage(Float.intBitsToFloat(reader.readFixedInt()))
-            .setTie(reader.readBoolean())
-            .setRewrites(reader.readVarint())
-            .setCellsNulled(reader.readVarint())
-            .setEditsOverruled(reader.readVarint())
-            .setEditsSpread(reader.readVarint());
+  private static DecisionRecord.Builder readTotals(MessageReader reader) {
+    return DecisionRecord.newBuilder()
+        .setId(reader.readFixedLong())
+        .setConfidence(Float.intBitsToFloat(reader.readFixedInt()))
+        .setExpectedDamage(Float.intBitsToFloat(reader.readFixedInt()))
+        .setTie(reader.readBoolean())
+        .setRewrites(reader.readVarint())
+        .setCellsNulled(reader.readVarint())
+        .setEditsOverruled(reader.readVarint())
+        .setEditsSpread(reader.readVarint());
+  }
+
+  private static DecisionRecord addContent(
+      DecisionRecord.Builder record, ByteSlice encodedContent) {
     Decision content =
-        new EncodedDecision(0, 0, 0, false, false, false, reader.readSlice()).decodeDecision();
+        new EncodedDecision(0, 0, 0, false, false, false, encodedContent).decodeDecision();
     record.setRuleIndex(content.ruleIndex()).addAllKey(ReviewMessages.encodeKey(content.key()));
     content
         .chosen()

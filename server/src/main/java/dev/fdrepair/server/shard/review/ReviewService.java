@@ -88,12 +88,14 @@ public final class ReviewService {
           || page.getDecisionsCount() >= Math.max(1, request.getPageSize())) {
         return page.setNextBlock(block).build();
       }
-      for (DecisionRecord decision : DecisionBlockFormat.readBlock(blocks.readBlock(block))) {
-        if (decision.getConfidence() <= request.getMaxConfidence()
-            && (ids.isEmpty() || ids.contains(decision.getId()))) {
-          page.addDecisions(decision);
-          byteCount += decision.getSerializedSize();
-        }
+      for (DecisionRecord decision :
+          DecisionBlockFormat.readBlock(
+              blocks.readBlock(block),
+              record ->
+                  record.getConfidence() <= request.getMaxConfidence()
+                      && (ids.isEmpty() || ids.contains(record.getId())))) {
+        page.addDecisions(decision);
+        byteCount += decision.getSerializedSize();
       }
     }
     return page.build();

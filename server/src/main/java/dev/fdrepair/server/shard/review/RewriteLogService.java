@@ -22,9 +22,11 @@ import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.patch.CellRewrite;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -94,10 +96,14 @@ public final class RewriteLogService {
     int entryCount = log.getEntryCount();
     int index = request.getFirstIndex();
     int byteCount = 0;
-    Set<Long> decisionIds = Set.copyOf(request.getDecisionIdsList());
+    var decisionIds = new LongOpenHashSet(request.getDecisionIdsList());
+    LongIterator entryIds = LongIterators.EMPTY_ITERATOR;
     for (; index < entryCount && byteCount < PAGE_BYTES; index++) {
-      if (!decisionIds.isEmpty() && !decisionIds.contains(log.getDecisionId(index))) {
-        continue;
+      if (!decisionIds.isEmpty()) {
+        entryIds = entryIds.hasNext() ? entryIds : log.readDecisionIds(index).iterator();
+        if (!decisionIds.contains(entryIds.nextLong())) {
+          continue;
+        }
       }
       LogEntry entry = log.getEntry(index);
       if (entry.rewrite().isLogged()) {

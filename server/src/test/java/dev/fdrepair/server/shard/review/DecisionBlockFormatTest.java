@@ -59,7 +59,7 @@ class DecisionBlockFormatTest {
             .setEditsSpread(1)
             .setTie(true)
             .build();
-    assertThat(DecisionBlockFormat.readBlock(block.toByteArray()))
+    assertThat(DecisionBlockFormat.readBlock(block.toByteArray(), _ -> true))
         .containsExactly(expected, expected);
     assertThat(block.getSize()).isLessThan(5_000);
   }
@@ -70,7 +70,7 @@ class DecisionBlockFormatTest {
 
     assertThat(
             DecisionBlockFormat.readBlock(
-                DecisionPage.newBuilder().addDecisions(record).build().toByteArray()))
+                DecisionPage.newBuilder().addDecisions(record).build().toByteArray(), _ -> true))
         .containsExactly(record);
   }
 }

@@ -4,69 +4,39 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.storage.change.RowChange;
-import dev.fdrepair.storage.directory.TableFiles;
-import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.row.MergedRow;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.IntToLongFunction;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts, for a group of a rule and one of its values, the rows of one shard that owe that
- * combination to a load, and those that owe it to a later pass. It is a multiset of hashes in
- * sorted runs, of which only the last is on the heap. Thread-safe once it is built.
+ * combination to a load, and those that owe it to a later pass.
  */
-public final class SupportIndex implements AutoCloseable {
-  private static final int RUN_LENGTH = 1 << 18;
-
-  private final TableFiles files;
-  private final List<Run> runs = new ArrayList<>();
-  private final LongArrayList buffer = new LongArrayList();
-
-  private record Run(int length, IntToLongFunction hashes) {
-    int findFirstIndex(LongPredicate isReached) {
-      int low = 0;
-      int high = length;
-      while (low < high) {
-        int middle = (low + high) >>> 1;
-        if (isReached.test(hashes.applyAsLong(middle))) {
-          high = middle;
-        } else {
-          low = middle + 1;
-        }
-      }
-      return low;
-    }
-  }
+public final class SupportCounter {
+  private SupportCounter() {}
 
   /** Reads the load's changes and the later logs, so it belongs in a task. */
-  public SupportIndex(UndoneLoad load) {
-    files = load.getFiles().withEmptyCache();
+  public static HashCounts countSupport(UndoneLoad load) {
+    var counts = new HashCounts(load.getFiles());
     try {
-      load.forEachChange(change -> addLoadedRow(load, change));
+      load.forEachChange(change -> addLoadedRow(load, change, counts));
       load.forEachLaterVote((log, vote) -> {
         for (long groupValue : load.hashGroupValues(vote)) {
-          addHash(hashCopies(groupValue));
-          addHash(hashCopiesOfPass(groupValue, log.getOperationId()));
+          counts.add(hashCopies(groupValue), 1);
+          counts.add(hashCopiesOfPass(groupValue, log.getOperationId()), 1);
         }
       });
     } catch (RuntimeException failure) {
-      close();
+      counts.close();
       throw failure;
     }
-    LongArrays.radixSort(buffer.elements(), 0, buffer.size());
-    runs.add(new Run(buffer.size(), buffer::getLong));
+    counts.finish();
+    return counts;
   }
 
   /** Returns the hash that counts the rewrites of all later passes to {@code groupValue}. */
@@ -78,24 +48,7 @@ public final class SupportIndex implements AutoCloseable {
     return Hashes.combineHashes(groupValue, operationId);
   }
 
-  public long countRows(long hash) {
-    long count = 0;
-    for (Run run : runs) {
-      int first = run.findFirstIndex(other -> other >= hash);
-      if (first < run.length() && run.hashes().applyAsLong(first) == hash) {
-        count += run.findFirstIndex(other -> other > hash) - first;
-      }
-    }
-    return count;
-  }
-
-  /** Lets the files be unmapped. */
-  @Override
-  public void close() {
-    files.getCache().setReferences(Set::of);
-  }
-
-  private void addLoadedRow(UndoneLoad load, RowChange change) {
+  private static void addLoadedRow(UndoneLoad load, RowChange change, HashCounts counts) {
     if (change.type() == RowChange.Type.DELETE) {
       return;
     }
@@ -131,8 +84,9 @@ public final class SupportIndex implements AutoCloseable {
     IntFunction<@Nullable Value> determinantCells =
         column -> isRewritten(row, column) ? row.getValue(column) : loadedCells.apply(column);
     for (Dependency dependency : dependencies) {
-      addHash(
-          dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())));
+      counts.add(
+          dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())),
+          1);
     }
   }
 
@@ -150,17 +104,5 @@ public final class SupportIndex implements AutoCloseable {
       }
     }
     return value;
-  }
-
-  private void addHash(long hash) {
-    buffer.add(hash);
-    if (buffer.size() == RUN_LENGTH) {
-      LongArrays.radixSort(buffer.elements(), 0, RUN_LENGTH);
-      SectionSlice hashes = files.spillLongs(FileKind.KEY_HASHES, buffer);
-      runs.add(
-          new Run(
-              RUN_LENGTH, index -> hashes.readLong((long) index * Long.BYTES, hashes.getReads())));
-      buffer.clear();
-    }
   }
 }
