@@ -58,9 +58,9 @@ public final class InputFiles implements RowSource {
   private static final Pattern DMS_FULL_LOAD_NAME = Pattern.compile("LOAD\\p{XDigit}{8}\\..+");
 
   /** AWS DMS names its change files after their time, so they precede its full load by name. */
-  private static final Comparator<InputPath> DMS_FULL_LOAD_FIRST =
+  public static final Comparator<Path> DMS_FULL_LOAD_FIRST =
       Comparator.comparing(
-          input -> !DMS_FULL_LOAD_NAME.matcher(input.path().getFileName().toString()).matches());
+          path -> !DMS_FULL_LOAD_NAME.matcher(path.getFileName().toString()).matches());
 
   private final List<TableFile> files = new ArrayList<>();
   private final List<InputPath> inputPaths;
@@ -102,7 +102,10 @@ public final class InputFiles implements RowSource {
       CsvOptions options,
       List<StoredTypes> otherTypes) {
     this.options = options;
-    inputPaths = fileLister.apply(notices::add).stream().sorted(DMS_FULL_LOAD_FIRST).toList();
+    inputPaths =
+        fileLister.apply(notices::add).stream()
+            .sorted(Comparator.comparing(InputPath::path, DMS_FULL_LOAD_FIRST))
+            .toList();
     var tableColumns = new ColumnMatcher(options.getTableColumns());
     for (InputPath inputPath : inputPaths) {
       inputPath.checkUnmodified();

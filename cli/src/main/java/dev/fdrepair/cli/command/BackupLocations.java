@@ -1,11 +1,11 @@
 package dev.fdrepair.cli.command;
 
+import dev.fdrepair.cli.remote.S3Location;
 import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.objectstore.ObjectStore;
-import dev.fdrepair.objectstore.S3Options;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -32,19 +32,6 @@ public final class BackupLocations {
       }
       return BackupLocation.newBuilder().setUri(Path.of(path).toAbsolutePath().toString()).build();
     }
-    S3Options options = S3Options.fromEnvironment(System.getenv());
-    BackupLocation.Builder location =
-        BackupLocation.newBuilder()
-            .setUri(uri)
-            .setS3Endpoint(options.endpoint())
-            .setS3Region(options.region());
-    if (!options.accessKeyId().isEmpty()) {
-      location
-          .getS3CredentialsBuilder()
-          .setAccessKeyId(options.accessKeyId())
-          .setSecretAccessKey(options.secretAccessKey())
-          .setSessionToken(options.sessionToken());
-    }
-    return location.build();
+    return S3Location.createMessage(uri);
   }
 }

@@ -2,7 +2,7 @@ package dev.fdrepair.cli.command;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.cli.remote.DownloadedInput;
-import dev.fdrepair.cli.remote.S3Location;
+import dev.fdrepair.cli.remote.NodeDownloads;
 import dev.fdrepair.cli.result.LoadView;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -23,7 +23,6 @@ import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.csv.CsvRecords;
 import dev.fdrepair.formats.io.TableFile;
 import dev.fdrepair.formats.nodes.NodeFilesProvider;
-import dev.fdrepair.formats.nodes.NodeListings;
 import dev.fdrepair.formats.proto.ReadReport;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +65,7 @@ final class LoadCommand extends TableCommand {
   @Option(
       names = "--on-nodes",
       description =
-          "Each node reads PATH on its own machine. {node} in PATH stands for the node's id.")
+          "Each node reads PATH on its own machine. {node} in PATH stands for the node's id. The nodes divide the objects of an s3:// PATH.")
   boolean isOnNodes;
 
   @Mixin FeedOptions feed;
@@ -76,9 +76,10 @@ final class LoadCommand extends TableCommand {
   int runCommand(FdRepairClient client) {
     long startNanos = System.nanoTime();
     LoadResult result;
-    try (var downloads = new DownloadedInput(client.getEnvironment().scheduler())) {
+    try (var downloads = new DownloadedInput(client.getEnvironment().scheduler());
+        var nodeDownloads = new NodeDownloads(client)) {
       try {
-        result = loadFiles(client, downloads);
+        result = loadFiles(client, downloads, nodeDownloads);
       } catch (BadRowsException failure) {
         throw failure;
       } catch (FdRepairException failure) {
@@ -87,7 +88,9 @@ final class LoadCommand extends TableCommand {
                 ? "; pass --on-duplicate first or last to keep one of the rows"
                 : "";
         throw new FdRepairException(
-            failure.getCode(), downloads.restoreNames(failure.getMessage()) + hint, failure);
+            failure.getCode(),
+            nodeDownloads.restoreNames(downloads.restoreNames(failure.getMessage())) + hint,
+            failure);
       }
     }
     result.notices().forEach(terminal::printNotice);
@@ -108,7 +111,8 @@ final class LoadCommand extends TableCommand {
     };
   }
 
-  private LoadResult loadFiles(FdRepairClient client, DownloadedInput downloads) {
+  private LoadResult loadFiles(
+      FdRepairClient client, DownloadedInput downloads, NodeDownloads nodeDownloads) {
     LoadRequest request =
         feed.applyOptions(
             LoadRequest.of(
@@ -144,12 +148,12 @@ final class LoadCommand extends TableCommand {
                     .map(existing -> ExpectedTable.of(existing.getDescriptor()))
                     .orElse(ExpectedTable.ANY));
 
-    Consumer<ReadReport> reportListener = createReportListener(downloads);
+    Consumer<ReadReport> reportListener =
+        createReportListener(isOnNodes ? nodeDownloads::restoreNames : downloads::restoreNames);
     if (isOnNodes) {
-      S3Location.checkNoneOnNodes(paths);
       NodeSource source =
           NodeFilesProvider.createSource(
-              NodeListings.fetchAssignments(client, paths, options, terminal::printNotice),
+              nodeDownloads.fetchAssignments(paths, options, terminal::printNotice),
               options,
               reportListener);
       return rejects
@@ -168,12 +172,12 @@ final class LoadCommand extends TableCommand {
   }
 
   /** Each attempt of the load repeats the notices. */
-  private Consumer<ReadReport> createReportListener(DownloadedInput downloads) {
+  private Consumer<ReadReport> createReportListener(UnaryOperator<String> nameRestorer) {
     Set<String> printedNotices = new HashSet<>();
     return report ->
         report.getNoticesList().stream()
             .filter(printedNotices::add)
-            .map(downloads::restoreNames)
+            .map(nameRestorer)
             .forEach(terminal::printNotice);
   }
 

@@ -5,6 +5,7 @@ import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.cli.export.NodeExportService;
 import dev.fdrepair.cli.process.LogConfigurator;
 import dev.fdrepair.cli.process.ProcessImage;
+import dev.fdrepair.cli.remote.NodeDownloadService;
 import dev.fdrepair.cli.report.ReviewPage;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
@@ -93,6 +94,8 @@ final class NodeCommand implements Callable<Integer> {
     NodeProcess node =
         NodeProcess.start(directory, nodeId, dataDirectory.toAbsolutePath(), trustsDisk);
     NodeExportService.registerHandlers(node.getDispatcher(), node.getClient());
+    NodeDownloadService.registerHandlers(
+        node.getDispatcher(), node.getClient().getEnvironment().scheduler());
     node.registerPage("/review", new ReviewPage(node.getClient()));
     NodeListings.registerHandlers(
         node.getDispatcher(), node.getClient().getEnvironment().scheduler());

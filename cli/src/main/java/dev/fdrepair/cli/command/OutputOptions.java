@@ -88,7 +88,6 @@ final class OutputOptions {
     // This also validates the selection before a node writes.
     ShardedRows rows = SelectedRows.selectRows(table, view, selection);
     if (isOnNodes) {
-      S3Location.checkNoneOnNodes(List.of(path));
       var request =
           ExportShardsRequest.newBuilder()
               .setTable(table.getDescriptor())
@@ -97,6 +96,12 @@ final class OutputOptions {
               .setDirectory(path.toAbsolutePath().toString())
               .setParquet(format == Format.PARQUET || FileTypes.hasParquetExtension(path))
               .putAllCsvOptions(options.arguments());
+      S3Location.tryParse(path)
+          .ifPresent(location -> {
+            UploadedOutput.checkEmptyPrefix(location);
+            // A node of an earlier release ignores the location, and then fails on this directory.
+            request.setUploadLocation(location.toMessage()).setDirectory("/dev/null/s3");
+          });
       return new NodeExporter(client, progressListener)
           .exportShards(request.build(), terminal::printNotice);
     }

@@ -2,13 +2,16 @@ package dev.fdrepair.cli.export;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import dev.fdrepair.cli.export.proto.CheckDirectoryRequest;
 import dev.fdrepair.cli.export.proto.ExportShardsRequest;
 import dev.fdrepair.cli.export.proto.ExportShardsResponse;
+import dev.fdrepair.cli.remote.UploadedOutput;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.formats.FileFormats;
 import dev.fdrepair.formats.csv.CsvOptions;
@@ -21,6 +24,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.load.LongPoll;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -92,12 +96,25 @@ public final class NodeExportService {
         scheduler.startBackgroundTask(
             "export",
             () -> {
-              exporter.writeShards(
-                  Path.of(request.getDirectory()),
-                  request.getShardsList(),
-                  client.getEnvironment().memory().openAccount(MemoryPool.FILES));
+              writeShards(exporter, request);
               return createResponse(exporter, true);
             }));
+  }
+
+  private void writeShards(Exporter exporter, ExportShardsRequest request) {
+    MemoryAccount memory = client.getEnvironment().memory().openAccount(MemoryPool.FILES);
+    if (!request.hasUploadLocation()) {
+      exporter.writeShards(Path.of(request.getDirectory()), request.getShardsList(), memory);
+      return;
+    }
+    // The temporary directory holds only the files that are written at the same time.
+    for (List<Integer> shards :
+        Lists.partition(request.getShardsList(), scheduler.getParallelism())) {
+      UploadedOutput.writeObjects(
+          scheduler,
+          request.getUploadLocation(),
+          directory -> exporter.writeShards(directory, shards, memory));
+    }
   }
 
   private static ExportShardsResponse createResponse(Exporter exporter, boolean isDone) {

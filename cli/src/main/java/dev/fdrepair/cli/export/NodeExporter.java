@@ -41,16 +41,9 @@ public final class NodeExporter {
   /** Runs {@code template}, which has no id and no shards, on the nodes. Returns the row count. */
   public long exportShards(ExportShardsRequest template, Consumer<String> noticeListener) {
     Map<Integer, ExportShardsRequest> requests = assignShards(template);
-    // Nodes can share a directory, so none writes before all have found it empty.
-    List<CompletableFuture<Empty>> checks = new ArrayList<>();
-    requests.forEach((nodeId, request) ->
-        checks.add(
-            calls.callNode(
-                nodeId,
-                NodeExportService.CHECK_DIRECTORY,
-                CheckDirectoryRequest.newBuilder().setDirectory(request.getDirectory()).build(),
-                NodeCalls.NODE_RETRY_TIMEOUT)));
-    calls.awaitAll(checks);
+    if (!template.hasUploadLocation()) {
+      checkDirectories(requests);
+    }
     List<CompletableFuture<ExportShardsResponse>> exports = new ArrayList<>();
     requests.forEach((nodeId, request) -> exports.add(runExport(nodeId, request)));
     List<ExportShardsResponse> responses = calls.awaitAll(exports);
@@ -60,6 +53,19 @@ public final class NodeExporter {
         .findFirst()
         .ifPresent(noticeListener);
     return responses.stream().mapToLong(ExportShardsResponse::getRowCount).sum();
+  }
+
+  /** Nodes can share a directory, so none writes before all have found it empty. */
+  private void checkDirectories(Map<Integer, ExportShardsRequest> requests) {
+    List<CompletableFuture<Empty>> checks = new ArrayList<>();
+    requests.forEach((nodeId, request) ->
+        checks.add(
+            calls.callNode(
+                nodeId,
+                NodeExportService.CHECK_DIRECTORY,
+                CheckDirectoryRequest.newBuilder().setDirectory(request.getDirectory()).build(),
+                NodeCalls.NODE_RETRY_TIMEOUT)));
+    calls.awaitAll(checks);
   }
 
   private Map<Integer, ExportShardsRequest> assignShards(ExportShardsRequest template) {

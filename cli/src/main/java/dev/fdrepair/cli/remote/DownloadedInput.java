@@ -1,16 +1,15 @@
 package dev.fdrepair.cli.remote;
 
-import dev.fdrepair.client.load.BadRowListener;
-import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.cli.remote.proto.ObjectList;
 import dev.fdrepair.client.load.RowSource;
-import dev.fdrepair.client.load.proto.SourceFile;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.formats.ForwardingRows;
+import dev.fdrepair.formats.DownloadedRows;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.TemporaryDirectory;
 import dev.fdrepair.objectstore.ObjectStore;
+import dev.fdrepair.server.backup.BackupRepository;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,29 +45,14 @@ public final class DownloadedInput implements AutoCloseable {
 
   /** Replaces the paths of the copies in {@code text} with the objects' locations. */
   public String restoreNames(String text) {
-    return directory == null ? text : text.replace(directory.getPath() + "/", "s3://");
+    return directory == null
+        ? text
+        : DownloadedRows.restoreNames(text, directory.getPath().toString());
   }
 
   /** Returns {@code source} with the objects' locations as the names of its files. */
   public RowSource restoreNames(RowSource source) {
-    return new ForwardingRows(source) {
-      @Override
-      public void readSplit(int split, RowSink sink, BadRowListener badRows) {
-        this.source.readSplit(split, sink, badRows);
-      }
-
-      @Override
-      public List<SourceFile> listFiles() {
-        return this.source.listFiles().stream()
-            .map(file -> file.toBuilder().setName(restoreNames(file.getName())).build())
-            .toList();
-      }
-
-      @Override
-      public String describePosition(int split, long position) {
-        return restoreNames(super.describePosition(split, position));
-      }
-    };
+    return directory == null ? source : new DownloadedRows(source, directory.getPath().toString());
   }
 
   @Override
@@ -78,28 +63,48 @@ public final class DownloadedInput implements AutoCloseable {
   }
 
   private Path downloadObjects(S3Location location) {
-    if (directory == null) {
-      directory = new TemporaryDirectory();
-    }
-    Path root = directory.getPath().resolve(location.bucket());
+    return copyObjects(List.of(listObjects(location))).resolve(location.getRelativePath());
+  }
+
+  static ObjectList listObjects(S3Location location) {
+    ObjectList.Builder objects = ObjectList.newBuilder().setBucket(location.getBucketMessage());
     try (ObjectStore store = location.openBucket()) {
       List<String> keys =
           store.findSize(location.key()).orElse(0) > 0
               ? List.of(location.key())
               : store.listKeys(PARTITION_SUFFIX.matcher(location.key()).replaceFirst(""));
-      if (keys.stream().noneMatch(key -> isInput(location, key))) {
-        throw new FdRepairException(
-            ErrorCode.INVALID_INPUT, location + ": no object has this key or prefix");
+      for (String key : keys) {
+        var _ = isInput(location, key) ? objects.addInputKeys(key) : objects.addOtherKeys(key);
       }
-      scheduler.runInParallel(
-          keys.size(),
-          index ->
-              FileErrors.runUnchecked(() ->
-                  copyObject(store, keys.get(index), isInput(location, keys.get(index)), root)));
     } catch (IOException failure) {
       throw FdRepairException.from(failure);
     }
-    return root.resolve(location.key());
+    if (objects.getInputKeysCount() == 0) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, location + ": no object has this key or prefix");
+    }
+    return objects.build();
+  }
+
+  /** Returns the directory that then has each object as {@code BUCKET/KEY}. */
+  Path copyObjects(List<ObjectList> lists) {
+    if (directory == null) {
+      directory = new TemporaryDirectory();
+    }
+    for (ObjectList objects : lists) {
+      Path root = directory.getPath().resolve(Path.of(objects.getBucket().getUri()).getFileName());
+      List<String> keys =
+          Stream.concat(objects.getInputKeysList().stream(), objects.getOtherKeysList().stream())
+              .toList();
+      try (ObjectStore store = BackupRepository.openStore(objects.getBucket())) {
+        scheduler.runInParallel(
+            keys.size(),
+            index ->
+                FileErrors.runUnchecked(() ->
+                    copyObject(store, keys.get(index), index < objects.getInputKeysCount(), root)));
+      }
+    }
+    return directory.getPath();
   }
 
   private static boolean isInput(S3Location location, String key) {

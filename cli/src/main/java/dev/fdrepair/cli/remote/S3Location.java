@@ -1,11 +1,12 @@
 package dev.fdrepair.cli.remote;
 
+import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.objectstore.ObjectStore;
 import dev.fdrepair.objectstore.S3Options;
+import dev.fdrepair.server.backup.BackupRepository;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 
 /** An object, or the prefix of several, that a command names in place of a path. */
@@ -30,18 +31,39 @@ public record S3Location(String bucket, String key) {
             argument.subpath(2, argument.getNameCount()).toString()));
   }
 
-  /** Throws INVALID_INPUT if one of {@code arguments} is such a location. */
-  public static void checkNoneOnNodes(List<Path> arguments) {
-    if (arguments.stream().anyMatch(argument -> tryParse(argument).isPresent())) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "--on-nodes needs paths on the nodes' machines; omit it for s3://");
+  /** Returns {@code uri} with this process's variables of the AWS command line. */
+  public static BackupLocation createMessage(String uri) {
+    S3Options options = S3Options.fromEnvironment(System.getenv());
+    BackupLocation.Builder location =
+        BackupLocation.newBuilder()
+            .setUri(uri)
+            .setS3Endpoint(options.endpoint())
+            .setS3Region(options.region());
+    if (!options.accessKeyId().isEmpty()) {
+      location
+          .getS3CredentialsBuilder()
+          .setAccessKeyId(options.accessKeyId())
+          .setSecretAccessKey(options.secretAccessKey())
+          .setSessionToken(options.sessionToken());
     }
+    return location.build();
   }
 
-  /** Opens the bucket with the variables of the AWS command line. */
+  /** Returns this location for a node. */
+  public BackupLocation toMessage() {
+    return createMessage(toString());
+  }
+
+  Path getRelativePath() {
+    return Path.of(bucket, key);
+  }
+
+  BackupLocation getBucketMessage() {
+    return createMessage(SCHEME + bucket);
+  }
+
   ObjectStore openBucket() {
-    return ObjectStore.open(SCHEME + bucket, S3Options.fromEnvironment(System.getenv()));
+    return BackupRepository.openStore(getBucketMessage());
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.fdrepair.cli.remote;
 
+import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.TemporaryDirectory;
 import dev.fdrepair.objectstore.ObjectStore;
+import dev.fdrepair.server.backup.BackupRepository;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,15 +24,31 @@ public final class UploadedOutput {
    * replaces an existing one, but a prefix must have no objects.
    */
   public static void writeOutput(Scheduler scheduler, S3Location location, Consumer<Path> writer) {
-    try (var directory = new TemporaryDirectory();
-        ObjectStore store = location.openBucket()) {
+    checkEmptyPrefix(location);
+    writeObjects(
+        scheduler,
+        location.getBucketMessage(),
+        directory -> writer.accept(directory.resolve(location.key())));
+  }
+
+  public static void checkEmptyPrefix(S3Location location) {
+    try (ObjectStore store = location.openBucket()) {
       if (!store.listKeys(location.key()).isEmpty()) {
         throw FileErrors.createError(location, "expected a prefix without objects");
       }
-      Path output = directory.getPath().resolve(location.key());
-      writer.accept(output);
+    } catch (IOException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  /** Uploads each file that {@code writer} creates in its argument, below {@code prefix}. */
+  public static void writeObjects(
+      Scheduler scheduler, BackupLocation prefix, Consumer<Path> writer) {
+    try (var directory = new TemporaryDirectory();
+        ObjectStore store = BackupRepository.openStore(prefix)) {
+      writer.accept(directory.getPath());
       List<Path> files;
-      try (Stream<Path> paths = Files.walk(output)) {
+      try (Stream<Path> paths = Files.walk(directory.getPath())) {
         files = paths.filter(Files::isRegularFile).toList();
       }
       scheduler.runInParallel(

@@ -39,11 +39,37 @@ class S3FeedProcessTest {
   }
 
   @Test
+  void nodesDivideTheObjectsInOrderAndUploadTheirShards() throws IOException, InterruptedException {
+    putObject("dms/20270110-1.csv", "Op,id,city\nU,1,Ware\nD,2,\n");
+    putObject("dms/20270110-2.csv", "Op,id,city\nU,1,Hull\nI,4\n");
+    putObject("dms/LOAD00000001.csv", "Op,id,city\nI,1,Boston\nI,2,Reno\nI,3,Troy\n");
+    putObject("dms/_SUCCESS", "x");
+    String load = "load towns BUCKET/dms --on-nodes --key id --delete-if Op=D";
+
+    assertThat(runCommand(2, load).stderr()).contains("s3://test-bucket/dms/20270110-2.csv:3");
+    runCommand(0, load + " --rejects " + CLUSTER.resolvePath("town-rejects.csv"));
+    runCommand(0, "export towns --output BUCKET/exports/2 --on-nodes");
+    runCommand(0, "load town_copy BUCKET/exports/2 --on-nodes --key id");
+    runCommand(0, "load town_file BUCKET/dms/LOAD00000001.csv --on-nodes --key id");
+
+    assertThat(CLUSTER.readOutput("export town_copy")).containsExactlyInAnyOrder("1,Hull", "3,Troy");
+    assertThat(CLUSTER.readOutput("export town_file")).hasSize(3);
+    assertThat(CLUSTER.runJson("loads towns").at("/loads/0/files/0").asText())
+        .isEqualTo("s3://test-bucket/dms/LOAD00000001.csv");
+    assertThat(runCommand(2, "export towns --output BUCKET/exports/2 --on-nodes").stderr())
+        .contains("without objects");
+    assertThat(runCommand(2, "load towns BUCKET/dms/_SUCCESS DIR/a.csv --on-nodes").stderr())
+        .contains("in every PATH");
+  }
+
+  @Test
   void refusesAPartitionOfADeltaTable() throws IOException, InterruptedException {
     putObject("delta/_delta_log/0.json", "{}");
     putObject("delta/year=2026/a.csv", "id\n1\n");
 
     assertThat(runCommand(2, "load delta BUCKET/delta/year=2026 --key id").stderr())
+        .contains("Delta table");
+    assertThat(runCommand(2, "load delta BUCKET/delta/year=2026 --key id --on-nodes").stderr())
         .contains("Delta table");
   }
 

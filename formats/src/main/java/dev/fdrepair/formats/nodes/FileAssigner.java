@@ -79,8 +79,8 @@ final class FileAssigner {
   }
 
   /**
-   * A node that led no shard has no part of an export. In any other input, a node without files
-   * suggests missing rows.
+   * A node that led no shard has no part of an export, and a download can have fewer objects than
+   * nodes. In any other input, a node without files suggests missing rows.
    */
   private static void checkComplete(List<FileListing> listings, int shardCount) {
     var parts =
@@ -96,7 +96,9 @@ final class FileAssigner {
           missingParts.get() + "; copy them to a node, or load only some parts without --on-nodes");
     }
     for (int index = 0; index < listings.size(); index++) {
-      if (listings.get(index).getFilesCount() == 0 && !parts.isComplete(shardCount)) {
+      if (listings.get(index).getFilesCount() == 0
+          && listings.get(index).getDownloadDirectory().isEmpty()
+          && !parts.isComplete(shardCount)) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
             NodeListings.prefixNode(

@@ -12,6 +12,7 @@ import dev.fdrepair.client.load.RowSourceProvider;
 import dev.fdrepair.client.load.proto.SourceFile;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.DownloadedRows;
 import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.ReportingRows;
 import dev.fdrepair.formats.csv.CsvOptions;
@@ -95,7 +96,11 @@ public final class NodeFilesProvider implements RowSourceProvider {
             new CsvOptions(arguments),
             listing.getColumnTypesList());
 
-    return new SplitRange(files, assignment.getFirstSplit(), assignment.getEndSplit());
+    RowSource source =
+        listing.getDownloadDirectory().isEmpty()
+            ? files
+            : new DownloadedRows(files, listing.getDownloadDirectory());
+    return new SplitRange(source, assignment.getFirstSplit(), assignment.getEndSplit());
   }
 
   private static FileAssignment parseAssignment(String text) {

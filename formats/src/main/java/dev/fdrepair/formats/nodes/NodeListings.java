@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.nodes;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.load.NodeCalls;
@@ -21,9 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,17 @@ import org.jspecify.annotations.Nullable;
 public final class NodeListings {
   private static final Method<ListFilesRequest, FileListing> LIST_FILES =
       Method.of("load.list_files", Role.ADMIN, ListFilesRequest.parser(), FileListing.parser());
+
+  /** Both lists have one element per node, in order of id. */
+  private record NodeFiles(List<FileListing> listings, List<String> hosts) {
+    List<FileAssignment> assignFiles(FdRepairClient client, Consumer<String> noticeListener) {
+      return FileAssigner.assignFiles(
+          listings,
+          hosts,
+          client.getControllerClient().getShardMap().getShardCount(),
+          noticeListener);
+    }
+  }
 
   private NodeListings() {}
 
@@ -64,6 +78,66 @@ public final class NodeListings {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "expected {node} in every PATH or in none");
     }
+    return listOnAllNodes(client, pathNames, options, _ -> "", noticeListener)
+        .assignFiles(client, noticeListener);
+  }
+
+  /** The same for copies of S3 objects, of which each node has a part in its own directory. */
+  public static List<FileAssignment> fetchDownloadAssignments(
+      FdRepairClient client,
+      Map<Integer, String> directoriesByNode,
+      List<Path> relativePaths,
+      CsvOptions options,
+      Consumer<String> noticeListener) {
+    NodeFiles files =
+        listOnAllNodes(
+            client,
+            Lists.transform(relativePaths, Path::toString),
+            options,
+            nodeId -> getDirectory(directoriesByNode, nodeId),
+            noticeListener);
+    directoriesByNode.keySet().forEach(nodeId -> checkListed(files.listings(), nodeId));
+    for (Path path : relativePaths) {
+      if (files.listings().stream().noneMatch(listing -> hasFileWithin(listing, path))) {
+        throw FileErrors.createError(
+            "s3://" + path, "the prefix has no .csv, .tsv or .parquet file with content");
+      }
+    }
+    return files.assignFiles(client, noticeListener);
+  }
+
+  private static String getDirectory(Map<Integer, String> directoriesByNode, int nodeId) {
+    String directory = directoriesByNode.get(nodeId);
+    if (directory == null) {
+      throw createMembershipError(nodeId);
+    }
+    return directory;
+  }
+
+  private static void checkListed(List<FileListing> listings, int nodeId) {
+    if (listings.stream().noneMatch(listing -> listing.getNodeId() == nodeId)) {
+      throw createMembershipError(nodeId);
+    }
+  }
+
+  private static FdRepairException createMembershipError(int nodeId) {
+    return new FdRepairException(
+        ErrorCode.FAILED_PRECONDITION,
+        "node " + nodeId + " was added or removed during the download; repeat the load");
+  }
+
+  private static boolean hasFileWithin(FileListing listing, Path relativePath) {
+    Path path = Path.of(listing.getDownloadDirectory()).resolve(relativePath);
+    return listing.getFilesList().stream()
+        .anyMatch(file -> Path.of(file.getPath()).startsWith(path));
+  }
+
+  private static NodeFiles listOnAllNodes(
+      FdRepairClient client,
+      List<String> pathNames,
+      CsvOptions options,
+      IntFunction<String> downloadDirectories,
+      Consumer<String> noticeListener) {
     var calls = new NodeCalls(client.getEnvironment().scheduler(), client.getTransport());
     // The client's cluster directory can predate the replacement of a node.
     var _ = calls.scheduler().await(client.getControllerClient().refreshShardMap());
@@ -92,14 +166,15 @@ public final class NodeListings {
           calls.callNode(
               node.getId(),
               LIST_FILES,
-              request.setNodeId(node.getId()).build(),
+              request
+                  .setNodeId(node.getId())
+                  .setDownloadDirectory(downloadDirectories.apply(node.getId()))
+                  .build(),
               NodeCalls.NODE_RETRY_TIMEOUT));
     }
-    return FileAssigner.assignFiles(
+    return new NodeFiles(
         calls.awaitAll(listings),
-        nodes.stream().map(node -> NodeAddress.parse(node.getAddress()).host()).toList(),
-        client.getControllerClient().getShardMap().getShardCount(),
-        noticeListener);
+        nodes.stream().map(node -> NodeAddress.parse(node.getAddress()).host()).toList());
   }
 
   static String prefixNode(int nodeId, @Nullable String message) {
@@ -108,6 +183,9 @@ public final class NodeListings {
 
   static FileListing listLocalFiles(ListFilesRequest request) {
     FileListing.Builder listing = FileListing.newBuilder().setNodeId(request.getNodeId());
+    if (!request.getDownloadDirectory().isEmpty()) {
+      return listDownloadedFiles(request, listing);
+    }
     List<InputPath> files = new ArrayList<>();
     List<Path> emptyPaths = new ArrayList<>();
     for (String pathName : request.getPathsList()) {
@@ -127,6 +205,26 @@ public final class NodeListings {
       throw failure;
     }
     return listing.setEmptyReason(String.valueOf(failure.getMessage())).build();
+  }
+
+  /** The node may have no object of a path. Its directory is gone if it has restarted. */
+  private static FileListing listDownloadedFiles(
+      ListFilesRequest request, FileListing.Builder listing) {
+    Path directory = Path.of(request.getDownloadDirectory());
+    if (Files.notExists(directory)) {
+      throw FileErrors.createError(directory, "the downloaded files are gone; repeat the load");
+    }
+    List<InputPath> files =
+        request.getPathsList().stream()
+            .flatMap(
+                path -> InputPath.findFiles(directory.resolve(path), listing::addNotices).stream())
+            .toList();
+    if (!files.isEmpty()) {
+      listing.mergeFrom(
+          new InputFiles(_ -> files, new CsvOptions(request.getCsvOptionsMap()), List.of())
+              .createListing());
+    }
+    return listing.setDownloadDirectory(request.getDownloadDirectory()).build();
   }
 
   /** Refuses the parts of a larger cluster, of which the nodes would read only some. */

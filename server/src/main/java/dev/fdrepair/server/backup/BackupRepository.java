@@ -49,18 +49,21 @@ public final class BackupRepository implements AutoCloseable {
   private final ChecksummedObjects objects;
 
   public BackupRepository(BackupLocation location) {
-    S3Credentials credentials = location.getS3Credentials();
     uri = location.getUri();
-    store =
-        ObjectStore.open(
-            uri,
-            new S3Options(
-                location.getS3Endpoint(),
-                location.getS3Region(),
-                credentials.getAccessKeyId(),
-                credentials.getSecretAccessKey(),
-                credentials.getSessionToken()));
+    store = openStore(location);
     objects = new ChecksummedObjects(store);
+  }
+
+  public static ObjectStore openStore(BackupLocation location) {
+    S3Credentials credentials = location.getS3Credentials();
+    return ObjectStore.open(
+        location.getUri(),
+        new S3Options(
+            location.getS3Endpoint(),
+            location.getS3Region(),
+            credentials.getAccessKeyId(),
+            credentials.getSecretAccessKey(),
+            credentials.getSessionToken()));
   }
 
   /** Returns all backups, the oldest first. An unreadable one has only its id and its problem. */

@@ -63,6 +63,10 @@ public final class DecisionBlockFormat {
             : truncateValues(summary.representative().decodeDecision()).content());
   }
 
+  static List<DecisionRecord> readBlock(byte[] block) throws InvalidProtocolBufferException {
+    return readBlock(block, _ -> true);
+  }
+
   /** Decodes only the records whose id and confidence {@code filter} accepts. */
   static List<DecisionRecord> readBlock(byte[] block, Predicate<DecisionRecordOrBuilder> filter)
       throws InvalidProtocolBufferException {

@@ -59,7 +59,7 @@ class DecisionBlockFormatTest {
             .setEditsSpread(1)
             .setTie(true)
             .build();
-    assertThat(DecisionBlockFormat.readBlock(block.toByteArray(), _ -> true))
+    assertThat(DecisionBlockFormat.readBlock(block.toByteArray()))
         .containsExactly(expected, expected);
     assertThat(block.getSize()).isLessThan(5_000);
   }
@@ -70,7 +70,7 @@ class DecisionBlockFormatTest {
 
     assertThat(
             DecisionBlockFormat.readBlock(
-                DecisionPage.newBuilder().addDecisions(record).build().toByteArray(), _ -> true))
+                DecisionPage.newBuilder().addDecisions(record).build().toByteArray()))
         .containsExactly(record);
   }
 }

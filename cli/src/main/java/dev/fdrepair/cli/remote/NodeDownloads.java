@@ -1,0 +1,138 @@
+package dev.fdrepair.cli.remote;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.cli.remote.proto.DownloadRequest;
+import dev.fdrepair.cli.remote.proto.DownloadResponse;
+import dev.fdrepair.cli.remote.proto.ObjectList;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.load.NodeCalls;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.formats.DownloadedRows;
+import dev.fdrepair.formats.InputFiles;
+import dev.fdrepair.formats.csv.CsvOptions;
+import dev.fdrepair.formats.nodes.NodeListings;
+import dev.fdrepair.formats.proto.FileAssignment;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The client's side of {@code load --on-nodes} from S3. Each node copies a consecutive part of the
+ * objects, so the rows of one key apply in the same order as without that option. Closing deletes
+ * the copies.
+ */
+public final class NodeDownloads implements AutoCloseable {
+  private final FdRepairClient client;
+  private final NodeCalls calls;
+  private final long downloadId;
+  private final Map<Integer, CompletableFuture<DownloadResponse>> downloadsByNode = new TreeMap<>();
+  private final Map<Integer, String> directoriesByNode = new TreeMap<>();
+
+  private record InputObject(int locationIndex, String key) {}
+
+  public NodeDownloads(FdRepairClient client) {
+    this.client = client;
+    calls = new NodeCalls(client.getEnvironment().scheduler(), client.getTransport());
+    downloadId = client.getEnvironment().random().nextLong();
+  }
+
+  /** Blocks until the nodes have the objects of {@code paths}, and returns the part of each. */
+  public List<FileAssignment> fetchAssignments(
+      List<Path> paths, CsvOptions options, Consumer<String> noticeListener) {
+    List<S3Location> locations =
+        paths.stream().flatMap(path -> S3Location.tryParse(path).stream()).toList();
+    if (locations.isEmpty()) {
+      return NodeListings.fetchAssignments(client, paths, options, noticeListener);
+    }
+    if (locations.size() < paths.size()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "with --on-nodes, expected s3:// in every PATH or in none");
+    }
+    startDownloads(locations);
+    var _ = calls.awaitAll(List.copyOf(downloadsByNode.values()));
+    downloadsByNode.forEach(
+        (nodeId, download) -> directoriesByNode.put(nodeId, download.join().getDirectory()));
+    return NodeListings.fetchDownloadAssignments(
+        client,
+        directoriesByNode,
+        locations.stream().map(S3Location::getRelativePath).toList(),
+        options,
+        notice -> noticeListener.accept(restoreNames(notice)));
+  }
+
+  /** Replaces the paths of the copies in {@code text} with the objects' locations. */
+  public String restoreNames(String text) {
+    String restored = text;
+    for (String directory : directoriesByNode.values()) {
+      restored = DownloadedRows.restoreNames(restored, directory);
+    }
+    return restored;
+  }
+
+  /** A node that does not answer deletes its copies later by itself. */
+  @Override
+  public void close() {
+    DownloadRequest request = DownloadRequest.newBuilder().setDownloadId(downloadId).build();
+    var _ =
+        calls.awaitAll(
+            downloadsByNode.keySet().stream()
+                .map(nodeId ->
+                    calls
+                        .callNode(nodeId, NodeDownloadService.DELETE, request, Duration.ZERO)
+                        .exceptionally(_ -> Empty.getDefaultInstance()))
+                .toList());
+  }
+
+  private void startDownloads(List<S3Location> locations) {
+    List<ObjectList> lists = locations.stream().map(DownloadedInput::listObjects).toList();
+    List<InputObject> objects = new ArrayList<>();
+    for (int index = 0; index < lists.size(); index++) {
+      for (String key : lists.get(index).getInputKeysList()) {
+        objects.add(new InputObject(index, key));
+      }
+    }
+    objects.sort(
+        Comparator.comparing(object -> Path.of(object.key()), InputFiles.DMS_FULL_LOAD_FIRST));
+    var _ = calls.scheduler().await(client.getControllerClient().refreshShardMap());
+    List<NodeStatus> nodes = client.getAdminClient().getClusterStatus().getNodesList();
+    for (int index = 0; index < nodes.size(); index++) {
+      DownloadRequest request =
+          createRequest(
+              lists,
+              objects.subList(
+                  Math.ceilDiv(index * objects.size(), nodes.size()),
+                  Math.ceilDiv((index + 1) * objects.size(), nodes.size())));
+      int nodeId = nodes.get(index).getId();
+      downloadsByNode.put(
+          nodeId,
+          NodeCalls.pollUntil(
+              () ->
+                  calls.callNode(
+                      nodeId, NodeDownloadService.DOWNLOAD, request, NodeCalls.NODE_RETRY_TIMEOUT),
+              response -> !response.getDirectory().isEmpty()));
+    }
+  }
+
+  /** Only the node with a location's first object gets the names of those beside them. */
+  private DownloadRequest createRequest(List<ObjectList> lists, List<InputObject> part) {
+    DownloadRequest.Builder request = DownloadRequest.newBuilder().setDownloadId(downloadId);
+    lists.forEach(list -> request.addObjectsBuilder().setBucket(list.getBucket()));
+    for (InputObject object : part) {
+      ObjectList all = lists.get(object.locationIndex());
+      ObjectList.Builder own =
+          request.getObjectsBuilder(object.locationIndex()).addInputKeys(object.key());
+      if (object.key().equals(all.getInputKeys(0))) {
+        own.addAllOtherKeys(all.getOtherKeysList());
+      }
+    }
+    return request.build();
+  }
+}
