@@ -35,8 +35,16 @@ An unbounded cost would let one client's retries rename a city.
 
 ## `--apply` after a load
 
-A load that repeats the stored values still writes them, and a write supersedes a rewrite. After a full reload, an apply would commit nothing. So only a load that wrote no row keeps a dry run applicable. Doing better needs
-a new patch at a new marker.
+A load that repeats the stored values still writes them, and a write supersedes a rewrite. After a full reload, an apply would commit nothing. So only a load that wrote no row keeps a dry run's own patch applicable.
+
+| Option | Verdict |
+|---|---|
+| Copy the patch to a new marker | That marker's snapshot has the clients' later violations, so the pass would break its promise, and the next incremental pass would miss them. Not built |
+| Let the patch ignore the reload's position | A new field of every committed patch, and a second rule in the merge. Not built |
+| Commit no load that changes nothing | Changes what protects a cell from the undo of an earlier load. Not built |
+| **Repeat the dry run, and apply it if its rewrites are the same** | Chosen. It is an ordinary pass, and needs no new state |
+
+It costs a pass. If clients have added a violation in between, the rewrites differ and the apply is refused, with the number of the new dry run.
 
 ## Provenance
 

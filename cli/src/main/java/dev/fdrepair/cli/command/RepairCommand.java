@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.command;
 
+import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.client.DryRuns;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
@@ -63,6 +65,13 @@ final class RepairCommand extends TableCommand {
           ErrorCode.INVALID_INPUT, "--apply takes no pass options; pass them with --dry-run");
     }
     int appliedPass = dryRunNumber;
-    return runAndPrintPass(client, passes -> passes.startApply(table, appliedPass));
+    return runAndPrintPass(
+        client,
+        passes ->
+            new DryRuns(client, table)
+                .startApply(
+                    passes,
+                    appliedPass,
+                    running -> terminal.printProgress(PassText.formatProgress(running))));
   }
 }

@@ -52,7 +52,8 @@ class S3FeedProcessTest {
     runCommand(0, "load town_copy BUCKET/exports/2 --on-nodes --key id");
     runCommand(0, "load town_file BUCKET/dms/LOAD00000001.csv --on-nodes --key id");
 
-    assertThat(CLUSTER.readOutput("export town_copy")).containsExactlyInAnyOrder("1,Hull", "3,Troy");
+    assertThat(CLUSTER.readOutput("export town_copy"))
+        .containsExactlyInAnyOrder("1,Hull", "3,Troy");
     assertThat(CLUSTER.readOutput("export town_file")).hasSize(3);
     assertThat(CLUSTER.runJson("loads towns").at("/loads/0/files/0").asText())
         .isEqualTo("s3://test-bucket/dms/LOAD00000001.csv");

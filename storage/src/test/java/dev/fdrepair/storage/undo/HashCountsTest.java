@@ -31,11 +31,15 @@ class HashCountsTest {
       do {
         last =
             counts.visitRange(
-                last + 1, Long.MAX_VALUE, limit, (hash, count) -> visited.merge(hash, count, Long::sum));
+                last + 1,
+                Long.MAX_VALUE,
+                limit,
+                (hash, count) -> visited.merge(hash, count, Long::sum));
       } while (last < Long.MAX_VALUE);
 
       assertThat(visited).isEqualTo(expected);
-      assertThat(expected).allSatisfy((hash, count) -> assertThat(counts.getCount(hash)).isEqualTo(count));
+      assertThat(expected)
+          .allSatisfy((hash, count) -> assertThat(counts.getCount(hash)).isEqualTo(count));
       assertThat(counts.getCount(0)).isZero();
     }
   }

@@ -146,7 +146,12 @@ class LoadUndoTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"shard.stageUndo, 0", "shard.countSupport, 1", "shard.countSupport, 2", "shard.readSupportRange, 1"})
+  @CsvSource({
+    "shard.stageUndo, 0",
+    "shard.countSupport, 1",
+    "shard.countSupport, 2",
+    "shard.readSupportRange, 1"
+  })
   void survivesTheLossOfANode(String methodName, int nodeId) {
     createTable("1,a,A", "2,a,A", "3,a,A", "4,a,A");
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");

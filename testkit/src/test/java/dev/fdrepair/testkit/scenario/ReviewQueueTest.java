@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ImmutableList;
+import dev.fdrepair.client.DryRuns;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.Provenance;
 import dev.fdrepair.client.Provenance.Origin;
@@ -142,6 +143,26 @@ class ReviewQueueTest {
     fixture.loadRows(COLUMNS, List.of(List.of("9", "zip9", "city9")));
     assertThatThrownBy(() -> fixture.passes.startApply(TABLE, outdated))
         .hasMessageContaining("has committed since");
+  }
+
+  @Test
+  void dryRunIsRepeatedAndAppliedAfterAReloadUnlessItsRewritesDiffer() {
+    fixture.loadDirtyTable(12);
+    var dryRuns = new DryRuns(fixture.client, TABLE);
+    Pass dryRun = fixture.passes.repairTable(TABLE, DRY_RUN);
+    fixture.loadRows(COLUMNS, List.of(List.of("1", "zip0", "Lynn")));
+    assertThatThrownBy(() -> dryRuns.startApply(fixture.passes, dryRun.getNumber(), _ -> {}))
+        .hasMessageContaining("does not have the same rewrites");
+    fixture.loadDirtyTable(12);
+    int reviewed = fixture.passes.repairTable(TABLE, DRY_RUN).getNumber();
+    fixture.loadDirtyTable(12);
+
+    Pass applied = fixture.awaitPass(dryRuns.startApply(fixture.passes, reviewed, _ -> {}));
+
+    assertThat(applied.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(applied.getStatistics().getRewrites()).isEqualTo(12);
+    assertThat(applied.getStatistics().getRewritesSuperseded()).isZero();
+    assertThat(fixture.countViolations()).isZero();
   }
 
   @Test
