@@ -90,7 +90,7 @@ It is 1.5.
 ## Quality on new seeds
 
 Mean precision / recall / error reduction of `./fdrepair bench quality --seed 5001`, with the arguments of
-[quality.md](../../docs/quality.md).
+[quality.md](../../docs/users/quality.md).
 
 | Tables | `c6dc393` | `462ab03` |
 |---|---|---|

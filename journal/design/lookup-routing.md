@@ -5,7 +5,7 @@
 A lookup by columns that are no determinant was broadcast, and every worker probed every key in every segment. On the
 insurer table a worker made about 900 distinct such lookups per 5,000 dirty rows. Extrapolated to 400 machines, each would
 probe 7 million keys. A search after rewrites took six rounds, and one round held all tuples, rewrites or selections.
-[docs/count.md](../../docs/count.md) describes the result. The figures here are from in-process passes on a shared machine,
+[docs/count.md](../../docs/developers/count.md) describes the result. The figures here are from in-process passes on a shared machine,
 in which each dirty cell has the history of a load.
 
 ## Reverse lookups

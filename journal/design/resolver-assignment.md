@@ -4,7 +4,7 @@
 
 A suspect group's values go to one resolver. The hash owner rarely holds any of them, and the largest
 holder can be the same node for every group. The current figures are in
-[docs/count.md](../../docs/count.md).
+[docs/count.md](../../docs/developers/count.md).
 
 ## What a holder saves
 

@@ -32,7 +32,7 @@ An earlier comparison, of `91185aa4` with seed 91377, had 70 and 101 rounds in t
 ## With the later fixes
 
 The same command and method, for the fixes of key spellings, reviews, memory, restored copies and SQL threads. The last four rows are from the
-last round of the [access benchmark](../../docs/sql.md#performance), which preceded each run.
+last round of the [access benchmark](../../docs/users/sql.md#performance), which preceded each run.
 
 | | `06095eaa` | `5aa5a866` |
 |---|---|---|
@@ -66,5 +66,5 @@ The same command and method. The host was noisier: the first run of each build w
 | Write p50 during the first pass, ms | 10.6 (7.9-40.4) | 12.1 (10.4-19.0) |
 | Write p99 during the first pass, ms | 126 (62-381) | 153 (147-198) |
 
-Each median time lies within the earlier build's range. The pooled scores of [every table and timeline](../../docs/quality.md) are equal at `f46f5f96`
+Each median time lies within the earlier build's range. The pooled scores of [every table and timeline](../../docs/users/quality.md) are equal at `f46f5f96`
 and `e97ab771`, so the fixes of default keys and reference tables do not change them.

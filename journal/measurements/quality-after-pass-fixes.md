@@ -4,7 +4,7 @@
 [a source's own copies](../bugs/copies-outvote-their-source.md). **It is the oracle of the speed work:** `bench quality --json` prints a
 `log_digest` that a faster build must repeat.
 
-The commands are those of [quality.md](../../docs/quality.md), with seeds from 53001, which no fix was developed on. `hierarchy` has chains of 8 to 20
+The commands are those of [quality.md](../../docs/users/quality.md), with seeds from 53001, which no fix was developed on. `hierarchy` has chains of 8 to 20
 rules and up to six errors per row. Each cell has precision, recall and error reduction. The last two columns are the share of right
 decisions above a confidence of 0.99.
 

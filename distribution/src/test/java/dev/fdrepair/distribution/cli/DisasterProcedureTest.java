@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Reads the procedures in "Disasters" of docs/operations.md, and runs their commands on five real
+ * Reads the procedures in "Disasters" of docs/operators/operations.md, and runs their commands on five real
  * nodes. Each procedure must leave the cluster ready, with all rows.
  */
 class DisasterProcedureTest {
@@ -168,7 +168,7 @@ class DisasterProcedureTest {
   private void readProcedure(String title) throws IOException {
     Matcher section =
         Pattern.compile("### " + title + "\n(.*?)\n##", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../docs/operations.md")));
+            .matcher(Files.readString(Path.of("../docs/operators/operations.md")));
     assertThat(section.find()).as(title).isTrue();
     COMMAND.matcher(section.group(1)).results().forEach(command -> commands.add(command.group(1)));
   }

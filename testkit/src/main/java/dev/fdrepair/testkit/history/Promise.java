@@ -1,6 +1,6 @@
 package dev.fdrepair.testkit.history;
 
-/** The invariants of a history. {@code docs/guarantees.md} states each in full. */
+/** The invariants of a history. {@code docs/users/guarantees.md} states each in full. */
 public enum Promise {
   /** Each write applies once and stays, and a pass's log equals the difference that it made. */
   P1_WRITES_ARE_SAVED,

@@ -3,7 +3,7 @@ package dev.fdrepair.client.table.wire;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 
-/** The limits of row requests, which {@code docs/limits.md} states. */
+/** The limits of row requests, which {@code docs/users/limits.md} states. */
 public final class RowLimits {
   public static final int MAX_CELL_BYTES = 1 << 20;
 
