@@ -228,7 +228,7 @@ public final class Node implements AutoCloseable {
     return workers.hasForegroundWorker() || loads.isWritingRows();
   }
 
-  WorkerService getWorkers() {
+  public WorkerService getWorkers() {
     return workers;
   }
 
@@ -372,8 +372,7 @@ public final class Node implements AutoCloseable {
             shards,
             options.jobMemoryBytes(),
             scratchSpace,
-            new WorkBalancer(
-                scheduler, shards, controllerClient::getShardMap, workers.getSlowdown()));
+            new WorkBalancer(shards, controllerClient::getShardMap, workers.getSlowdown()));
     new ConnectionKeepAlive(
             scheduler,
             transport,

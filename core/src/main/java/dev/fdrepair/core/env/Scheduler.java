@@ -58,14 +58,6 @@ public interface Scheduler extends AutoCloseable {
   /** Returns the number of background tasks that can make progress simultaneously. */
   int getParallelism();
 
-  /**
-   * Blocks the calling task for about {@code duration}, and returns the positive rate at which this
-   * process could compute meanwhile. The unit is the same on all machines.
-   */
-  default double measureSpeed(Duration duration) {
-    return SpeedProbe.measureSpeed(this, duration);
-  }
-
   /** Returns the CPU time of all background tasks and executors so far, or 0 if unknown. */
   default long getBackgroundCpuNanos() {
     return 0;

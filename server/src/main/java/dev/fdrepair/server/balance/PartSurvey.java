@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.math.Quantiles;
 import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartDescriptor;
@@ -30,19 +29,10 @@ public final class PartSurvey {
   /** One copy serves the pass, and one survives a loss. */
   private static final int COPY_COUNT = 2;
 
-  /**
-   * A move pays only below this share of the median speed. A part takes about twice as long on a
-   * host that has not cached it, and that host has 1.5 times the work.
-   */
-  private static final double MAX_SLOW_SPEED = 0.35;
-
   /** The speed of a restarted process that must still compile a pass's code. */
   private static final double COLD_SPEED = 0.25;
 
   private final List<Report> reports;
-
-  /** Over the hosts that have run a probe, or 0. */
-  private final double medianProbeSpeed;
 
   private final SortedMap<Integer, Integer> assignedHostsByShard = new TreeMap<>();
   private final ListMultimap<Integer, Integer> replicaHostsByShard =
@@ -54,9 +44,6 @@ public final class PartSurvey {
 
   PartSurvey(List<Report> reports) {
     this.reports = reports;
-    double[] probeSpeeds =
-        reports.stream().mapToDouble(Report::getProbeSpeed).filter(speed -> speed > 0).toArray();
-    medianProbeSpeed = probeSpeeds.length == 0 ? 0 : Quantiles.median().compute(probeSpeeds);
     for (int host = 0; host < reports.size(); host++) {
       Report report = reports.get(host);
       for (int shard : report.getAssignedShardsList()) {
@@ -179,20 +166,12 @@ public final class PartSurvey {
             && listSavedCopies(part).keySet().containsAll(targets));
   }
 
-  /** Whether any host has enough work for a probe. */
-  public boolean hasProbes() {
-    return medianProbeSpeed > 0;
+  /** Whether any host has enough work for logical workers and their logs. */
+  public boolean isLarge() {
+    return reports.stream().anyMatch(Report::getIsLarge);
   }
 
-  boolean isSlow(double probeSpeed) {
-    return probeSpeed > 0 && probeSpeed < MAX_SLOW_SPEED * medianProbeSpeed;
-  }
-
-  boolean hasSlowHost() {
-    return reports.stream().anyMatch(report -> isSlow(report.getProbeSpeed()));
-  }
-
-  /** A probe predicts small differences badly, so all but the slow hosts have the speed 1. */
+  /** Small differences do not last, so all but the slow and the cold hosts have the speed 1. */
   double[] estimateSpeeds() {
     boolean areMostWarm =
         2 * reports.stream().filter(Report::getHasRunLargePass).count() > reports.size();
@@ -201,9 +180,7 @@ public final class PartSurvey {
           if (areMostWarm && report.getIsWarmingUp() && !report.getHasRunLargePass()) {
             return COLD_SPEED;
           }
-          return isSlow(report.getProbeSpeed())
-              ? report.getProbeSpeed() / medianProbeSpeed
-              : 1.0 / Math.max(1, report.getSlowdownFactor());
+          return 1.0 / Math.max(1, report.getSlowdownFactor());
         })
         .toArray();
   }

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.controller.ShardMap;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
@@ -13,28 +12,19 @@ import dev.fdrepair.server.job.Slowdown;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartReports;
 import dev.fdrepair.server.shard.ShardHost;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Finds out what a job's nodes can read, and whether any is very slow. Thread-safe. */
+/** Finds out what a job's nodes can read, and which of them are slow. Thread-safe. */
 public final class WorkBalancer {
-  private static final Duration SHORT_PROBE_DURATION = Duration.ofMillis(20);
 
-  /** Longer than the period in which Linux enforces a CPU quota. */
-  private static final Duration PROBE_DURATION = Duration.ofMillis(120);
-
-  private static final int START_PROBE_COUNT = 2;
-
-  private final Scheduler scheduler;
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
   private final Slowdown slowdown;
   private volatile boolean hasRunLargePass;
 
-  public WorkBalancer(
-      Scheduler scheduler, ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown) {
-    this.scheduler = scheduler;
+  public WorkBalancer(ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown) {
+
     this.host = host;
     this.shardMaps = shardMaps;
     this.slowdown = slowdown;
@@ -43,7 +33,7 @@ public final class WorkBalancer {
   /**
    * Exchanges the reports from which logical workers are placed. Every worker calls it.
    *
-   * @param isLarge whether this node has enough work to probe its speed
+   * @param isLarge whether this node has enough work for logical workers and their logs
    */
   public PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isLarge) {
     NetworkExchange exchange = job.exchange();
@@ -53,7 +43,7 @@ public final class WorkBalancer {
             .addAllCopies(copies)
             .setSlowdownFactor((float) slowdown.getFactor());
     if (isLarge && exchange.getWorkerCount() > 1) {
-      report.setProbeSpeed((float) scheduler.measureSpeed(SHORT_PROBE_DURATION));
+      report.setIsLarge(true);
       report.setHasRunLargePass(hasRunLargePass).setIsWarmingUp(slowdown.isWarmingUp());
     }
     int node = exchange.getNodeId(exchange.getWorkerIndex());
@@ -61,14 +51,6 @@ public final class WorkBalancer {
       List<Integer> replicas = shardMaps.get().getReplicas(shard);
       report.putReplicaRanks(
           shard, replicas.contains(node) ? replicas.indexOf(node) : replicas.size());
-    }
-    PartSurvey survey = gatherReports(exchange, report);
-    if (!survey.hasSlowHost()) {
-      return survey;
-    }
-    // In a large cluster, some node always stalls during a short probe.
-    if (survey.isSlow(report.getProbeSpeed())) {
-      report.setProbeSpeed((float) confirmSlowProbe(survey, START_PROBE_COUNT));
     }
     return gatherReports(exchange, report);
   }
@@ -78,14 +60,6 @@ public final class WorkBalancer {
       JobContext job, PartPlacement placement, WorkerPlan.LogLimits logLimits, boolean hedges) {
     hasRunLargePass |= !logLimits.equals(WorkerPlan.LogLimits.NONE);
     return placement.createPlan(job.exchange(), logLimits, hedges);
-  }
-
-  /** Returns a speed that is low only if {@code probeCount} long probes in a row are. */
-  private double confirmSlowProbe(PartSurvey survey, int probeCount) {
-    double speed = scheduler.measureSpeed(PROBE_DURATION);
-    return probeCount > 1 && survey.isSlow(speed)
-        ? Math.max(speed, confirmSlowProbe(survey, probeCount - 1))
-        : speed;
   }
 
   private static PartSurvey gatherReports(

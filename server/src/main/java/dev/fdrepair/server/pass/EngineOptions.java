@@ -32,10 +32,7 @@ final class EngineOptions {
 
   private EngineOptions() {}
 
-  /**
-   * Returns whether the nodes are probed and run logical workers, if that is not left to the size
-   * of the pass.
-   */
+  /** Returns whether the nodes run logical workers, if that is not left to the size of the pass. */
   static Optional<Boolean> findBalanceChoice(PassOptions options) {
     return removeChoice(new TreeMap<>(options.getTuningMap()), BALANCE_KEY, List.of(true, false));
   }

@@ -51,7 +51,7 @@ import java.util.function.Supplier;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
-  /** For fewer rows per node, a probe and logical workers cost more than a new attempt. */
+  /** For fewer rows per node, logical workers and their logs cost more than a new attempt. */
   static final long MIN_BALANCED_ROW_COUNT = 800_000;
 
   /** Longer than an election, after which a follower learns that the marker has committed. */
@@ -200,7 +200,7 @@ public final class LocalSnapshots {
     List<PartDescriptor> localParts = placement.listParts(hostIndex);
     JobRules rules = readRules(input, hosts);
     // Another attempt of a small job costs less than its logs.
-    boolean isReplayable = partJob.isReplayable && placement.getSurvey().hasProbes();
+    boolean isReplayable = partJob.isReplayable && placement.getSurvey().isLarge();
     if (localParts.isEmpty() && !isReplayable) {
       return Optional.empty();
     }

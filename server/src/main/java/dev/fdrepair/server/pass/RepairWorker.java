@@ -83,7 +83,7 @@ public final class RepairWorker {
       if (placement.isPresent()) {
         return repairIndexedParts(job, parameters, placement.get(), lease);
       }
-      if (survey.hasProbes()) {
+      if (survey.isLarge()) {
         return repairParts(job, parameters, survey.placeNewParts(input.getSeed()), _ -> null);
       }
     }

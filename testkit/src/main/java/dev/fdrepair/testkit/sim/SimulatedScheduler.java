@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -29,7 +28,7 @@ public final class SimulatedScheduler implements Scheduler {
   private static final long MAX_SWITCH_NANOS = 100_000;
   private static final long MAX_STALL_NANOS = 20_000_000;
   private static final int SWITCHES_PER_STALL = 200;
-  private static final double MIN_RANDOM_SPEED = 0.01;
+
   private static final Duration AWAIT_TIMEOUT = Duration.ofHours(3);
 
   private final Simulation simulation;
@@ -40,7 +39,7 @@ public final class SimulatedScheduler implements Scheduler {
   private long clockSkewMillis;
   private int taskCount;
   private int peakTaskCount;
-  private OptionalDouble speed = OptionalDouble.empty();
+
   private final Map<String, Duration> durationsByTaskName = new HashMap<>();
   private Duration taskDuration = Duration.ZERO;
   private Runnable yieldListener = () -> {};
@@ -70,17 +69,6 @@ public final class SimulatedScheduler implements Scheduler {
    */
   public void blockSerialExecutors() {
     areSerialExecutorsBlocked = true;
-  }
-
-  /** Fixes the result of {@link #measureSpeed}, which is otherwise random in each call. */
-  public void setSpeed(double newSpeed) {
-    speed = OptionalDouble.of(newSpeed);
-  }
-
-  @Override
-  public double measureSpeed(Duration duration) {
-    sleep(duration);
-    return speed.orElseGet(() -> random.nextDouble(MIN_RANDOM_SPEED, 1));
   }
 
   /** Makes each later {@link #yieldTask} take {@code duration}. */

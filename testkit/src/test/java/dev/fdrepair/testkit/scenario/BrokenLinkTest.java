@@ -81,9 +81,8 @@ class BrokenLinkTest {
   void passRestartsIfAFinishedWorkerDiesBeforeRepeatingALostMessage() {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
-      for (int node = 0; node < LARGE_NODE_COUNT; node++) {
-        fixture.cluster.getProcess(node).getScheduler().setSpeed(node == 23 ? 0.25 : 1);
-      }
+      fixture.setSlowdown(23, 4);
+      fixture.simulation.runFor(Duration.ofSeconds(5));
       SimulatedScheduler paused = fixture.cluster.getProcess(10).getScheduler();
       SimulatedNetwork network = fixture.simulation.getNetwork();
       Runnable loseBroadcast =
@@ -115,9 +114,6 @@ class BrokenLinkTest {
   void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(boolean isIsolated, int lostNodeCount) {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
-      for (int node = 0; node < LARGE_NODE_COUNT; node++) {
-        fixture.cluster.getProcess(node).getScheduler().setSpeed(node % 7 == 0 ? 1.5 : 1);
-      }
       SimulatedNetwork network = fixture.simulation.getNetwork();
       var messageCount = new AtomicInteger();
       network.setRequestListener(method -> {

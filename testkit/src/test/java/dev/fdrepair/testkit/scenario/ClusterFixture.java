@@ -91,6 +91,10 @@ final class ClusterFixture implements AutoCloseable {
   }
 
   /** Advances the simulation by at least one second, until the retained index is current. */
+  void setSlowdown(int node, double factor) {
+    cluster.getNode(node).getWorkers().getSlowdown().recordFactor(factor);
+  }
+
   void awaitRetainedIndex() {
     do {
       simulation.runFor(Duration.ofSeconds(1));

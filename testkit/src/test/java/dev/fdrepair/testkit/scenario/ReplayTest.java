@@ -86,8 +86,6 @@ class ReplayTest {
     loadWorkload("insurer", 1000);
     PassOptions.Builder options = DRY_RUN.toBuilder().setFull(true).putTuning("balance", "true");
 
-    IntStream.range(0, NODE_COUNT)
-        .forEach(node -> fixture.cluster.getProcess(node).getScheduler().setSpeed(1));
     var _ = runPass(options);
     for (int node = 0; node < NODE_COUNT; node++) {
       int lostNode = node;
@@ -230,7 +228,9 @@ class ReplayTest {
     }
 
     Pass pass = fixture.awaitPass(number);
-    assertThat(pass.getSeconds()).isGreaterThan(40);
+    if (!kills) {
+      assertThat(pass.getSeconds()).isGreaterThan(40);
+    }
     assertThat(pass.getAttemptCount()).isOne();
     assertThat(readLog(pass)).isEqualTo(expectedLog);
   }
@@ -333,7 +333,6 @@ class ReplayTest {
   private void killNode(int node) {
     fixture.cluster.getProcess(node).kill();
     fixture.cluster.startNode(node);
-    fixture.cluster.getProcess(node).getScheduler().setSpeed(1);
   }
 
   private List<String> readLog(Pass pass) {

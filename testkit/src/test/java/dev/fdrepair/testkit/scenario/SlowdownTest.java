@@ -28,9 +28,6 @@ class SlowdownTest {
   @BeforeEach
   void loadTable() {
     fixture.loadDirtyTable(150);
-    for (int node = 0; node < NODE_COUNT; node++) {
-      fixture.cluster.getProcess(node).getScheduler().setSpeed(1);
-    }
     fixture.awaitRetainedIndex();
   }
 

@@ -37,7 +37,6 @@ class WorkBalanceTest {
   @BeforeEach
   void loadTable() {
     fixture.loadDirtyTable(GROUP_COUNT);
-    IntStream.range(0, NODE_COUNT).forEach(node -> setSpeed(node, 1));
   }
 
   @ParameterizedTest
@@ -145,7 +144,7 @@ class WorkBalanceTest {
   }
 
   @Test
-  void smallScheduledPassReadsTheLeadersInsteadOfTheSharesOfTheIndex() {
+  void smallScheduledPassAvoidsTheSlowNodeToo() {
     setSpeed(SLOW_NODE, 0.25);
     fixture.awaitRetainedIndex();
     Pass firstPass = fixture.passes.repairTable(TABLE, BALANCED);
@@ -155,7 +154,7 @@ class WorkBalanceTest {
 
     Pass scheduledPass = fixture.passes.getPass(TABLE, firstPass.getNumber() + 1);
     assertThat(firstPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
-    assertThat(scheduledPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT);
+    assertThat(scheduledPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
     assertThat(scheduledPass.getStatistics().getPlan()).isEqualTo("broadcast");
   }
 
@@ -305,7 +304,7 @@ class WorkBalanceTest {
   }
 
   private void setSpeed(int node, double speed) {
-    fixture.cluster.getProcess(node).getScheduler().setSpeed(speed);
+    fixture.setSlowdown(node, 1 / speed);
   }
 
   private void assertRepairedInOneAttempt(Pass pass, int rowCount) {
