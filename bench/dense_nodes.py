@@ -114,7 +114,7 @@ def run_benchmark(options: argparse.Namespace, bench_options: list[str]) -> None
         f"bench --nightly --json --rows {round(ROWS_PER_CORE * core_share)} --seed {options.seed}"
         f" --read-rate {round(options.reads_per_core * core_share)}"
         f" --write-rate {round(WRITES_PER_CORE_SECOND * core_share)}"
-        f" --write-time {options.write_time} --audit-rows 1000000"
+        f" --write-time {options.write_time} --audit-rows 1000000 --sql"
     )
     print(command, file=sys.stderr)
     arguments = [options.launcher, *command.split(), *bench_options]

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import dev.fdrepair.rpc.ClusterDirectory;
 
 /** {@code fdrepair bench}. */
 @Command(
@@ -91,10 +92,10 @@ public final class BenchCommand implements PluginCommand {
     try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
       if (nightly.isEnabled) {
         return new NightlyJob(client, terminal, workload, job, nightly)
-            .runJob(coreCount)
+            .runJob(new ClusterDirectory(directory), coreCount)
             .printReport(terminal);
       }
-      return new MainJob(client, terminal, workload, job).runJob(coreCount).printReport(terminal);
+      return new MainJob(client, terminal, workload, job).runJob(new ClusterDirectory(directory), coreCount).printReport(terminal);
     }
   }
 }

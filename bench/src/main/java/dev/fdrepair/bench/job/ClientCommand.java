@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import dev.fdrepair.rpc.ClusterDirectory;
 
 /** {@code fdrepair bench client}, with which many machines share a benchmark's requests. */
 @Command(
@@ -68,11 +69,11 @@ final class ClientCommand implements Callable<Integer> {
     return Optional.empty();
   }
 
-  private static void sendRequests(FdRepairClient client, Assignment assignment) {
+  private void sendRequests(FdRepairClient client, Assignment assignment) {
     Scheduler scheduler = client.getEnvironment().scheduler();
     ControlTable table = assignment.controlTable();
     int index = assignment.clientIndex();
-    var generator = new RequestGenerator(client, assignment.plan(), index);
+    var generator = new RequestGenerator(client, new ClusterDirectory(clusterDirectory), assignment.plan(), index);
     Optional<String> period = Optional.empty();
     while (!period.equals(Optional.of(ControlTable.END_PERIOD))) {
       period.ifPresent(generator::startPeriod);

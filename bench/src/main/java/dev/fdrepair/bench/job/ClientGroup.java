@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import dev.fdrepair.rpc.ClusterDirectory;
 
 /**
  * All clients of a benchmark: this process, and the processes that run {@link ClientCommand}. They
@@ -20,13 +21,13 @@ final class ClientGroup implements AutoCloseable {
   private final RequestGenerator localGenerator;
 
   /** Returns once all other clients have joined. */
-  ClientGroup(FdRepairClient client, RequestPlan plan) {
+  ClientGroup(FdRepairClient client, ClusterDirectory cluster, RequestPlan plan) {
     this.clientCount = plan.clientCount();
     this.controlTable =
         clientCount > 1 ? Optional.of(ControlTable.create(client)) : Optional.empty();
     publishValue(ControlTable.PLAN, plan);
     var _ = collectValues(ControlTable::getJoinedVariable);
-    this.localGenerator = new RequestGenerator(client, plan, 0);
+    this.localGenerator = new RequestGenerator(client, cluster, plan, 0);
   }
 
   /** The other clients follow within {@link ControlTable#POLL_INTERVAL}. */

@@ -30,11 +30,18 @@ final class LiveTraffic {
 
   private final Table table;
   private final Workload workload;
+  private final @Nullable SqlRowPool sqlPool;
   private final int[] writableColumns;
   private final WriteHistory history =
       new WriteHistory(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
 
   LiveTraffic(Table table, Workload workload) {
+    this(table, workload, null);
+  }
+
+  /** Sends its requests through {@code sqlPool} unless that is null. */
+  LiveTraffic(Table table, Workload workload, @Nullable SqlRowPool sqlPool) {
+    this.sqlPool = sqlPool;
     this.table = table;
     this.workload = workload;
     this.writableColumns =
@@ -46,7 +53,9 @@ final class LiveTraffic {
   }
 
   CompletableFuture<?> sendRead() {
-    return table.getAsync(getKey(drawRowId()), List.of()).thenApply(Optional::orElseThrow);
+    return sqlPool != null
+ ? sqlPool.readRow(Long.toString(drawRowId()))
+ : table.getAsync(getKey(drawRowId()), List.of()).thenApply(Optional::orElseThrow);
   }
 
   CompletableFuture<?> sendWrite(LongPredicate isWritableRow) {
@@ -62,11 +71,15 @@ final class LiveTraffic {
 
   CompletableFuture<?> writeCell(long rowId, int column, @Nullable Value value) {
     long writeId = history.beginWrite(rowId);
-    Mutation mutation =
-        Mutation.put(getKey(rowId))
-            .set(GeneratedRowProvider.WRITE_ID_COLUMN, Long.toString(writeId))
-            .setValue(table.getSchema().getColumnName(column), value);
-    return table.writeAsync(mutation).thenRun(() -> history.acknowledgeWrite(rowId, writeId));
+    String name = table.getSchema().getColumnName(column);
+    CompletableFuture<?> write =
+        sqlPool != null
+            ? sqlPool.updateRow(Long.toString(rowId), writeId, name, value)
+            : table.writeAsync(
+                Mutation.put(getKey(rowId))
+                    .set(GeneratedRowProvider.WRITE_ID_COLUMN, Long.toString(writeId))
+                    .setValue(name, value));
+    return write.thenRun(() -> history.acknowledgeWrite(rowId, writeId));
   }
 
   /** Reads every written row, and counts those that have lost an acknowledged write. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import dev.fdrepair.rpc.ClusterDirectory;
 
 /** Loads a generated table, repairs it under live traffic, and checks the result. */
 final class MainJob {
@@ -45,9 +46,9 @@ final class MainJob {
   }
 
   /** Runs the job on a cluster with {@code coreCount} cores, or throws ABORTED if a pass aborts. */
-  JobReport runJob(int coreCount) {
+  JobReport runJob(ClusterDirectory cluster, int coreCount) {
     JobReport.Setup setup = prepareTable(coreCount);
-    try (ClientGroup clients = startClients()) {
+    try (ClientGroup clients = startClients(cluster)) {
       JobReport.Measurement measurement;
       try {
         measurement = measureFirstPass(clients);
@@ -76,7 +77,7 @@ final class MainJob {
         getSeconds(loadTime));
   }
 
-  ClientGroup startClients() {
+  ClientGroup startClients(ClusterDirectory cluster) {
     terminal.printNotice(
         "Sending %d reads/s and %d writes/s from %s"
             .formatted(
@@ -85,12 +86,14 @@ final class MainJob {
                 TerminalText.formatCount(options.clientCount, "client")));
     return new ClientGroup(
         client,
+ cluster,
         new RequestPlan(
             tableName,
             workloadOptions.toArguments(),
             options.readRate,
             options.writeRate,
-            options.clientCount));
+            options.clientCount,
+ options.usesSql));
   }
 
   JobReport checkFirstPass(JobReport.Setup setup, JobReport.Measurement measurement) {

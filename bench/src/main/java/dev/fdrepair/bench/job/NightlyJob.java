@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import dev.fdrepair.rpc.ClusterDirectory;
 
 /**
  * Continues {@link MainJob} under the same traffic: the repaired table takes writes, feeds are
@@ -65,10 +66,10 @@ final class NightlyJob {
             options.nightCount);
   }
 
-  NightlyReport runJob(int coreCount) {
+  NightlyReport runJob(ClusterDirectory cluster, int coreCount) {
     try (var disk = new DiskMeter(nodes)) {
       JobReport.Setup setup = mainJob.prepareTable(coreCount);
-      try (ClientGroup clients = mainJob.startClients()) {
+      try (ClientGroup clients = mainJob.startClients(cluster)) {
         return runSteps(setup, clients, disk);
       }
     }

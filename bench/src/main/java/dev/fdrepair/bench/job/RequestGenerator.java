@@ -6,24 +6,32 @@ import dev.fdrepair.core.env.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import dev.fdrepair.rpc.ClusterDirectory;
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.client.table.Table;
 
 /**
  * Sends one client's share of a {@link RequestPlan} from its construction on. No two clients write
  * the same row, so each can check its own writes. One thread owns the generator.
  */
 final class RequestGenerator {
+  private final @Nullable SqlRowPool sqlPool;
   private final LiveTraffic traffic;
   private final Supplier<Long> lostWriteCount;
   private final OpenLoopDriver reads;
   private final OpenLoopDriver writes;
   private final Map<String, LatencyWindow> windows = new LinkedHashMap<>();
 
-  RequestGenerator(FdRepairClient client, RequestPlan plan, int clientIndex) {
+  RequestGenerator(FdRepairClient client, ClusterDirectory cluster, RequestPlan plan, int clientIndex) {
     Scheduler scheduler = client.getEnvironment().scheduler();
     int clientCount = plan.clientCount();
-    this.traffic =
-        new LiveTraffic(
-            client.openTable(plan.table()), WorkloadOptions.createWorkload(plan.workload()));
+    Table table = client.openTable(plan.table());
+    this.sqlPool =
+        plan.usesSql()
+            ? new SqlRowPool(
+                scheduler, cluster, plan.table(), table.getSchema().getColumnName(0), clientIndex)
+            : null;
+    this.traffic = new LiveTraffic(table, WorkloadOptions.createWorkload(plan.workload()), sqlPool);
     this.lostWriteCount = Suppliers.memoize(traffic::countLostWrites);
     this.reads =
         new OpenLoopDriver(
@@ -45,6 +53,9 @@ final class RequestGenerator {
   void stopAndDrain() {
     reads.stopAndDrain();
     writes.stopAndDrain();
+    if (sqlPool != null) {
+      sqlPool.close();
+    }
   }
 
   /** Returns the latencies by period and kind of request, in order of time. */

@@ -170,6 +170,12 @@ public final class NodeJvm {
     Collections.addAll(options, "-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UseConcRefinement");
     options.add("-XX:-G1UseAdaptiveIHOP");
     options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
+    // A node unloads no classes, and looking for them is two thirds of a remark pause.
+    options.add("-XX:-ClassUnloadingWithConcurrentMark");
+    if (Runtime.getRuntime().availableProcessors() == 1) {
+      // These threads spin while they wait for a thread that needs their core.
+      Collections.addAll(options, "-XX:ParallelGCThreads=1", "-XX:-G1UseConcRefinement");
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }

@@ -1,0 +1,105 @@
+package dev.fdrepair.bench.job;
+
+import com.google.common.base.Verify;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.JdbcConnections;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and updates rows by key, on pgjdbc connections that are spread over the nodes. Thread-safe.
+ */
+final class SqlRowPool implements AutoCloseable {
+  private static final int CONNECTION_COUNT = 48;
+
+  private final Scheduler scheduler;
+  private final String table;
+  private final String keyColumn;
+  private final BlockingQueue<Connection> idleConnections = new LinkedBlockingQueue<>();
+
+  SqlRowPool(
+      Scheduler scheduler, ClusterDirectory cluster, String table, String keyColumn, int clientIndex) {
+    this.scheduler = scheduler;
+    this.table = table;
+    this.keyColumn = keyColumn;
+    int nodeCount = cluster.readConfig().getNodeCount();
+    try {
+      for (int i = 0; i < CONNECTION_COUNT; i++) {
+        int node = (clientIndex * CONNECTION_COUNT + i) % nodeCount;
+        String url = JdbcConnections.getUrl(cluster, node) + "?sslmode=allow";
+        idleConnections.add(JdbcConnections.connect(cluster, url, Role.WRITER));
+      }
+    } catch (SQLException failure) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "cannot open an SQL connection: " + failure.getMessage(), failure);
+    }
+  }
+
+  CompletableFuture<?> readRow(String key) {
+    return executeStatement(
+        "SELECT * FROM \"%s\" WHERE \"%s\" = ?".formatted(table, keyColumn),
+        statement -> {
+          statement.setString(1, key);
+          try (ResultSet rows = statement.executeQuery()) {
+            return rows.next() && key.equals(rows.getString(keyColumn));
+          }
+        });
+  }
+
+  CompletableFuture<?> updateRow(String key, long writeId, String column, @Nullable Value value) {
+    return executeStatement(
+        "UPDATE \"%s\" SET \"%s\" = ?, \"%s\" = ? WHERE \"%s\" = ?"
+            .formatted(table, GeneratedRowProvider.WRITE_ID_COLUMN, column, keyColumn),
+        statement -> {
+          statement.setString(1, Long.toString(writeId));
+          statement.setString(2, Objects.toString(value, null));
+          statement.setString(3, key);
+          return statement.executeUpdate() == 1;
+        });
+  }
+
+  /** No statement may be running. */
+  @Override
+  public void close() {
+    try {
+      for (Connection connection : idleConnections) {
+        connection.close();
+      }
+    } catch (SQLException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  private interface Execution {
+    /** Returns whether the statement has found its row. */
+    boolean executeStatement(PreparedStatement statement) throws SQLException;
+  }
+
+  /** pgjdbc keeps each connection's prepared statements by their text. */
+  private CompletableFuture<?> executeStatement(String sql, Execution execution) {
+    return scheduler.startTask(
+        "sql-request",
+        () -> {
+          Connection connection = Uninterruptibles.takeUninterruptibly(idleConnections);
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            Verify.verify(execution.executeStatement(statement), "%s found no row", sql);
+            return true;
+          } finally {
+            idleConnections.add(connection);
+          }
+        });
+  }
+}
