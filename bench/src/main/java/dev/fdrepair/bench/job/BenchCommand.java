@@ -13,13 +13,13 @@ import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.formats.io.TemporaryDirectory;
+import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.fdrepair.rpc.ClusterDirectory;
 
 /** {@code fdrepair bench}. */
 @Command(
@@ -95,7 +95,9 @@ public final class BenchCommand implements PluginCommand {
             .runJob(new ClusterDirectory(directory), coreCount)
             .printReport(terminal);
       }
-      return new MainJob(client, terminal, workload, job).runJob(new ClusterDirectory(directory), coreCount).printReport(terminal);
+      return new MainJob(client, terminal, workload, job)
+          .runJob(new ClusterDirectory(directory), coreCount)
+          .printReport(terminal);
     }
   }
 }

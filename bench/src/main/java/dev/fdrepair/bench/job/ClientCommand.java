@@ -7,6 +7,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -14,7 +15,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.fdrepair.rpc.ClusterDirectory;
 
 /** {@code fdrepair bench client}, with which many machines share a benchmark's requests. */
 @Command(
@@ -73,7 +73,9 @@ final class ClientCommand implements Callable<Integer> {
     Scheduler scheduler = client.getEnvironment().scheduler();
     ControlTable table = assignment.controlTable();
     int index = assignment.clientIndex();
-    var generator = new RequestGenerator(client, new ClusterDirectory(clusterDirectory), assignment.plan(), index);
+    var generator =
+        new RequestGenerator(
+            client, new ClusterDirectory(clusterDirectory), assignment.plan(), index);
     Optional<String> period = Optional.empty();
     while (!period.equals(Optional.of(ControlTable.END_PERIOD))) {
       period.ifPresent(generator::startPeriod);

@@ -1,12 +1,12 @@
 package dev.fdrepair.bench.job;
 
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.ClusterDirectory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import dev.fdrepair.rpc.ClusterDirectory;
 
 /**
  * All clients of a benchmark: this process, and the processes that run {@link ClientCommand}. They

@@ -21,7 +21,9 @@ final class JobOptions {
       description = "Reads per second. Default: ${DEFAULT-VALUE}.")
   int readRate = 2_000;
 
-  @Option(names = "--sql", description = "Send the requests through pgjdbc instead of the Java client.")
+  @Option(
+      names = "--sql",
+      description = "Send the requests through pgjdbc instead of the Java client.")
   boolean usesSql;
 
   @Option(

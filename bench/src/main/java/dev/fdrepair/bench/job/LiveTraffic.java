@@ -54,8 +54,8 @@ final class LiveTraffic {
 
   CompletableFuture<?> sendRead() {
     return sqlPool != null
- ? sqlPool.readRow(Long.toString(drawRowId()))
- : table.getAsync(getKey(drawRowId()), List.of()).thenApply(Optional::orElseThrow);
+        ? sqlPool.readRow(Long.toString(drawRowId()))
+        : table.getAsync(getKey(drawRowId()), List.of()).thenApply(Optional::orElseThrow);
   }
 
   CompletableFuture<?> sendWrite(LongPredicate isWritableRow) {

@@ -15,13 +15,13 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import dev.fdrepair.rpc.ClusterDirectory;
 
 /** Loads a generated table, repairs it under live traffic, and checks the result. */
 final class MainJob {
@@ -86,14 +86,14 @@ final class MainJob {
                 TerminalText.formatCount(options.clientCount, "client")));
     return new ClientGroup(
         client,
- cluster,
+        cluster,
         new RequestPlan(
             tableName,
             workloadOptions.toArguments(),
             options.readRate,
             options.writeRate,
             options.clientCount,
- options.usesSql));
+            options.usesSql));
   }
 
   JobReport checkFirstPass(JobReport.Setup setup, JobReport.Measurement measurement) {

@@ -9,6 +9,7 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +20,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import dev.fdrepair.rpc.ClusterDirectory;
 
 /**
  * Continues {@link MainJob} under the same traffic: the repaired table takes writes, feeds are

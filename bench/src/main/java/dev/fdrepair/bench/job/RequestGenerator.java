@@ -2,13 +2,13 @@ package dev.fdrepair.bench.job;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterDirectory;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
-import dev.fdrepair.rpc.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
-import dev.fdrepair.client.table.Table;
 
 /**
  * Sends one client's share of a {@link RequestPlan} from its construction on. No two clients write
@@ -22,7 +22,8 @@ final class RequestGenerator {
   private final OpenLoopDriver writes;
   private final Map<String, LatencyWindow> windows = new LinkedHashMap<>();
 
-  RequestGenerator(FdRepairClient client, ClusterDirectory cluster, RequestPlan plan, int clientIndex) {
+  RequestGenerator(
+      FdRepairClient client, ClusterDirectory cluster, RequestPlan plan, int clientIndex) {
     Scheduler scheduler = client.getEnvironment().scheduler();
     int clientCount = plan.clientCount();
     Table table = client.openTable(plan.table());

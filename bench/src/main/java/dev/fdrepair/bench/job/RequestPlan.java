@@ -10,4 +10,9 @@ import java.util.Map;
  * @param writeRate the writes per second of all clients
  */
 record RequestPlan(
-    String table, Map<String, String> workload, int readRate, int writeRate, int clientCount, boolean usesSql) {}
+    String table,
+    Map<String, String> workload,
+    int readRate,
+    int writeRate,
+    int clientCount,
+    boolean usesSql) {}

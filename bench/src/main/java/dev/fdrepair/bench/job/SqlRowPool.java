@@ -31,7 +31,11 @@ final class SqlRowPool implements AutoCloseable {
   private final BlockingQueue<Connection> idleConnections = new LinkedBlockingQueue<>();
 
   SqlRowPool(
-      Scheduler scheduler, ClusterDirectory cluster, String table, String keyColumn, int clientIndex) {
+      Scheduler scheduler,
+      ClusterDirectory cluster,
+      String table,
+      String keyColumn,
+      int clientIndex) {
     this.scheduler = scheduler;
     this.table = table;
     this.keyColumn = keyColumn;

@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class RecordCache {
   private static final long MIN_RING_BYTES = 64 << 10;
   private static final long MAX_RING_BYTES = 8L << 30;
-  private static final int RING_BYTES_PER_SLOT = 64;
-  private static final int SLOTS_PER_BUCKET = 4;
+  private static final int RING_BYTES_PER_SLOT = 128;
+  private static final int SLOTS_PER_BUCKET = 8;
+  private static final long BUCKET_BYTES = (long) SLOTS_PER_BUCKET * Long.BYTES;
   private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
 
   /** Each element is a key, a length and that many bytes, padded to whole words. */
   private final MemorySegment ring;
 
-  /** A hash table of the elements' word offsets. */
+  /** A hash table of the elements' word offsets, each below the low half of its key's hash. */
   private final MemorySegment slots;
 
   private final int bucketCount;
@@ -38,7 +39,7 @@ public final class RecordCache {
     bucketCount = (int) (startOffsetLimit / RING_BYTES_PER_SLOT / SLOTS_PER_BUCKET);
     Arena arena = Arena.ofAuto();
     ring = arena.allocate(startOffsetLimit + 2 * RowCopy.PAGE_BYTES, Long.BYTES);
-    slots = arena.allocate(ValueLayout.JAVA_INT, (long) bucketCount * SLOTS_PER_BUCKET);
+    slots = arena.allocate(BUCKET_BYTES * bucketCount, BUCKET_BYTES);
   }
 
   /** Returns a new first key, to which its owner adds row numbers. */
@@ -65,42 +66,32 @@ public final class RecordCache {
   void addEntry(long key, byte[] entry) {
     long byteCount = (PREFIX_BYTES + entry.length + Long.BYTES - 1L) & -Long.BYTES;
     long offset = writtenBytes.getAndAdd(byteCount) % startOffsetLimit;
-    long firstSlot = getFirstSlot(key);
-    long oldestSlot = firstSlot;
-    long maxAge = -1;
-    for (long slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      long slotKey = ring.get(ValueLayout.JAVA_LONG, getOffset(slot));
-      long age =
-          slotKey == key || slotKey == 0 || getFirstSlot(slotKey) != firstSlot
-              ? Long.MAX_VALUE
-              : Math.floorMod(offset - getOffset(slot), startOffsetLimit);
-      if (age > maxAge) {
-        maxAge = age;
-        oldestSlot = slot;
-      }
-    }
     ring.set(ValueLayout.JAVA_LONG, offset, key);
     ring.set(ValueLayout.JAVA_INT, offset + Long.BYTES, entry.length);
     MemorySegment.copy(entry, 0, ring, ValueLayout.JAVA_BYTE, offset + PREFIX_BYTES, entry.length);
-    slots.setAtIndex(ValueLayout.JAVA_INT, oldestSlot, (int) (offset / Long.BYTES));
+    long hash = Hashes.mixBits(key);
+    long bucketOffset = getBucketOffset(hash);
+    MemorySegment.copy(
+        slots, bucketOffset, slots, bucketOffset + Long.BYTES, BUCKET_BYTES - Long.BYTES);
+    slots.set(ValueLayout.JAVA_LONG, bucketOffset, hash << Integer.SIZE | offset / Long.BYTES);
   }
 
   private long findOffset(long key) {
-    long firstSlot = getFirstSlot(key);
-    for (long slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      long offset = getOffset(slot);
-      if (ring.get(ValueLayout.JAVA_LONG, offset) == key) {
+    long hash = Hashes.mixBits(key);
+    long bucketOffset = getBucketOffset(hash);
+    for (int index = 0; index < SLOTS_PER_BUCKET; index++) {
+      long slot = slots.get(ValueLayout.JAVA_LONG, bucketOffset + (long) index * Long.BYTES);
+      long offset = Integer.toUnsignedLong((int) slot) * Long.BYTES;
+      if ((int) (slot >>> Integer.SIZE) == (int) hash
+          && offset < startOffsetLimit
+          && ring.get(ValueLayout.JAVA_LONG, offset) == key) {
         return offset;
       }
     }
     return -1;
   }
 
-  private long getFirstSlot(long key) {
-    return (long) Hashes.getBucket(Hashes.mixBits(key), bucketCount) * SLOTS_PER_BUCKET;
-  }
-
-  private long getOffset(long slot) {
-    return (long) slots.getAtIndex(ValueLayout.JAVA_INT, slot) * Long.BYTES;
+  private long getBucketOffset(long hash) {
+    return Hashes.getBucket(hash, bucketCount) * BUCKET_BYTES;
   }
 }

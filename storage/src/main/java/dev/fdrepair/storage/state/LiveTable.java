@@ -71,6 +71,13 @@ public final class LiveTable {
   private List<Integer> indexedColumns = List.of();
   private boolean needsIndexUpdate;
   private boolean isPassComputing;
+
+  /**
+   * The snapshot of the computing pass. A compaction keeps its merges, or the pass would repeat
+   * them.
+   */
+  private LayerStack markerLayers = LayerStack.EMPTY;
+
   private int runningLoadCount;
   private int possibleLoadCount;
   private boolean isCompactionRequested;
@@ -121,6 +128,7 @@ public final class LiveTable {
   /** Adds the files that later scans will read, including the temporary ones of merges. */
   void collectMergedFileNames(Set<String> names) {
     layers.skipMergedLayers().collectFileNames(names);
+    markerLayers.skipMergedLayers().collectFileNames(names);
     if (scanned != null) {
       scanned.layers().collectFileNames(names);
       scanned.layers().skipMergedLayers().collectFileNames(names);
@@ -175,7 +183,7 @@ public final class LiveTable {
   /** Replaces the compaction's input with the equivalent {@code base}. */
   public void finishCompaction(SegmentList base) {
     isCompactionRequested = false;
-    layers.merges().forEach(LazyMerge::releaseResult);
+    releaseMerges(layers, markerLayers);
     setLayers(layers.withMergedBase(base, compaction.getOverlayCount()));
     compaction = OpenCompaction.getDefaultInstance();
   }
@@ -203,6 +211,14 @@ public final class LiveTable {
    */
   public void setPassComputing(boolean isComputing) {
     isPassComputing = isComputing;
+    releaseMerges(markerLayers, layers);
+    markerLayers = isComputing ? layers : LayerStack.EMPTY;
+  }
+
+  private static void releaseMerges(LayerStack released, LayerStack kept) {
+    released.merges().stream()
+        .filter(merge -> !kept.merges().contains(merge))
+        .forEach(LazyMerge::releaseResult);
   }
 
   /**
