@@ -1,7 +1,7 @@
 # The baseline, v0.1.0
 
 All later speed is measured against commit `74c2c49` (tag `v0.1.0`), the first on which the main job
-ran end to end with its process tests. [docs/one-machine.md](../../docs/one-machine.md) has the
+ran end to end with its process tests. [docs/one-machine.md](../../docs/benchmarks.md#one-machine) has the
 alternating comparison on an idle machine. These are the figures from when it was tagged.
 
 ## One machine

@@ -32,7 +32,7 @@ An earlier comparison, of `91185aa4` with seed 91377, had 70 and 101 rounds in t
 ## With the later fixes
 
 The same command and method, for the fixes of key spellings, reviews, memory, restored copies and SQL threads. The last four rows are from the
-last round of the [access benchmark](../../docs/users/sql.md#performance), which preceded each run.
+last round of the [access benchmark](../../docs/benchmarks.md#reads-and-writes), which preceded each run.
 
 | | `06095eaa` | `5aa5a866` |
 |---|---|---|

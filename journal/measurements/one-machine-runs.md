@@ -1,6 +1,6 @@
 # Runs on one machine
 
-[docs/one-machine.md](../../docs/one-machine.md) has the current figures. All runs here used 16 of the 32
+[docs/one-machine.md](../../docs/benchmarks.md#one-machine) has the current figures. All runs here used 16 of the 32
 virtual CPUs of an AMD EPYC guest. Times are seconds, as median (range) of three alternating runs.
 
 ## Gains of single changes
@@ -65,3 +65,51 @@ two worst of the new code and the best of v0.1.0, so the table probably overstat
 
 Each audit began with about 20,000 wrong cells. Recall differs by at most 0.0004. The responsible commit was
 not determined; 9865f8c, before the screen's rewrite, had 0.989 on other seeds.
+
+## The figures of `de1da78`
+
+On 10 million rows and 16 cores, the pass after a nightly merge takes **4.9 s** while the cluster serves 4,000 requests/s.
+The first pass after start-up takes 14.1 s.
+
+### The first pass and the nightly pass
+
+Eight nodes and the request generator run [the nightly case](../../docs/developers/workloads.md#the-nightly-case) on 16 of the 32 virtual CPUs
+of an otherwise idle AMD EPYC guest, with JDK 25, three replicas, 2,000 reads/s and 2,000 writes/s. The insurer table has
+1% dirty rows. All runs use one seed, and every pass passed all checks of `bench`, with no log mismatch.
+
+    taskset -c 0-15 ./fdrepair bench --nightly --nodes 8 --rows 10000000 --seed 8707 \
+      --idle-time 2s --write-time 5s --audit-rows 1000000
+
+Median (range) of three alternating runs of each commit:
+
+| | `bac4071` | `de1da78` |
+|---|---|---|
+| First pass after start-up, s | 13.13 (12.72-15.00) | 14.07 (13.06-16.66) |
+| Index build, outside the passes, s | None | 5.40 (5.13-6.26) |
+| Merge of the feeds, s | 4.80 (4.41-5.34) | 12.92 (12.55-14.54) |
+| **Nightly pass, s** | 11.00 (9.43-12.97) | **4.87** (4.74-5.24) |
+| ... screen and count, s | 1.88 (1.61-2.93) | 0.98 (0.86-1.07) |
+| ... inference, s | 7.78 (6.72-8.49) | 2.43 (2.42-2.58) |
+| Merge plus nightly pass, s | 15.80 (13.84-18.31) | 17.79 (17.29-19.78) |
+| Read p99 during the nightly pass, ms | 37 (34-99) | 70 (64-101) |
+| Write p99 during the nightly pass, ms | 45 (43-113) | 100 (77-123) |
+| Precision of the nightly pass, on 1.25 million rows | 0.9889 (0.9887-0.9889) | 0.9928 (0.9926-0.9931) |
+| Recall of the nightly pass | 0.9568 | 0.9579 (0.9579-0.9580) |
+
+The two commits merge different feeds: those of `de1da78` also set `updated_at`, insert rows and bring real changes,
+which move rows to other entities. Its nightly pass uses the [retained index](../../docs/developers/retained-index.md), whose **build (5.4 s) lies
+outside the pass**, between the first pass and the merge. Its merge takes longer, and its p99 latency during the nightly
+pass is about twice as high.
+
+Also outside the timed passes, the load stores [a hash of each row](../../docs/developers/screen.md), and the nodes build
+[indexes](../../docs/developers/storage.md) and compact.
+
+### Load and verify
+
+These figures were measured at `c02b697` on the same kind of guest, in three runs with a new seed each:
+
+    taskset -c 0-15 ./fdrepair bench --nodes 8 --rows 10000000 --warmup-passes 2 \
+      --idle-time 2s --audit-rows 1000000
+
+Generating and loading the table took 8.4 s (8.3-9.0), and `verify` 5.2 s (4.7-5.8). In the seconds after the load,
+p99 latency was 31 to 54 ms.
