@@ -29,6 +29,38 @@ core_count=$(nproc)
 jvm_count=$((core_count < 8 ? 2 : core_count / 4))
 cluster_count=$((core_count < 8 ? 1 : core_count / 8))
 
+maven=(./mvnw -B "-T$jvm_count" --no-transfer-progress "-Dtest.module.jvm.count=$jvm_count")
+
 # Without clean, classes that ./fdrepair compiled would escape the static checks.
-./mvnw -B "-T$jvm_count" --no-transfer-progress "-Dtest.module.jvm.count=$jvm_count" \
-  "-Dtest.cluster.count=$cluster_count" clean spotless:check verify "$@"
+if (($# > 0 || cluster_count < 2)); then
+  exec "${maven[@]}" "-Dtest.cluster.count=$cluster_count" clean spotless:check verify "$@"
+fi
+
+# Maven starts a module only after the tests of its dependencies. So build all modules into a
+# repository of this checkout first, and then run groups of tests at the same time.
+maven+=("-Dmaven.repo.local=$PWD/.mvn/repository" "-Dmaven.repo.local.tail=$HOME/.m2/repository")
+"${maven[@]}" -DskipTests clean spotless:check install
+
+test_pids=()
+
+# Starts the tests that the Maven arguments after the group's name select, in the background.
+start_test_group() {
+  (
+    trap - INT # A background job would ignore Ctrl-C.
+    "${maven[@]}" "-DtempDir=surefire-$1" "${@:2}" surefire:test 2>&1 | sed -u "s/^/[$1] /"
+  ) &
+  test_pids+=($!)
+}
+
+start_test_group modules -pl '!distribution'
+# In alphabetical order, these two long classes would end minutes after the others.
+start_test_group memory -pl distribution -Dtest.cluster.count=2 \
+  -Dtest=HeapLimitProcessTest,SmallHeapProcessTest
+start_test_group processes -pl distribution "-Dtest.cluster.count=$((cluster_count - 1))" \
+  '-Dtest=*Test,!HeapLimitProcessTest,!SmallHeapProcessTest'
+
+exit_code=0
+for pid in "${test_pids[@]}"; do
+  wait "$pid" || exit_code=1
+done
+exit "$exit_code"
