@@ -55,7 +55,10 @@ public final class MappedPages {
 
   /** Starts to read those pages of {@code range} that are not in memory, without waiting. */
   public static void prefetchPages(MemorySegment range) {
-    if (IS_AVAILABLE && range.isMapped()) {
+    // One test of a long range is several times cheaper than the requests for its cached pages.
+    if (IS_AVAILABLE
+        && range.isMapped()
+        && (range.byteSize() <= MAX_REQUEST_BYTES || !range.isLoaded())) {
       long end = range.address() + range.byteSize();
       for (long start = range.address() & -Functions.PAGE_BYTES;
           start < end;

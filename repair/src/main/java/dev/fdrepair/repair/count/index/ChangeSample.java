@@ -74,6 +74,10 @@ final class ChangeSample {
   }
 
   private static Long2LongMap countTuples(CountContext context, KeyIndex index) {
+    if (index.getGrouping().getValueColumns().isEmpty()) {
+      // Each key has one tuple.
+      return new Long2LongOpenHashMap();
+    }
     int[] addedRows = index.listAddedRows();
     int stride =
         (int)
