@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.spill;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -30,8 +33,9 @@ public final class SpillableStore {
   @GuardedBy("this")
   private final List<ScratchBuffer> slabs = new ArrayList<>();
 
+  /** The first has {@link #currentLength} used bytes, and the others are unused. */
   @GuardedBy("this")
-  private Slab currentSlab = EMPTY_SLAB;
+  private final Queue<Slab> openSlabs = new ArrayDeque<>();
 
   @GuardedBy("this")
   private int currentLength;
@@ -100,24 +104,46 @@ public final class SpillableStore {
   public synchronized void releaseArrays() {
     slabs.forEach(pool::recycleSlab);
     slabs.clear();
-    currentSlab = EMPTY_SLAB;
+    openSlabs.clear();
     currentLength = 0;
   }
 
-  private synchronized StoredArray allocateArray(int count, int elementBytes) {
+  /** A new slab's page faults take milliseconds, during which no other thread may have to wait. */
+  private StoredArray allocateArray(int count, int elementBytes) {
     int length =
         Math.toIntExact(Math.ceilDiv((long) count * elementBytes, Long.BYTES) * Long.BYTES);
-    totalLength += length;
-    if (length > currentSlab.bytes.capacity() - currentLength) {
-      slabs.add(
-          totalLength > maxHeapBytes
-              ? pool.allocateScratchSlab(length)
-              : pool.allocateSlab(length, GROWTH_FACTOR * totalLength));
-      currentSlab = new Slab(slabs.getLast());
+    long newTotalLength;
+    synchronized (this) {
+      totalLength += length;
+      newTotalLength = totalLength;
+      StoredArray array = length == 0 ? StoredArray.EMPTY : tryAllocateArray(count, length);
+      if (array != null) {
+        return array;
+      }
+    }
+    ScratchBuffer buffer =
+        newTotalLength > maxHeapBytes
+            ? pool.allocateScratchSlab(length)
+            : pool.allocateSlab(length, GROWTH_FACTOR * newTotalLength);
+    synchronized (this) {
+      slabs.add(buffer);
+      openSlabs.add(new Slab(buffer));
+      return Objects.requireNonNull(tryAllocateArray(count, length));
+    }
+  }
+
+  /** Closes the slabs before the first that has {@code length} free bytes. */
+  @GuardedBy("this")
+  private @Nullable StoredArray tryAllocateArray(int count, int length) {
+    for (; !openSlabs.isEmpty(); openSlabs.remove()) {
+      Slab slab = openSlabs.element();
+      if (length <= slab.bytes.capacity() - currentLength) {
+        currentLength += length;
+        return new StoredArray(slab, currentLength - length, count);
+      }
       currentLength = 0;
     }
-    currentLength += length;
-    return new StoredArray(currentSlab, currentLength - length, count);
+    return null;
   }
 
   /** An immutable array of bytes, ints or longs. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.warmup;
 
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -45,6 +46,7 @@ public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
 
   private static final long MIN_DATA_BYTES = 256L << 20;
+  private static final long MIN_LOAD_BUFFER_BYTES = 2 * MIN_DATA_BYTES;
   private static final long MIN_JOB_MEMORY_BYTES = 256L << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int ROW_COUNT = 200_000;
@@ -99,8 +101,7 @@ public final class WarmUp {
             .startBackgroundTask(
                 "warm-up",
                 () -> {
-                  while (!isNodeUp.getAsBoolean()
-                      || measureBytes(dataDirectory.toFile()) < MIN_DATA_BYTES) {
+                  while (!isNodeUp.getAsBoolean() || !hasLargeTable(environment, dataDirectory)) {
                     environment.scheduler().sleep(POLL_INTERVAL);
                   }
                   hasStarted.set(true);
@@ -244,6 +245,12 @@ public final class WarmUp {
     if (hasRunningJob.getAsBoolean()) {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "a job has started");
     }
+  }
+
+  /** A load on many cores builds many segments at once, and writes the first only late. */
+  private static boolean hasLargeTable(Environment environment, Path dataDirectory) {
+    return environment.memory().getReservedBytes(MemoryPool.LOADS) >= MIN_LOAD_BUFFER_BYTES
+        || measureBytes(dataDirectory.toFile()) >= MIN_DATA_BYTES;
   }
 
   /** A file that disappears meanwhile counts as empty. */

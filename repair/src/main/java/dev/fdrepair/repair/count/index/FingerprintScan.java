@@ -86,11 +86,13 @@ final class FingerprintScan {
       do {
         freeBytes -= estimateTableBytes(specs.get(end++), threadCount);
       } while (end < specs.size() && estimateTableBytes(specs.get(end), threadCount) <= freeBytes);
-      for (ScanOutput output :
-          scanOnce(context, specs.subList(outputs.size(), end), store, threadCount)) {
-        output.storeLinks(context, indexStore);
-        outputs.add(output);
-      }
+      List<ScanOutput> scanned =
+          scanOnce(context, specs.subList(outputs.size(), end), store, threadCount);
+      context
+          .scheduler()
+          .runInParallel(
+              scanned.size(), threadCount, i -> scanned.get(i).storeLinks(context, indexStore));
+      outputs.addAll(scanned);
     }
     return outputs;
   }
@@ -120,20 +122,26 @@ final class FingerprintScan {
     List<List<Sources.Range>> rangesByThread =
         assignRanges(sources.listRanges(maxRangeSize), threadCount);
     try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
+      List<List<PartialAggregator>> aggregatorsByThread =
+          context
+              .scheduler()
+              .mapInParallel(
+                  IntStream.range(0, threadCount).boxed().toList(),
+                  thread -> {
+                    var scan = new FingerprintScan(context, outputs, thread, threadCount, memory);
+                    rangesByThread.get(thread).forEach(scan::scanRange);
+                    return scan.aggregators;
+                  });
       context
           .scheduler()
-          .mapInParallel(
-              IntStream.range(0, threadCount).boxed().toList(),
-              thread -> {
-                var scan = new FingerprintScan(context, outputs, thread, threadCount, memory);
-                rangesByThread.get(thread).forEach(scan::scanRange);
-                return scan.aggregators;
-              })
-          .forEach(aggregators ->
-              Streams.forEachPair(
-                  aggregators.stream(), outputs.stream(), PartialAggregator::finishScan));
+          .runInParallel(
+              outputs.size(),
+              threadCount,
+              i -> {
+                aggregatorsByThread.forEach(list -> list.get(i).finishScan(outputs.get(i)));
+                outputs.get(i).finishScan();
+              });
     }
-    outputs.forEach(ScanOutput::finishScan);
     return outputs;
   }
 
