@@ -76,6 +76,9 @@ import java.util.function.UnaryOperator;
  * arguments, so a process and the simulator run the same code.
  */
 public final class Node implements AutoCloseable {
+  /** A load's serial steps leave some of so many cores idle. */
+  private static final int MANY_CORES_COUNT = 8;
+
   /**
    * The shards of a hung disk have other leaders after this time, so the next attempt avoids it.
    */
@@ -223,9 +226,10 @@ public final class Node implements AutoCloseable {
     return replacementError;
   }
 
-  /** Whether a pass, another foreground job or a load is using the cores. */
+  /** Whether a pass, another foreground job or a load leaves no core for the warm-up. */
   boolean isBusy() {
-    return workers.hasForegroundWorker() || loads.isWritingRows();
+    return workers.hasForegroundWorker()
+        || (loads.isWritingRows() && environment.scheduler().getParallelism() < MANY_CORES_COUNT);
   }
 
   public WorkerService getWorkers() {

@@ -32,8 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Reads the procedures in "Disasters" of docs/operators/operations.md, and runs their commands on five real
- * nodes. Each procedure must leave the cluster ready, with all rows.
+ * Reads the procedures in "Disasters" of docs/operators/operations.md, and runs their commands on
+ * five real nodes. Each procedure must leave the cluster ready, with all rows.
  */
 class DisasterProcedureTest {
   private static final int NODE_COUNT = 5;

@@ -1,6 +1,6 @@
 /**
- * The decision engine of policy {@code guarded}. {@code docs/users/quality.md} describes its model, and
- * {@code docs/developers/inference.md} its execution.
+ * The decision engine of policy {@code guarded}. {@code docs/users/quality.md} describes its model,
+ * and {@code docs/developers/inference.md} its execution.
  *
  * <p>{@link dev.fdrepair.repair.decision.DecisionEngine} estimates the statistics, and {@code
  * UnambiguousRepairPhase} repairs the rows that need no vote. {@code Iterations} then runs the

@@ -1,8 +1,5 @@
 package dev.fdrepair.repair.spill;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -12,9 +9,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Copies many arrays into slabs, and releases them together. Thread-safe. */
 public final class SpillableStore {

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.warmup;
 
-import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -9,6 +8,7 @@ import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.exchange.WeightedExchange;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.count.index;
 
-import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
