@@ -57,7 +57,7 @@
 
   <profiles>
     <profile>
-      <!-- Packages target/fdrepair-VERSION.tar.gz, unless -Dquick is given. -->
+      <!-- Packages target/fdrepair-VERSION.tar.gz and bench-tools-VERSION.tar.gz, unless -Dquick is given. -->
       <id>tarball</id>
       <activation>
         <property>
@@ -81,6 +81,22 @@
                   <tarLongFileMode>posix</tarLongFileMode>
                   <descriptors>
                     <descriptor>src/main/assembly/tarball.xml</descriptor>
+                  </descriptors>
+                </configuration>
+              </execution>
+              <execution>
+                <id>tools</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>single</goal>
+                </goals>
+                <configuration>
+                  <finalName>bench-tools-${project.version}</finalName>
+                  <appendAssemblyId>false</appendAssemblyId>
+                  <attach>false</attach>
+                  <tarLongFileMode>posix</tarLongFileMode>
+                  <descriptors>
+                    <descriptor>src/main/assembly/tools.xml</descriptor>
                   </descriptors>
                 </configuration>
               </execution>

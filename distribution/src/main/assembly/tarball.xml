@@ -30,6 +30,11 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <!-- These are in tools.xml. -->
+      <excludes>
+        <exclude>dev.fdrepair:fdrepair-testkit</exclude>
+        <exclude>org.postgresql:postgresql</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

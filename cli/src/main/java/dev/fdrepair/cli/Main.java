@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.fdrepair.cli.command.Commands;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Quantities;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Release;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -64,7 +66,20 @@ public final class Main {
       commandLine.usage(stderr);
       return ExitCodes.BAD_INPUT;
     }
-    int exitCode = commandLine.execute(arguments);
+    int exitCode;
+    try {
+      exitCode = commandLine.execute(arguments);
+    } catch (NoClassDefFoundError failure) {
+      if (!(failure.getCause() instanceof ClassNotFoundException missing)) {
+        throw failure;
+      }
+      exitCode =
+          reporter.reportFailure(
+              new FdRepairException(
+                  ErrorCode.FAILED_PRECONDITION,
+                  "lib has no class %s; for a benchmark, also unpack bench-tools-VERSION.tar.gz"
+                      .formatted(missing.getMessage())));
+    }
     return stdout.checkError() ? reporter.reportOutputError(exitCode) : exitCode;
   }
 

@@ -164,7 +164,7 @@ class DeterminantInvariantTest {
 
   /** Through the subsumed rule, a berth seems to determine the ship and so to be a witness. */
   @Test
-  void subsumedRuleAddsNoWitnessesAgainstAnEdit() {
+  void subsumedRuleAddsNoSupportAgainstAnEdit() {
     var random = new SplittableRandom(1);
     var table =
         new VersionedTable(

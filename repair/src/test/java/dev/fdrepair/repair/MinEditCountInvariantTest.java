@@ -30,7 +30,7 @@ class MinEditCountInvariantTest {
   }
 
   @Test
-  void editsOfOneEntityAreOneWitness() {
+  void editsOfOneEntityAreOneObservation() {
     VersionedTable table = createPlan(40, 12);
     for (int row = 0; row < 12; row++) {
       table.writeCells(CellOrigin.EDIT, row, "premium=" + NEW_PREMIUM);

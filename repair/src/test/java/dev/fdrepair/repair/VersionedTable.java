@@ -14,7 +14,7 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.Decision;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
@@ -119,7 +119,7 @@ public final class VersionedTable {
     histories.set(
         row,
         history.withCell(
-            index, history.getCell(index).withException(new ExceptionMark(1, List.of()))));
+            index, history.getCell(index).withException(new ExemptionMark(1, List.of()))));
   }
 
   void advanceTime(long millis) {

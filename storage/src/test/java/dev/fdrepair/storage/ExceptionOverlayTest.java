@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.log.UndoPatch;
 import dev.fdrepair.storage.proto.StoredManifest;
@@ -179,7 +179,7 @@ class ExceptionOverlayTest {
     fixture.restoreStore(manifest.build().toByteString());
   }
 
-  private ExceptionMark findMark() {
+  private ExemptionMark findMark() {
     return fixture.store.openLive().findRowWithHistory(KEY).getCellHistory(CITY).exception();
   }
 }

@@ -7,7 +7,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.patch.CellRewrite;
@@ -101,7 +101,7 @@ final class TableModel {
           replacedValues);
     }
 
-    ModelCell withException(ExceptionMark mark, long position) {
+    ModelCell withException(ExemptionMark mark, long position) {
       return Objects.equals(mark, history.exception())
           ? this
           : new ModelCell(
@@ -302,7 +302,7 @@ final class TableModel {
       // The model shares CellHistory with the store, so its undo needs an independent check.
       assertThat(cell.history().changes()).isEqualTo(cell.writtenChanges());
     }
-    ExceptionMark mark = rewrite.exception();
+    ExemptionMark mark = rewrite.exception();
     if (mark == null) {
       return rewrite.isLogged() ? cell : cell.withException(null, markerPosition);
     }
@@ -317,18 +317,18 @@ final class TableModel {
     return mark.determinantColumns().stream().anyMatch(isChangedColumn::test)
         ? cell.withChangePosition(markerPosition + 1)
         : cell.withException(
-            new ExceptionMark(mark.id(), mark.determinantColumns(), changedColumns),
+            new ExemptionMark(mark.id(), mark.determinantColumns(), changedColumns),
             markerPosition);
   }
 
   private static void endExceptions(List<ModelCell> row, int writtenColumn, long position) {
     for (int column = 0; column < row.size(); column++) {
-      ExceptionMark mark = row.get(column).history().exception();
+      ExemptionMark mark = row.get(column).history().exception();
       if (mark != null && !mark.changedColumns().contains(writtenColumn)) {
-        ExceptionMark changed =
+        ExemptionMark changed =
             mark.determinantColumns().contains(writtenColumn)
                 ? null
-                : new ExceptionMark(
+                : new ExemptionMark(
                     mark.id(),
                     mark.determinantColumns(),
                     Stream.concat(mark.changedColumns().stream(), Stream.of(writtenColumn))

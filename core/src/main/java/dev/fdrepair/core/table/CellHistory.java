@@ -25,7 +25,7 @@ public record CellHistory(
     long insertTime,
     List<CellChange> changes,
     boolean isNew,
-    @Nullable ExceptionMark exception,
+    @Nullable ExemptionMark exception,
     @Nullable RewriteDigest digest) {
   /** How many of the last changes, and of the last edits or spread edits, a history retains. */
   public static final int RETAINED_CHANGE_COUNT = 3;
@@ -43,7 +43,7 @@ public record CellHistory(
       long insertTime,
       List<CellChange> changes,
       boolean isNew,
-      @Nullable ExceptionMark exception) {
+      @Nullable ExemptionMark exception) {
     this(insertOrigin, insertTime, changes, isNew, exception, null);
   }
 
@@ -209,7 +209,7 @@ public record CellHistory(
             : exception.withChangedColumn(column));
   }
 
-  public CellHistory withException(@Nullable ExceptionMark mark) {
+  public CellHistory withException(@Nullable ExemptionMark mark) {
     return new CellHistory(insertOrigin, insertTime, changes, isNew, mark, digest);
   }
 

@@ -20,7 +20,7 @@ public record Determinants(Map<Integer, List<Integer>> columnsByDependent) {
         Maps.transformEntries(
             history.cellsByColumn(),
             (column, cell) -> {
-              ExceptionMark mark = cell.exception();
+              ExemptionMark mark = cell.exception();
               return mark == null || Collections.disjoint(mark.changedColumns(), getColumns(column))
                   ? cell
                   : cell.withException(null);

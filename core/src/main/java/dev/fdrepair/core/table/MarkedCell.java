@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A cell of a live row that has an {@link ExceptionMark}. */
+/** A cell of a live row that has an {@link ExemptionMark}. */
 public record MarkedCell(RowBatch batch, int row, int column, long exceptionId) {
   /** Returns the marked cells of {@code batches}, ordered by batch, row and column. */
   public static Stream<MarkedCell> findCells(List<RowBatch> batches) {

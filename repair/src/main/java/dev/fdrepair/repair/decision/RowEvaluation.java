@@ -148,7 +148,7 @@ final class RowEvaluation {
   /**
    * Whether the conflict with {@code index} is with a {@linkplain Violation#isTiedDefault tied
    * default}, and no other conflict questions the row's real value. The rows that share a default
-   * are no witnesses for it.
+   * are no evidence for it.
    */
   boolean outranksDefault(int index) {
     Conflict conflict = conflicts.get(index);

@@ -92,8 +92,8 @@ public final class NullMarkers {
   }
 
   /**
-   * Whether {@code value} is a usual spelling of NULL and no {@linkplain WorkingTable#setRealKeys
-   * real key}, or an {@code ignore} directive names it.
+   * Whether {@code value} is a usual representation of NULL and no {@linkplain
+   * WorkingTable#setRealKeys real key}, or an {@code ignore} directive names it.
    */
   public static boolean isMarker(WorkingTable table, int column, @Nullable Value value) {
     return value != null
@@ -103,8 +103,8 @@ public final class NullMarkers {
   }
 
   /**
-   * Whether {@code value} is a usual spelling of NULL or a default number, either of which may
-   * still be a real value.
+   * Whether {@code value} is a usual representation of NULL or a default number, either of which
+   * may still be a real value.
    */
   public static boolean isBuiltInMarker(Value value) {
     Value trimmed = trimPadding(value);

@@ -8,7 +8,7 @@ import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.RewriteDigest;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
@@ -130,7 +130,7 @@ public final class RowCodec {
           writer.writeValue(hasValues ? change.newValue() : null);
         });
     writer.writeBoolean(cell.isNew());
-    ExceptionMark mark = cell.exception();
+    ExemptionMark mark = cell.exception();
     writer.writeBoolean(mark != null);
     if (mark != null) {
       writer.writeFixedLong(mark.id());
@@ -157,7 +157,7 @@ public final class RowCodec {
                 reader.readValue())),
         reader.readBoolean(),
         reader.readBoolean()
-            ? new ExceptionMark(
+            ? new ExemptionMark(
                 reader.readFixedLong(),
                 reader.readList(reader::readInt),
                 reader.readList(reader::readInt))

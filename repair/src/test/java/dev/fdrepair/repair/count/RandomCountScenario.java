@@ -11,7 +11,7 @@ import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
 import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.table.Snapshot;
@@ -211,7 +211,7 @@ final class RandomCountScenario {
   }
 
   private static RowBatch addExceptions(HeapRowBatch batch) {
-    var mark = new ExceptionMark(1, List.of());
+    var mark = new ExemptionMark(1, List.of());
     return batch.withHistories(row -> {
       RowHistory history = batch.getHistory(row);
       int column = row % COLUMN_COUNT;

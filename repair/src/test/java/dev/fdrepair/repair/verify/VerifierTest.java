@@ -13,7 +13,7 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.WorkerContext;
@@ -196,7 +196,7 @@ class VerifierTest {
         ? RowHistory.LOADED
         : RowHistory.LOADED.withCell(
             column,
-            RowHistory.LOADED.getCell(column).withException(new ExceptionMark(1, List.of())));
+            RowHistory.LOADED.getCell(column).withException(new ExemptionMark(1, List.of())));
   }
 
   /** A wrong cell is NULL or another row's. */

@@ -4,7 +4,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.RewriteDigest;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.proto.StoredCellChange;
@@ -41,7 +41,7 @@ final class CellRecord {
    */
   CellRecord(CellEntry entry, CellHistory insertion, @Nullable Value value) {
     StoredCellHistory stored = entry.otherFields();
-    ExceptionMark exception = stored.hasExceptionId() ? decodeException(stored) : null;
+    ExemptionMark exception = stored.hasExceptionId() ? decodeException(stored) : null;
     history =
         new CellHistory(
             insertion.insertOrigin(),
@@ -62,8 +62,8 @@ final class CellRecord {
     return new RewriteDigest(stored.getReplacedHashesList(), stored.getIsRepeatedLoad());
   }
 
-  static ExceptionMark decodeException(StoredCellHistory stored) {
-    return new ExceptionMark(
+  static ExemptionMark decodeException(StoredCellHistory stored) {
+    return new ExemptionMark(
         stored.getExceptionId(),
         stored.getExceptionDeterminantsList(),
         stored.getExceptionChangedColumnsList());
@@ -159,7 +159,7 @@ final class CellRecord {
           .addAllReplacedHashes(digest.replacedHashes())
           .setIsRepeatedLoad(digest.isRepeatedLoad());
     }
-    ExceptionMark exception = history.exception();
+    ExemptionMark exception = history.exception();
     if (exception != null) {
       cell.setExceptionId(exception.id())
           .addAllExceptionDeterminants(exception.determinantColumns())

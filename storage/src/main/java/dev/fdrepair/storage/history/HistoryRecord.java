@@ -7,7 +7,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -305,7 +305,7 @@ public final class HistoryRecord {
    * Sets or clears a mark. It lapses at once if a determinant was changed after {@code
    * markerPosition}.
    */
-  public void setException(int column, @Nullable ExceptionMark mark, long markerPosition) {
+  public void setException(int column, @Nullable ExemptionMark mark, long markerPosition) {
     CellRecord cell = decodeCell(column, null);
     boolean hasLapsed =
         mark != null
@@ -314,7 +314,7 @@ public final class HistoryRecord {
                     !version.hasValuePositions()
                         ? isWrittenAfter(determinant, markerPosition)
                         : isChangedAfter(determinant, markerPosition));
-    ExceptionMark current = cell.history.exception();
+    ExemptionMark current = cell.history.exception();
     // An applied dry run repeats the mark of a reject, which may have changed columns by then.
     boolean isSetSinceMarker =
         version.hasRewriteDigests()
@@ -437,7 +437,7 @@ public final class HistoryRecord {
     for (int i = markedCellIndexes.nextSetBit(0); i >= 0; i = markedCellIndexes.nextSetBit(i + 1)) {
       CellEntry stored = cells.get(i);
       CellRecord cell = decodeCell(stored.column(), null);
-      ExceptionMark mark = cell.history.exception();
+      ExemptionMark mark = cell.history.exception();
       if (stored.column() == column
           || stored.otherFields().getExceptionDeterminantsList().contains(column)) {
         cell.history = cell.history.withException(null);

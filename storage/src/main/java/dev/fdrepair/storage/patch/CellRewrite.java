@@ -1,7 +1,7 @@
 package dev.fdrepair.storage.patch;
 
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import java.util.List;
@@ -29,7 +29,7 @@ public record CellRewrite(
     long decisionId,
     float confidence,
     long spreadEditTime,
-    @Nullable ExceptionMark exception) {
+    @Nullable ExemptionMark exception) {
   /** Creates a rewrite whose class is a decision of unknown confidence. */
   public CellRewrite(
       List<Value> key,

@@ -3,7 +3,7 @@ package dev.fdrepair.storage.patch;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.ValueCount;
@@ -229,9 +229,9 @@ public final class PatchFormat {
     return new ValueCount(value, vote.getCount());
   }
 
-  private static @Nullable ExceptionMark decodeException(StoredRewriteCause cause, Ids ids) {
+  private static @Nullable ExemptionMark decodeException(StoredRewriteCause cause, Ids ids) {
     return cause.getSetsException()
-        ? new ExceptionMark(ids.decisionId(), cause.getExceptionDeterminantsList())
+        ? new ExemptionMark(ids.decisionId(), cause.getExceptionDeterminantsList())
         : null;
   }
 }

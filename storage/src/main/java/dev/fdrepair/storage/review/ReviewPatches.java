@@ -4,7 +4,7 @@ import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.MarkedCell;
 import dev.fdrepair.core.table.RewriteReason;
@@ -245,6 +245,6 @@ public final class ReviewPatches {
         rejected.decisionId(),
         Float.NaN,
         0,
-        new ExceptionMark(rejected.decisionId(), determinants.apply(rejected.column())));
+        new ExemptionMark(rejected.decisionId(), determinants.apply(rejected.column())));
   }
 }

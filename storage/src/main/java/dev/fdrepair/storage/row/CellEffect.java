@@ -1,7 +1,7 @@
 package dev.fdrepair.storage.row;
 
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.core.table.RewriteReason;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ public record CellEffect(
     @Nullable Value newValue,
     RewriteReason reason,
     long spreadEditTime,
-    @Nullable ExceptionMark exception,
+    @Nullable ExemptionMark exception,
     boolean clearsException) {
   /** Whether the entry reverts a pass's rewrite. */
   public boolean isUndo() {

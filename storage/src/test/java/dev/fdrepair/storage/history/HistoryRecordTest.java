@@ -8,7 +8,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.util.BitSet;
@@ -25,7 +25,7 @@ class HistoryRecordTest {
   private static final long EDIT_TIME = 1_800_000_000_000L;
   private static final Value BOSTON = Value.of("Boston");
   private static final Value AUSTIN = Value.of("Austin");
-  private static final ExceptionMark MARK = new ExceptionMark(7, List.of(ZIP));
+  private static final ExemptionMark MARK = new ExemptionMark(7, List.of(ZIP));
 
   @Test
   void editOfFormatVersion1KeepsItsTime() {
@@ -83,7 +83,7 @@ class HistoryRecordTest {
         .isEqualTo(
             lapses
                 ? null
-                : new ExceptionMark(
+                : new ExemptionMark(
                     7, List.of(ZIP), origin.isMadeByPass() ? List.of() : List.of(column)));
     assertThat(history.findColumnsChangedAfter(3, 4).get(CITY)).isEqualTo(!origin.isMadeByPass());
   }

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.ExemptionMark;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,8 +30,8 @@ class WideHistoryTest {
     var original = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
     overwriteCells(original, columnCount, 2);
     overwriteCells(original, columnCount, 3);
-    original.setException(70, new ExceptionMark(7, List.of(5)), 4);
-    original.setException(80, new ExceptionMark(8, List.of(90)), 4);
+    original.setException(70, new ExemptionMark(7, List.of(5)), 4);
+    original.setException(80, new ExemptionMark(8, List.of(90)), 4);
     var history = HistoryRecord.parseHistory(original.packHistory());
 
     overwriteCells(history, 10, 5);

@@ -67,7 +67,7 @@ public final class FaultyMethods {
   }
 
   public static void visitChange(
-      Object visitor, ByteSlice key, ByteSlice values, long[] tally, int row) {}
+      Object visitor, ByteSlice key, ByteSlice values, long[] counts, int row) {}
 
   public static BitSet findDifferingRows(Object batch, RowBatch other, int column) {
     return new BitSet();

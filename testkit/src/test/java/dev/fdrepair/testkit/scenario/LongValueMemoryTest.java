@@ -23,7 +23,7 @@ class LongValueMemoryTest {
 
   @ParameterizedTest
   @CsvSource({"1, 12", "1, 40", "3, 60"})
-  void mergeTalliesAClassOfManyLongValues(int nodeCount, int valueCount) {
+  void mergeAggregatesAClassOfManyLongValues(int nodeCount, int valueCount) {
     List<List<String>> rows =
         IntStream.rangeClosed(0, valueCount)
             .mapToObj(row -> List.of("" + row, "key", row % valueCount + "x".repeat(500_000), "1"))

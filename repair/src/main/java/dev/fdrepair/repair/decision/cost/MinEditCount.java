@@ -3,8 +3,8 @@ package dev.fdrepair.repair.decision.cost;
 import dev.fdrepair.repair.decision.model.Support;
 
 /**
- * Enforces the invariant that evidence grows with the blast radius: the more entities confirm a
- * value, the more independent edits it takes to overturn it.
+ * Enforces the invariant that evidence grows with the number of affected entities: the more
+ * entities confirm a value, the more independent edits it takes to overturn it.
  */
 final class MinEditCount {
   /** The cost of edits overturning n entities grows by this multiple of the square root of n. */

@@ -18,7 +18,8 @@ record PropagationTerm(RuleIndex rules, ErrorModel errors, SupportTerm supportTe
 
   double computeCost(Candidate candidate, Conflict conflict) {
     CellRepair repair = Objects.requireNonNull(candidate.findRepair(conflict.column()));
-    // One row's move makes no other row stale, but news does, and so does a detach that it causes.
+    // One row's move makes no other row stale, but a recent change does, and so does a detach that
+    // it causes.
     boolean isStale = repair.isStale() && (repair.time() != Recency.NONE || repair.isDetach());
     double cost =
         supportTerm.computeCost(

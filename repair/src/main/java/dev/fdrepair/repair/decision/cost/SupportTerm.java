@@ -10,8 +10,8 @@ import dev.fdrepair.repair.similarity.ValueSimilarity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value is harder to overwrite the more independent witnesses it has. Rows count least, because
- * one error is often copied; distinct sources, entities and edits count more.
+ * A value is harder to overwrite the more independent observations it has. Rows count least,
+ * because one error is often copied; distinct sources, entities and edits count more.
  */
 record SupportTerm(RuleIndex rules, ErrorModel errors) implements CostTerm {
   /** The cost of one error in n rows grows by this multiple of ln n. */

@@ -50,9 +50,9 @@ record SampledColumn(List<Cell> cells) {
     boolean isOmitted = measured != null && measured.getLength() > TableSample.MAX_VALUE_LENGTH;
     Value loaded = findLoadedValue(value, history);
     boolean hasLoadedFormat = !Objects.equals(loaded, sampled);
-    boolean isDisputed = isReloaded ? isUnknown && !isOmitted : isMinority;
+    boolean isSuspect = isReloaded ? isUnknown && !isOmitted : isMinority;
     writer.writeVarint(
-        (isDisputed ? IS_MINORITY : 0)
+        (isSuspect ? IS_MINORITY : 0)
             | (isOmitted ? IS_OMITTED : 0)
             | (hasLoadedFormat ? HAS_LOADED_FORMAT : 0));
     writer.writeValue(isOmitted ? null : sampled);

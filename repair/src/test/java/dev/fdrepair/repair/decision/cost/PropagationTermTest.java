@@ -28,7 +28,7 @@ class PropagationTermTest {
   }
 
   @Test
-  void rowsWithTheSameErrorAreNoWitnesses() {
+  void rowsWithTheSameErrorAreNoSupport() {
     var fixture = new TermFixture(FleetTable.createTable("500 driver=#0; 500 driver=#0"));
 
     assertThat(fixture.createHypothesis(ADDED_ROW, "driver=-").candidate().getConflicts())

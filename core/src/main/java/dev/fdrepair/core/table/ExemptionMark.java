@@ -10,21 +10,21 @@ import java.util.List;
  * @param changedColumns the other columns that a client or a load has changed since the statement.
  *     It is not in force under rules that make one of them a determinant of the cell.
  */
-public record ExceptionMark(
+public record ExemptionMark(
     long id, List<Integer> determinantColumns, List<Integer> changedColumns) {
-  public ExceptionMark {
+  public ExemptionMark {
     determinantColumns = List.copyOf(determinantColumns);
     changedColumns = ImmutableList.sortedCopyOf(changedColumns);
   }
 
-  public ExceptionMark(long id, List<Integer> determinantColumns) {
+  public ExemptionMark(long id, List<Integer> determinantColumns) {
     this(id, determinantColumns, List.of());
   }
 
-  ExceptionMark withChangedColumn(int column) {
+  ExemptionMark withChangedColumn(int column) {
     return changedColumns.contains(column)
         ? this
-        : new ExceptionMark(
+        : new ExemptionMark(
             id,
             determinantColumns,
             ImmutableList.<Integer>builder().addAll(changedColumns).add(column).build());
