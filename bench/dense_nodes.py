@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the night on nodes whose files are several times their memory. Needs root and cgroup v1.
+"""Times a night, or a rebuild, on nodes whose files exceed their memory. Needs root and cgroup v1.
 
 The nodes share some cores. Each core has 33 million rows, 4 GiB of memory including the page
 cache, 333 reads/s and 167 writes/s, all times --fraction. Below a fraction of 1, the cores are
@@ -8,7 +8,6 @@ throttled to that share.
 
 import argparse
 import contextlib
-import json
 import os
 import random
 import subprocess
@@ -19,13 +18,14 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROWS_PER_CORE = 33_333_333
-MEMORY_BYTES_PER_CORE = 4 << 30
+MEBIBYTES_PER_CORE = 4_096
 READS_PER_CORE_SECOND = 333
 WRITES_PER_CORE_SECOND = 167
 HEAP_SHARE = 0.225
 CPU_PERIOD_MICROSECONDS = 5_000
 PORTS_PER_NODE = 3
 START_TIMEOUT_SECONDS = 300
+LOSS_PROMPT = "Waiting for the loss of a node"
 
 
 @contextlib.contextmanager
@@ -48,7 +48,9 @@ def create_cgroup(
 
 
 @contextlib.contextmanager
-def start_node(command: list[str], cgroups: list[Path], log: Path) -> Iterator[None]:
+def start_node(
+    command: list[str], cgroups: list[Path], log: Path
+) -> Iterator[subprocess.Popen[bytes]]:
     def join_cgroups() -> None:
         for cgroup in cgroups:
             (cgroup / "cgroup.procs").write_text(str(os.getpid()))
@@ -57,7 +59,7 @@ def start_node(command: list[str], cgroups: list[Path], log: Path) -> Iterator[N
         command, stdout=output, stderr=output, preexec_fn=join_cgroups
     ) as process:
         try:
-            yield
+            yield process
         finally:
             process.terminate()
 
@@ -73,7 +75,9 @@ def wait_until_ready(launcher: Path) -> None:
 
 
 @contextlib.contextmanager
-def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[None]:
+def start_cluster(
+    options: argparse.Namespace, directory: Path
+) -> Iterator[list[subprocess.Popen[bytes]]]:
     launcher, core_share = options.launcher, len(options.cores) * options.fraction
     ports = [options.port + PORTS_PER_NODE * node for node in range(options.nodes)]
     hosts_file = directory / "hosts"
@@ -83,7 +87,7 @@ def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[None
         subprocess.check_output(
             [launcher, "cluster", "init", "--hosts-file", hosts_file]
         )
-    memory_bytes = int(MEMORY_BYTES_PER_CORE * core_share / options.nodes)
+    memory_bytes = int((options.mebibytes_per_core << 20) * core_share / options.nodes)
     quota = int(CPU_PERIOD_MICROSECONDS * core_share) if options.fraction < 1 else -1
     cpu_settings = {
         "cpu.cfs_period_us": CPU_PERIOD_MICROSECONDS,
@@ -91,6 +95,7 @@ def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[None
     }
     with contextlib.ExitStack() as stack:
         cpu = stack.enter_context(create_cgroup("cpu", "nodes", cpu_settings))
+        processes = []
         for node in range(options.nodes):
             limit = {"memory.limit_in_bytes": memory_bytes}
             memory = stack.enter_context(create_cgroup("memory", str(node), limit))
@@ -103,22 +108,38 @@ def start_cluster(options: argparse.Namespace, directory: Path) -> Iterator[None
             ]
             command += ["--memory", f"{int(options.heap_share * memory_bytes) >> 20}m"]
             log = directory / f"node-{node}.log"
-            stack.enter_context(start_node(command, [cpu, memory], log))
+            processes.append(
+                stack.enter_context(start_node(command, [cpu, memory], log))
+            )
         wait_until_ready(launcher)
-        yield
+        yield processes
 
 
-def run_benchmark(options: argparse.Namespace, bench_options: list[str]) -> None:
+def build_command(options: argparse.Namespace, bench_options: list[str]) -> list[str]:
     core_share = len(options.cores) * options.fraction
+    job = (
+        "rebuild"
+        if options.rebuild
+        else f"--nightly --write-time {options.write_time} --audit-rows 1000000"
+    )
     command = (
-        f"bench --nightly --json --rows {round(ROWS_PER_CORE * core_share)} --seed {options.seed}"
+        f"bench {job} --json --sql --seed {options.seed}"
+        f" --rows {round(options.rows_per_core * core_share)}"
         f" --read-rate {round(options.reads_per_core * core_share)}"
         f" --write-rate {round(WRITES_PER_CORE_SECOND * core_share)}"
-        f" --write-time {options.write_time} --audit-rows 1000000 --sql"
     )
     print(command, file=sys.stderr)
-    arguments = [options.launcher, *command.split(), *bench_options]
-    json.dump(json.loads(subprocess.check_output(arguments)), sys.stdout, indent=1)
+    return [str(options.launcher), *command.split(), *bench_options]
+
+
+def run_benchmark(command: list[str], lost_node: subprocess.Popen[bytes]) -> int:
+    """Kills `lost_node` if the benchmark asks for that, and returns its exit code."""
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as benchmark:
+        for line in benchmark.stderr or []:
+            sys.stderr.write(line)
+            if LOSS_PROMPT in line:
+                lost_node.kill()
+    return benchmark.returncode
 
 
 def main() -> None:
@@ -129,6 +150,9 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--cores", nargs="+", default=["0"], help="their numbers")
     parser.add_argument("--fraction", type=float, default=1.0)
+    parser.add_argument("--rebuild", action="store_true", help="kills the last node")
+    parser.add_argument("--rows-per-core", type=int, default=ROWS_PER_CORE)
+    parser.add_argument("--mebibytes-per-core", type=int, default=MEBIBYTES_PER_CORE)
     parser.add_argument("--reads-per-core", type=int, default=READS_PER_CORE_SECOND)
     parser.add_argument("--heap-share", type=float, default=HEAP_SHARE)
     parser.add_argument("--write-time", default="10m")
@@ -139,8 +163,8 @@ def main() -> None:
     )
     options, bench_options = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as directory:
-        with start_cluster(options, options.directory or Path(directory)):
-            run_benchmark(options, bench_options)
+        with start_cluster(options, options.directory or Path(directory)) as nodes:
+            sys.exit(run_benchmark(build_command(options, bench_options), nodes[-1]))
 
 
 if __name__ == "__main__":

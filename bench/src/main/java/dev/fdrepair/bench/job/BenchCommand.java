@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
       ContinuousCommand.class,
       LookupCommand.class,
       QualityCommand.class,
+      RebuildCommand.class,
       SoakCommand.class,
       TimelineCommand.class,
       ChurnCommand.class,
