@@ -135,6 +135,26 @@ class RowCopyTest {
   }
 
   @Test
+  void damageAfterTheFirstUseOfASegmentIsNeverCopied() {
+    loadRows(3_000, _ -> createText(40));
+    createCopy().close();
+    byte[] expected = fixture.disk.readFile(PATH);
+    byte[] segment = fixture.disk.contents.get(getSegment().getFileName());
+
+    for (int offset = 0; offset < segment.length; offset += 509) {
+      segment[offset] ^= 1;
+      try {
+        fixture.store.writeRowCopy(getSegment(), fixture.disk, PATH);
+        assertThat(fixture.disk.readFile(PATH)).isEqualTo(expected);
+      } catch (CorruptFileException _) {
+        assertThat(fixture.disk.exists(PATH)).isFalse();
+      }
+      segment[offset] ^= 1;
+    }
+    assertThat(fixture.corruptFiles).hasSizeGreaterThan(100);
+  }
+
+  @Test
   void copyOfAnotherSegmentIsRejected() {
     loadRows(20, _ -> createText(6));
     createCopy().close();

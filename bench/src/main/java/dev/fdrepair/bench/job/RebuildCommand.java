@@ -2,11 +2,11 @@ package dev.fdrepair.bench.job;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
-import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.cli.command.ClusterOption;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import java.time.Duration;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** {@code fdrepair bench rebuild}. It fails if a request fails or a write is lost. */
+/** {@code fdrepair bench rebuild}. It fails if a write is lost. */
 @Command(
     name = "rebuild",
     description = "Load a table, wait until you stop a node, and time its rebuild under load.")
@@ -52,10 +52,6 @@ final class RebuildCommand implements Callable<Integer> {
                   .map(entry -> entry.getValue().formatSummary(entry.getKey()))
                   .collect(Collectors.joining("\n")));
     }
-
-    boolean isPassed() {
-      return lostWrites == 0 && latencies.values().stream().allMatch(window -> window.failures() == 0);
-    }
   }
 
   @Override
@@ -66,7 +62,7 @@ final class RebuildCommand implements Callable<Integer> {
       try (ClientGroup clients = job.startClients(cluster.getDirectory())) {
         Report report = measureRebuild(client, clients);
         terminal.printResult(report, report.formatSummary());
-        return report.isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
+        return report.lostWrites() == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
       }
     }
   }

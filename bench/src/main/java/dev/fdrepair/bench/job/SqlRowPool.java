@@ -17,15 +17,19 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and updates rows by key, on pgjdbc connections that are spread over the nodes. Thread-safe.
+ * Reads and updates rows by key, on pgjdbc connections that are spread over the nodes. A lost
+ * connection fails its request, and the next one connects to another node. Thread-safe.
  */
 final class SqlRowPool implements AutoCloseable {
   private static final int CONNECTION_COUNT = 48;
 
   private final Scheduler scheduler;
+  private final ClusterDirectory cluster;
+  private final AtomicInteger nextNode;
   private final String table;
   private final String keyColumn;
   private final BlockingQueue<Connection> idleConnections = new LinkedBlockingQueue<>();
@@ -39,12 +43,11 @@ final class SqlRowPool implements AutoCloseable {
     this.scheduler = scheduler;
     this.table = table;
     this.keyColumn = keyColumn;
-    int nodeCount = cluster.readConfig().getNodeCount();
+    this.cluster = cluster;
+    nextNode = new AtomicInteger(clientIndex * CONNECTION_COUNT);
     try {
       for (int i = 0; i < CONNECTION_COUNT; i++) {
-        int node = (clientIndex * CONNECTION_COUNT + i) % nodeCount;
-        String url = JdbcConnections.getUrl(cluster, node) + "?sslmode=allow";
-        idleConnections.add(JdbcConnections.connect(cluster, url, Role.WRITER));
+        idleConnections.add(openConnection());
       }
     } catch (SQLException failure) {
       throw new FdRepairException(
@@ -87,6 +90,12 @@ final class SqlRowPool implements AutoCloseable {
     }
   }
 
+  private Connection openConnection() throws SQLException {
+    int node = nextNode.getAndIncrement() % cluster.readConfig().getNodeCount();
+    String url = JdbcConnections.getUrl(cluster, node) + "?sslmode=allow";
+    return JdbcConnections.connect(cluster, url, Role.WRITER);
+  }
+
   private interface Execution {
     /** Returns whether the statement has found its row. */
     boolean executeStatement(PreparedStatement statement) throws SQLException;
@@ -98,9 +107,14 @@ final class SqlRowPool implements AutoCloseable {
         "sql-request",
         () -> {
           Connection connection = Uninterruptibles.takeUninterruptibly(idleConnections);
-          try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            Verify.verify(execution.executeStatement(statement), "%s found no row", sql);
-            return true;
+          try {
+            if (connection.isClosed()) {
+              connection = openConnection();
+            }
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+              Verify.verify(execution.executeStatement(statement), "%s found no row", sql);
+              return true;
+            }
           } finally {
             idleConnections.add(connection);
           }

@@ -87,6 +87,10 @@ public final class PackedInts implements RowCodes {
     words.recordWord(((long) index * bitWidth) >>> 3, reads);
   }
 
+  void recordAllReads(ReadBlocks reads) {
+    words.recordRange(0, words.getByteCount(), reads);
+  }
+
   long getUnrecordedPair(int index) {
     long bits = loadUnrecordedBits(index);
     return (bits & mask) | (((bits >>> bitWidth) & mask) << Integer.SIZE);

@@ -2,14 +2,13 @@ package dev.fdrepair.storage.column;
 
 import static dev.fdrepair.core.table.ColumnVector.NULL_CODE;
 
-import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Encodes the rows of columns as the records that {@link RowRecordReader} specifies, one chunk of
- * rows at a time. Confined to one thread.
+ * rows at a time. Confined to one thread, in a {@code ReadScope}.
  */
 public final class RowRecordWriter {
   public static final int MAX_CHUNK_ROW_COUNT = 256;
@@ -42,6 +41,7 @@ public final class RowRecordWriter {
     int bitCount = 0;
     for (int column = 0; column < columns.size(); column++) {
       ValueDictionary dictionary = columns.get(column).getDictionary();
+      dictionary.recordAllEntries();
       int maxLength = dictionary.findMaxStoredLength();
       boolean isInlined =
           dictionary.getStoredByteCount() > MAX_SHARED_DICTIONARY_BYTES
@@ -66,10 +66,8 @@ public final class RowRecordWriter {
       columns.get(column).readCodes(firstRow, rowCount, codes[column]);
       if (isInlined(column)) {
         ValueDictionary dictionary = columns.get(column).getDictionary();
-        ReadBlocks reads = dictionary.getReads();
-        reads.expectAccesses(rowCount);
         for (int row = 0; row < rowCount; row++) {
-          ranges[column][row] = dictionary.locateEntry(codes[column][row], reads);
+          ranges[column][row] = dictionary.locateUnrecordedEntry(codes[column][row]);
           lengths[row] += dictionary.getCheckedLength(ranges[column][row]);
         }
       }
@@ -104,10 +102,9 @@ public final class RowRecordWriter {
   /** Copies the entries of {@code column}, and replaces its codes with their fields. */
   private void inlineEntries(int column, byte[] output, int[] offsets, int[] entryOffsets) {
     ValueDictionary dictionary = columns.get(column).getDictionary();
-    ReadBlocks reads = dictionary.getReads();
     for (int row = 0; row < rowCount; row++) {
       if (offsets[row] >= 0 && codes[column][row] != NULL_CODE) {
-        int length = dictionary.copyEntry(ranges[column][row], output, entryOffsets[row], reads);
+        int length = dictionary.copyEntry(ranges[column][row], output, entryOffsets[row]);
         entryOffsets[row] += length;
         codes[column][row] = length + 1;
       }

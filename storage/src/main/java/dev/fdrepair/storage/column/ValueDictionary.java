@@ -78,35 +78,57 @@ final class ValueDictionary {
     output.appendLong(0);
   }
 
-  /** Appends a dictionary with the same symbols, and the first {@code entryCount} entries. */
+  /**
+   * Appends a dictionary with the same symbols, and the first {@code entryCount} entries. The
+   * caller calls {@link #recordAllEntries}.
+   */
   void writeCopy(int entryCount, SectionBuffer output) {
-    ReadBlocks reads = getReads();
     var entries = new ByteStrings(entryCount, 0);
     for (int code = 0; code < entryCount; code++) {
-      long range = locateEntry(code, reads);
+      long range = locateUnrecordedEntry(code);
       int start = entries.getByteCount();
-      byte[] bytes = entries.reserveBytes(getCheckedLength(range));
-      entries.endString(start + copyEntry(range, bytes, start, reads));
+      entries.endString(
+          start + copyEntry(range, entries.reserveBytes(getCheckedLength(range)), start));
     }
     writeEncodedEntries(entries, symbols.listSymbols(), output);
   }
 
-  /** Copies the stored bytes of a located entry, and returns their number. */
-  int copyEntry(long range, byte[] target, int targetOffset, ReadBlocks reads) {
-    entryBytes.copyBytes(getOffset(range), target, targetOffset, getLength(range), reads);
-    return getLength(range);
+  /**
+   * Copies the stored bytes of a located entry over zeros, and returns their number. The caller
+   * calls {@link #recordAllEntries}.
+   *
+   * @param target has 8 more bytes after the entry's end
+   */
+  int copyEntry(long range, byte[] target, int targetOffset) {
+    int length = getLength(range);
+    for (int copied = 0; copied < length; copied += Long.BYTES) {
+      long word =
+          entryBytes.readUnrecordedLong((long) getOffset(range) + copied)
+              & (-1L >>> (Byte.SIZE * Math.max(0, copied + Long.BYTES - length)));
+      int offset = targetOffset + copied;
+      ByteStrings.storeWord(target, offset, ByteStrings.loadWord(target, offset) | word);
+    }
+    return length;
+  }
+
+  /** Has the current {@code ReadScope} verify every entry and its location. */
+  void recordAllEntries() {
+    ReadBlocks reads = getReads();
+    reads.expectAccesses(size);
+    blockOffsets.recordRange(0, blockOffsets.getByteCount(), reads);
+    relativeOffsets.recordAllReads(reads);
+    entryBytes.recordRange(0, entryBytes.getByteCount(), reads);
   }
 
   long getStoredByteCount() {
     return entryBytes.getByteCount();
   }
 
+  /** The caller calls {@link #recordAllEntries}. */
   int findMaxStoredLength() {
-    ReadBlocks reads = getReads();
-    reads.expectAccesses(size);
     int maxLength = 0;
     for (int code = 0; code < size; code++) {
-      long bounds = relativeOffsets.getPair(code + (code >>> BLOCK_SHIFT), reads);
+      long bounds = relativeOffsets.getUnrecordedPair(code + (code >>> BLOCK_SHIFT));
       maxLength = Math.max(maxLength, (int) (bounds >>> Integer.SIZE) - (int) bounds);
     }
     return maxLength;
@@ -199,7 +221,7 @@ final class ValueDictionary {
     blockOffsets.recordWord((long) block * Integer.BYTES, reads);
   }
 
-  private long locateUnrecordedEntry(int code) {
+  long locateUnrecordedEntry(int code) {
     int block = code >>> BLOCK_SHIFT;
     long bounds = relativeOffsets.getUnrecordedPair(code + block);
     int offset = blockOffsets.readUnrecordedInt((long) block * Integer.BYTES) + (int) bounds;

@@ -46,12 +46,7 @@ public final class SectionSlice {
 
   /** Copies {@code length} bytes to the start of {@code target}. */
   public void copyBytes(long offset, byte[] target, int length, ReadBlocks reads) {
-    copyBytes(offset, target, 0, length, reads);
-  }
-
-  public void copyBytes(
-      long offset, byte[] target, int targetOffset, int length, ReadBlocks reads) {
-    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, targetOffset, length);
+    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, 0, length);
     recordRange(offset, length, reads);
   }
 
