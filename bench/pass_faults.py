@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Times dry runs of a nightly pass on a local cluster whose last node is killed or slowed. Linux only.
 
-Each fault comes at a share of the time of the preceding pass without one. In the case "restart", all nodes
-get SIGTERM in turn instead. The script fails if a rewrite log differs from the first.
+Each fault comes at a share of the time of the preceding pass without one. In the cases "restart" and
+"crash", all nodes get SIGTERM or SIGKILL in turn instead. The script fails if a rewrite log differs from the first.
 """
 
 import argparse
+import functools
 import hashlib
 import os
 import random
@@ -32,9 +33,14 @@ def slow_node(launcher: Path, pids: list[int], end_event: threading.Event) -> No
     throttle_process(pids[-1], SLOW_SPEED, end_event)
 
 
-def restart_nodes(launcher: Path, pids: list[int], end_event: threading.Event) -> None:
+def restart_nodes(
+    stop_signal: signal.Signals,
+    launcher: Path,
+    pids: list[int],
+    end_event: threading.Event,
+) -> None:
     for pid in pids:
-        os.kill(pid, signal.SIGTERM)
+        os.kill(pid, stop_signal)
         while Path(f"/proc/{pid}/exe").exists():
             time.sleep(0.05)
         run_command(launcher, "cluster start")
@@ -43,7 +49,8 @@ def restart_nodes(launcher: Path, pids: list[int], end_event: threading.Event) -
 FAULTS: dict[str, Fault] = {
     "kill": kill_node,
     "slow": slow_node,
-    "restart": restart_nodes,
+    "restart": functools.partial(restart_nodes, signal.SIGTERM),
+    "crash": functools.partial(restart_nodes, signal.SIGKILL),
 }
 
 
@@ -96,6 +103,9 @@ def run_cases(launcher: Path, options: argparse.Namespace) -> None:
         log_hashes |= {hash_log(launcher, each["pass"]) for each in (reference, result)}
         if len(log_hashes) > 1:
             raise RuntimeError(f"the case {case} has changed the rewrite log")
+        if name == "slow":
+            # The node would otherwise count as slow in the next case.
+            restart_nodes(signal.SIGTERM, launcher, pids[-1:], threading.Event())
 
 
 def main() -> None:
@@ -104,7 +114,7 @@ def main() -> None:
     parser.add_argument(
         "--cases",
         nargs="+",
-        metavar="{kill,slow,restart}@SHARE",
+        metavar="{kill,slow,restart,crash}@SHARE",
         default="kill@0.1 kill@0.5 kill@0.8 slow@0.1 slow@0.5 restart@0.1".split(),
     )
     parser.add_argument("--full", action="store_true", help="screen all rows")
