@@ -85,6 +85,10 @@ public final class IndexCopier {
     }
     PartSurvey result = snapshots.surveyParts(job, lease.describeCopies(), false);
     lease.deleteParts(part -> result.isRedundant(part.getDescriptor(), localHost));
+    for (IndexPart part : lease.listParts()) {
+      job.cancellation().throwIfCancelled();
+      part.prepareTakeover();
+    }
     if (!result.listParts().isEmpty()) {
       lease.recordUse();
     }

@@ -178,12 +178,23 @@ final class IndexPart {
   /** Returns the index, for the logical worker of this part. */
   RetainedIndex getIndex(WorkerContext context) {
     if (index == null) {
-      if (file == null) {
-        file = MappedFile.mapFile(environment.disk(), directory.resolve(INDEX_FILE_NAME));
-      }
-      index = withSavedRows(context).readRetainedIndex(file.content.openReader(), memory);
+      index = withSavedRows(context).readRetainedIndex(mapIndexFile().content.openReader(), memory);
     }
     return index;
+  }
+
+  /** Verifies a saved part's file once, so that a pass that takes the part over need not. */
+  void prepareTakeover() {
+    if (isSaved()) {
+      var _ = mapIndexFile();
+    }
+  }
+
+  private MappedFile mapIndexFile() {
+    if (file == null) {
+      file = MappedFile.mapFile(environment.disk(), directory.resolve(INDEX_FILE_NAME));
+    }
+    return file;
   }
 
   /** Moves the arrays from the scratch files to the index file, unless they are there already. */
