@@ -102,6 +102,7 @@ public final class Node implements AutoCloseable {
   private final LoadService loads;
   private final MembershipService membership;
   private final NodeDrain drain;
+  private final NodeStart start;
   private final VersionFollower versions;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
@@ -155,6 +156,7 @@ public final class Node implements AutoCloseable {
         new NodeDrain(environment.scheduler(), controllerClient::getShardMap, options.getNodeId());
     raft.setDrainDetector(drain::isDraining);
     raft.setSlowdownDetector(workers.getSlowdown()::isSlow);
+    this.start = new NodeStart(environment, raft);
     this.versions = new VersionFollower(environment.disk(), options);
     this.membership = new MembershipService(environment, transport, raft, controller, shardMapView);
     this.shards =
@@ -226,9 +228,9 @@ public final class Node implements AutoCloseable {
     return replacementError;
   }
 
-  /** Whether a pass, another foreground job or a load leaves no core for the warm-up. */
+  /** Whether a pass, another foreground job or a load leaves no core for the warm-up, or leaders are moving. */
   boolean isBusy() {
-    return workers.hasForegroundWorker()
+    return start.hasRecentElection() || workers.hasForegroundWorker()
         || (loads.isWritingRows() && environment.scheduler().getParallelism() < MANY_CORES_COUNT);
   }
 
@@ -242,6 +244,10 @@ public final class Node implements AutoCloseable {
   }
 
   public NodeStatus getStatus() {
+    return drain.applyState(diskCheck.apply(start.applyState(getRecoveryStatus())));
+  }
+
+  private NodeStatus getRecoveryStatus() {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
@@ -256,7 +262,7 @@ public final class Node implements AutoCloseable {
             .addAllReplicas(replicas);
     credentialsReporter.accept(status);
     versions.describeVersions(status);
-    return drain.applyState(diskCheck.apply(membership.applyStartState(status.build())));
+    return membership.applyStartState(status.build());
   }
 
   /**
@@ -275,6 +281,11 @@ public final class Node implements AutoCloseable {
     diskCheck = probe::applyResult;
     raft.setDiskHangDetector(() -> probe.isOverdueBy(Duration.ZERO) || drain.hasSlowDisk());
     workers.setDiskHangDetector(() -> probe.isOverdueBy(HANDOVER_TIME));
+  }
+
+  /** Makes the node warm up its reads before it counts as up, and before leaders return to it. */
+  void warmUpReads() {
+    start.warmUpReads(() -> getRecoveryStatus().getState() == NodeStatus.State.UP, shards::listStores);
   }
 
   /** Lets a pass avoid this node while {@code detector} says that it is compiling its code. */

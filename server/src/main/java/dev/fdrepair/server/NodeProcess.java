@@ -158,6 +158,7 @@ public final class NodeProcess implements AutoCloseable {
 
     identity.setControllerClient(node.getControllerClient());
     node.startDiskProbe();
+    node.warmUpReads();
     Credentials credentials = transport.getCredentials();
     credentials.startReloading(environment.scheduler());
     node.reportCredentials(credentials);

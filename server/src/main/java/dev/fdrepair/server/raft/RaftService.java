@@ -55,6 +55,7 @@ public final class RaftService {
   private volatile BooleanSupplier diskHangDetector = () -> false;
   private volatile BooleanSupplier drainDetector = () -> false;
   private volatile BooleanSupplier slowdownDetector = () -> false;
+  private volatile BooleanSupplier startDetector = () -> false;
 
   /** Creates a service whose groups have no shard map, so that no node is ever replaced. */
   public RaftService(
@@ -119,6 +120,7 @@ public final class RaftService {
             () -> diskHangDetector.getAsBoolean(),
             () -> drainDetector.getAsBoolean(),
             () -> slowdownDetector.getAsBoolean(),
+            () -> startDetector.getAsBoolean(),
             group,
             Placement.ofInitialNodes(initialNodes),
             executor);
@@ -154,6 +156,11 @@ public final class RaftService {
   /** Like {@link #setDrainDetector}, but a leader stays while its state machine is busy. */
   public void setSlowdownDetector(BooleanSupplier detector) {
     slowdownDetector = detector;
+  }
+
+  /** While {@code detector} is true, other leaders hand over to this node only if they must. */
+  public void setStartDetector(BooleanSupplier detector) {
+    startDetector = detector;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.storage.TableStore;
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -80,10 +81,7 @@ public final class ShardHost {
                 replicasByShard.values().stream()
                     .flatMap(replica -> replica.listLedStores().stream())
                     .toList(),
-            () ->
-                replicasByShard.values().stream()
-                    .flatMap(replica -> replica.listStores().stream())
-                    .toList());
+            this::listStores);
     this.hedger =
         new CompactionHedger(
             environment.scheduler(),
@@ -196,6 +194,11 @@ public final class ShardHost {
                         .handle((value, failure) -> failure == null ? value.orElse(0L) : 0L))
                 .toList())
         .thenApply(values -> values.stream().reduce(0L, Math::max));
+  }
+
+  /** Returns the tables of all local replicas. */
+  public List<TableStore> listStores() {
+    return replicasByShard.values().stream().flatMap(replica -> replica.listStores().stream()).toList();
   }
 
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */

@@ -231,6 +231,21 @@ class ReplicationTest {
   }
 
   @Test
+  void leadershipReturnsOnlyOnceThePreferredLeaderHasStarted() {
+    cluster.assertConvergence();
+    cluster.processes[0].kill();
+    int leader = cluster.awaitLeader();
+    cluster.startNode(0);
+    cluster.services[0].setStartDetector(() -> true);
+    cluster.runForSeconds(20);
+    assertThat(cluster.streamLeaders()).containsExactly(leader);
+
+    cluster.services[0].setStartDetector(() -> false);
+    cluster.runForSeconds(5);
+    assertThat(cluster.streamLeaders()).containsExactly(0);
+  }
+
+  @Test
   void leadershipReturnsToThePreferredLeaderUnderWritesWithoutAnUnknownOutcome() {
     cluster.assertConvergence();
     cluster.processes[0].kill();

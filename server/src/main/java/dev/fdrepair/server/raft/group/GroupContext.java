@@ -27,6 +27,7 @@ public record GroupContext(
     BooleanSupplier isDiskHung,
     BooleanSupplier isDraining,
     BooleanSupplier isSlow,
+    BooleanSupplier isStarting,
     GroupId group,
     Placement initialPlacement,
     Executor executor) {

@@ -58,6 +58,8 @@ final class MembershipReconciler {
 
   private final Map<Integer, Long> freeBytesByImpairedNode = new HashMap<>();
 
+  private final Set<Integer> startingNodes = new HashSet<>();
+
   /** Since when a voter has had more space than this leader's impaired disk. */
   private OptionalLong spaceAdvantageStartNanos = OptionalLong.empty();
 
@@ -80,6 +82,14 @@ final class MembershipReconciler {
       freeBytesByImpairedNode.put(nodeId, freeBytes);
     } else {
       freeBytesByImpairedNode.remove(nodeId);
+    }
+  }
+
+  void recordStartState(int nodeId, boolean isStarting) {
+    if (isStarting) {
+      startingNodes.add(nodeId);
+    } else {
+      startingNodes.remove(nodeId);
     }
   }
 
@@ -117,8 +127,8 @@ final class MembershipReconciler {
             .filter(node.state().remoteVotingMembers()::contains)
             .filter(member -> isResponsive(member) && hasSuitableDisk(member))
             .sorted(
-                Comparator.comparing(
-                    member -> !isLocalOr(member, follower -> follower.matchIndex() >= minPosition)))
+                Comparator.<RaftEndpoint, Boolean>comparing(
+                    member -> !isLocalOr(member, follower -> follower.matchIndex() >= minPosition)).thenComparing(this::isStarting))
             .toList();
     if (!candidates.isEmpty()) {
       writeDrain.transferLeadership(candidates.get(attemptIndex % candidates.size()));
@@ -227,7 +237,7 @@ final class MembershipReconciler {
   /**
    * Clients look for a leader only in the placement, so one outside it hands over to any placed
    * voter, even when busy. So does one with an impaired disk, which can neither compact nor run a
-   * pass. Any other leader hands over to the preferred one.
+   * pass. Any other leader hands over to the preferred one, once that has started.
    */
   private Optional<RaftEndpoint> findSuccessor(List<RaftEndpoint> placed) {
     boolean isPlaced = placed.contains(node.getLocalEndpoint());
@@ -239,8 +249,13 @@ final class MembershipReconciler {
     List<RaftEndpoint> candidates = canStay ? placed.subList(0, 1) : placed;
     return candidates.stream()
         .filter(member -> !isPlaced || hasSuitableDisk(member))
+        .filter(member -> !canStay || !isStarting(member))
         .filter(member -> node.state().remoteVotingMembers().contains(member) && isCaughtUp(member))
         .findFirst();
+  }
+
+  private boolean isStarting(RaftEndpoint member) {
+    return startingNodes.contains(Endpoint.getReplica(member).node());
   }
 
   private boolean hasSuitableDisk(RaftEndpoint member) {

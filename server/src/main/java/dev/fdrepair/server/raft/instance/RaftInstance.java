@@ -216,6 +216,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
             message.getSender().getNode(),
             message.getHasImpairedDisk(),
             message.getImpairedDiskFreeBytes());
+        reconciler.recordStartState(message.getSender().getNode(), message.getIsStarting());
         throttle.recordAcknowledgement(
             Endpoint.fromMessage(message.getSender()), message.getAppendSuccess());
       }

@@ -95,6 +95,7 @@ public final class MessageSender implements io.microraft.transport.Transport {
         .setSender(localMember)
         .setHasImpairedDisk(owner.hasImpairedDisk())
         .setImpairedDiskFreeBytes(owner.getImpairedDiskFreeBytes())
+        .setIsStarting(context.isStarting().getAsBoolean())
         .setTargetGeneration(targetReplica.generation());
     boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
     if (envelope.hasAppend()) {

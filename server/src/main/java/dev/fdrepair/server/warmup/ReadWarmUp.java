@@ -1,0 +1,46 @@
+package dev.fdrepair.server.warmup;
+
+import dev.fdrepair.storage.base.BaseSegment;
+import java.time.Duration;
+import dev.fdrepair.core.env.Environment;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.TableStore;
+
+/**
+ * Reads some rows of each local replica, before a restarted node leads it again. The first requests
+ * would otherwise queue behind the interpreter, and behind the decoding of every column's header.
+ */
+public final class ReadWarmUp {
+  /** Fewer than make a table count as one that is read by key. */
+  private static final int ROWS_PER_STORE = 400;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private ReadWarmUp() {}
+
+  /** Blocks for at most about {@link #TIMEOUT}. Only tables with a large segment are read. */
+  public static void readRows(Environment environment, List<TableStore> stores) {
+    long deadlineNanos = environment.scheduler().getNanoTime() + TIMEOUT.toNanos();
+    for (int round = 0; round < ROWS_PER_STORE; round++) {
+      for (TableStore store : stores) {
+        if (environment.scheduler().getNanoTime() - deadlineNanos > 0) {
+          return;
+        }
+        var _ = store.readRows(() -> readRow(store, environment.random()));
+      }
+    }
+  }
+
+  private static boolean readRow(TableStore store, RandomGenerator random) {
+    List<BaseSegment> segments = store.listLargeSegments();
+    if (segments.isEmpty()) {
+      return false;
+    }
+    Segment segment = segments.get(random.nextInt(segments.size())).getSegment();
+    List<Integer> columns = IntStream.range(0, store.getFiles().getSchema().getColumnCount()).boxed().toList();
+    return store.getRow(segment.getKey(random.nextInt(segment.getRowCount())).values(), columns) != null;
+  }
+}
