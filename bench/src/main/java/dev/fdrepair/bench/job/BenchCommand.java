@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
       AuditCommand.class,
       ClientCommand.class,
       BackupBenchmark.class,
+      CommandBenchmark.class,
       ContinuousCommand.class,
       LookupCommand.class,
       QualityCommand.class,
