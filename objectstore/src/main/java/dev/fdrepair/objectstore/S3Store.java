@@ -12,7 +12,10 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -43,6 +46,9 @@ final class S3Store implements ObjectStore {
 
   private final S3Client client;
 
+  /** Allocating one per object would cause a garbage collection every few files. */
+  private final Queue<byte[]> idleBuffers = new ConcurrentLinkedQueue<>();
+
   S3Store(String uri, S3Options options) {
     String path = CharMatcher.is('/').trimTrailingFrom(uri.substring(SCHEME.length())) + "/";
     bucket = path.substring(0, path.indexOf('/'));
@@ -61,15 +67,24 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void putObject(String key, InputStream content) throws IOException {
+    byte[] buffer = Objects.requireNonNullElseGet(idleBuffers.poll(), () -> new byte[PART_BYTES]);
+    try {
+      uploadObject(key, buffer, content);
+    } finally {
+      idleBuffers.add(buffer);
+    }
+  }
+
+  private void uploadObject(String key, byte[] part, InputStream content) throws IOException {
     String name = resolveKey(key);
-    byte[] part = content.readNBytes(PART_BYTES);
-    if (part.length < PART_BYTES) {
+    int length = content.readNBytes(part, 0, PART_BYTES);
+    if (length < PART_BYTES) {
       var _ =
           callStore(
               key,
               () ->
                   client.putObject(
-                      request -> request.bucket(bucket).key(name), createBody(part, part.length)));
+                      request -> request.bucket(bucket).key(name), createBody(part, length)));
       return;
     }
     String uploadId =
@@ -224,6 +239,8 @@ final class S3Store implements ObjectStore {
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
+            // The chunked encoding copies every byte into new arrays.
+            .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .region(options.region().isEmpty() ? Region.US_EAST_1 : Region.of(options.region()));

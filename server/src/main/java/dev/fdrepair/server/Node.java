@@ -228,9 +228,13 @@ public final class Node implements AutoCloseable {
     return replacementError;
   }
 
-  /** Whether a pass, another foreground job or a load leaves no core for the warm-up, or leaders are moving. */
+  /**
+   * Whether a pass, another foreground job or a load leaves no core for the warm-up, or leaders are
+   * moving.
+   */
   boolean isBusy() {
-    return start.hasRecentElection() || workers.hasForegroundWorker()
+    return start.hasRecentElection()
+        || workers.hasForegroundWorker()
         || (loads.isWritingRows() && environment.scheduler().getParallelism() < MANY_CORES_COUNT);
   }
 
@@ -285,7 +289,8 @@ public final class Node implements AutoCloseable {
 
   /** Makes the node warm up its reads before it counts as up, and before leaders return to it. */
   void warmUpReads() {
-    start.warmUpReads(() -> getRecoveryStatus().getState() == NodeStatus.State.UP, shards::listStores);
+    start.warmUpReads(
+        () -> getRecoveryStatus().getState() == NodeStatus.State.UP, shards::listStores);
   }
 
   /** Lets a pass avoid this node while {@code detector} says that it is compiling its code. */

@@ -1,18 +1,18 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.client.admin.proto.ReplicaStatus;
-import dev.fdrepair.server.warmup.ReadWarmUp;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import dev.fdrepair.core.env.Environment;
-import java.util.concurrent.Executors;
-import dev.fdrepair.core.env.Futures;
-import java.util.List;
 import dev.fdrepair.client.admin.proto.NodeStatus;
-import dev.fdrepair.server.raft.RaftService;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
-import java.util.function.Supplier;
+import dev.fdrepair.server.raft.RaftService;
+import dev.fdrepair.server.warmup.ReadWarmUp;
 import dev.fdrepair.storage.TableStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Keeps requests fast around a restart. The node takes its leaderships back only once its read path
@@ -52,7 +52,8 @@ final class NodeStart {
         () -> {
           try {
             long startNanos = scheduler.getNanoTime();
-            while (!areReplicasActive.getAsBoolean() && scheduler.getNanoTime() - startNanos < RECOVERY_TIMEOUT.toNanos()) {
+            while (!areReplicasActive.getAsBoolean()
+                && scheduler.getNanoTime() - startNanos < RECOVERY_TIMEOUT.toNanos()) {
               scheduler.sleep(POLL_INTERVAL);
             }
             hadTables = !stores.get().isEmpty();
@@ -61,7 +62,8 @@ final class NodeStart {
             isStarting = false;
           }
         };
-    Futures.logFailure("Warming up the reads", scheduler.startTask("read-warm-up", Executors.callable(task)));
+    Futures.logFailure(
+        "Warming up the reads", scheduler.startTask("read-warm-up", Executors.callable(task)));
   }
 
   /**
@@ -71,12 +73,16 @@ final class NodeStart {
   NodeStatus applyState(NodeStatus status) {
     recordTerms(status.getReplicasList());
     return isStarting && status.getState() == NodeStatus.State.UP
-        ? status.toBuilder().setState(NodeStatus.State.RECOVERING).setDetail("warming up its reads").build()
+        ? status.toBuilder()
+            .setState(NodeStatus.State.RECOVERING)
+            .setDetail("warming up its reads")
+            .build()
         : status;
   }
 
   synchronized boolean hasRecentElection() {
-    return hadTables && environment.scheduler().getNanoTime() - electionNanos < ELECTION_QUIET_TIME.toNanos();
+    return hadTables
+        && environment.scheduler().getNanoTime() - electionNanos < ELECTION_QUIET_TIME.toNanos();
   }
 
   private synchronized void recordTerms(List<ReplicaStatus> replicas) {

@@ -33,10 +33,15 @@ final class BackupBenchmark implements Callable<Integer> {
       description = "Reads per second, and as many writes. Default: 1000.")
   int rate = 1_000;
 
-  record Report(long newBytes, double seconds, double megabytesPerNodeSecond, RequestsDuringAction requests) {
+  record Report(
+      long newBytes, double seconds, double megabytesPerNodeSecond, RequestsDuringAction requests) {
     String formatSummary() {
       return "Wrote %.0f MB in %.2f s: %.0f MB/s per node; %s"
-          .formatted(newBytes / 1e6, seconds, megabytesPerNodeSecond, requests.formatSummary("the backup"));
+          .formatted(
+              newBytes / 1e6,
+              seconds,
+              megabytesPerNodeSecond,
+              requests.formatSummary("the backup"));
     }
   }
 
@@ -57,10 +62,13 @@ final class BackupBenchmark implements Callable<Integer> {
                 client
                     .getBackupClient()
                     .createBackup(
-                        BackupLocations.parseLocation(uri), BackupOptions.getDefaultInstance(), _ -> {}));
+                        BackupLocations.parseLocation(uri),
+                        BackupOptions.getDefaultInstance(),
+                        _ -> {}));
     var requests = RequestsDuringAction.measureRequests(client, workloadOptions, rate, backup);
     long newBytes = job.getSummary().getNewBytes();
     int nodeCount = client.getControllerClient().getShardMap().getNodeCount();
-    return new Report(newBytes, job.getSeconds(), newBytes / 1e6 / job.getSeconds() / nodeCount, requests);
+    return new Report(
+        newBytes, job.getSeconds(), newBytes / 1e6 / job.getSeconds() / nodeCount, requests);
   }
 }

@@ -1,22 +1,23 @@
 package dev.fdrepair.bench.job;
 
-import java.util.concurrent.Callable;
 import dev.fdrepair.cli.command.ClusterOption;
+import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import dev.fdrepair.cli.terminal.Terminal;
-import java.io.UncheckedIOException;
-import picocli.CommandLine.Command;
 
 /** {@code fdrepair bench command}. It fails if a request fails or a write is lost. */
 @Command(
     name = "command",
-    description = "Measure requests while a program runs, such as a restart, in a table that bench has loaded.")
+    description =
+        "Measure requests while a program runs, such as a restart, in a table that bench has loaded.")
 final class CommandBenchmark implements Callable<Integer> {
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin Terminal terminal = new Terminal();
@@ -28,13 +29,17 @@ final class CommandBenchmark implements Callable<Integer> {
       description = "Reads per second, and as many writes. Default: 1000.")
   int rate = 1_000;
 
-  @Parameters(arity = "1..*", paramLabel = "ARGUMENT", description = "The program and its arguments, after --.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "ARGUMENT",
+      description = "The program and its arguments, after --.")
   List<String> arguments = List.of();
 
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
-      var requests = RequestsDuringAction.measureRequests(client, workloadOptions, rate, this::runProgram);
+      var requests =
+          RequestsDuringAction.measureRequests(client, workloadOptions, rate, this::runProgram);
       terminal.printResult(requests, requests.formatSummary("the command"));
       return requests.computeExitCode();
     }

@@ -1,9 +1,9 @@
 package dev.fdrepair.bench.job;
 
-import java.time.Duration;
 import dev.fdrepair.cli.terminal.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.env.Scheduler;
+import java.time.Duration;
 
 /** The open-loop requests before and during one action, on a table that bench has loaded. */
 record RequestsDuringAction(Latencies idle, Latencies busy, long lostWrites) {
@@ -53,7 +53,10 @@ record RequestsDuringAction(Latencies idle, Latencies busy, long lostWrites) {
 
   String formatSummary(String actionName) {
     return "%d writes lost\n%s\n%s"
-        .formatted(lostWrites, idle.formatSummary("when idle"), busy.formatSummary("during " + actionName));
+        .formatted(
+            lostWrites,
+            idle.formatSummary("when idle"),
+            busy.formatSummary("during " + actionName));
   }
 
   /** Reports a failure if a request has failed or a write is lost. */

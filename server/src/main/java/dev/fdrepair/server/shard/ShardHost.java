@@ -1,6 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.storage.TableStore;
 import com.google.protobuf.BoolValue;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -32,6 +31,7 @@ import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardStateMachine;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.server.time.LogicalClock;
+import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.MappingReclaimer;
 import java.nio.file.Path;
@@ -198,7 +198,9 @@ public final class ShardHost {
 
   /** Returns the tables of all local replicas. */
   public List<TableStore> listStores() {
-    return replicasByShard.values().stream().flatMap(replica -> replica.listStores().stream()).toList();
+    return replicasByShard.values().stream()
+        .flatMap(replica -> replica.listStores().stream())
+        .toList();
   }
 
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */

@@ -1,13 +1,13 @@
 package dev.fdrepair.server.warmup;
 
-import dev.fdrepair.storage.base.BaseSegment;
-import java.time.Duration;
 import dev.fdrepair.core.env.Environment;
-import java.util.stream.IntStream;
+import dev.fdrepair.storage.TableStore;
+import dev.fdrepair.storage.base.BaseSegment;
+import dev.fdrepair.storage.segment.Segment;
+import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import dev.fdrepair.storage.segment.Segment;
-import dev.fdrepair.storage.TableStore;
+import java.util.stream.IntStream;
 
 /**
  * Reads some rows of each local replica, before a restarted node leads it again. The first requests
@@ -40,7 +40,9 @@ public final class ReadWarmUp {
       return false;
     }
     Segment segment = segments.get(random.nextInt(segments.size())).getSegment();
-    List<Integer> columns = IntStream.range(0, store.getFiles().getSchema().getColumnCount()).boxed().toList();
-    return store.getRow(segment.getKey(random.nextInt(segment.getRowCount())).values(), columns) != null;
+    List<Integer> columns =
+        IntStream.range(0, store.getFiles().getSchema().getColumnCount()).boxed().toList();
+    return store.getRow(segment.getKey(random.nextInt(segment.getRowCount())).values(), columns)
+        != null;
   }
 }

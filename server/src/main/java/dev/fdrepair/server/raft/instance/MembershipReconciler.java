@@ -127,8 +127,9 @@ final class MembershipReconciler {
             .filter(node.state().remoteVotingMembers()::contains)
             .filter(member -> isResponsive(member) && hasSuitableDisk(member))
             .sorted(
-                Comparator.<RaftEndpoint, Boolean>comparing(
-                    member -> !isLocalOr(member, follower -> follower.matchIndex() >= minPosition)).thenComparing(this::isStarting))
+                Comparator.<RaftEndpoint, Boolean>comparing(member ->
+                        !isLocalOr(member, follower -> follower.matchIndex() >= minPosition))
+                    .thenComparing(this::isStarting))
             .toList();
     if (!candidates.isEmpty()) {
       writeDrain.transferLeadership(candidates.get(attemptIndex % candidates.size()));
