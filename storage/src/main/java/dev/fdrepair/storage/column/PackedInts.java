@@ -78,12 +78,12 @@ public final class PackedInts implements RowCodes {
   }
 
   /** See {@link SectionSlice#readUnrecordedLong}. */
-  int getUnrecorded(int index) {
+  public int getUnrecorded(int index) {
     return (int) loadUnrecordedBits(index) & mask;
   }
 
   /** Records the read of the element or the pair at {@code index}. */
-  void recordRead(int index, ReadBlocks reads) {
+  public void recordRead(int index, ReadBlocks reads) {
     words.recordWord(((long) index * bitWidth) >>> 3, reads);
   }
 

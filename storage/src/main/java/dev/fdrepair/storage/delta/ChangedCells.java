@@ -25,18 +25,19 @@ public final class ChangedCells {
   private static final int CELLS_PER_SEARCH = 8;
 
   /** The objects other than {@link #values}. */
-  private static final int FIXED_HEAP_BYTES = 140;
+  private static final int FIXED_HEAP_BYTES = 200;
 
   private final int count;
   private final float cellsPerRow;
-  private final SectionSlice rows;
+  private final DeltaRows rows;
   private final EncodedColumn values;
   private final Supplier<ColumnIndex> index;
 
   ChangedCells(SectionReader input, int segmentRowCount) {
-    count = input.readCount(segmentRowCount);
+    rows = new DeltaRows(input, segmentRowCount);
+count = rows.getCount();
     cellsPerRow = (float) count / Math.max(1, segmentRowCount);
-    rows = input.readSlice((long) count * Integer.BYTES);
+    
     values = new EncodedColumn(input, count);
     index = Suppliers.memoize(() -> HashIndex.buildInMemory(values, count));
   }
@@ -118,9 +119,12 @@ public final class ChangedCells {
   }
 
   private int getRow(int cell, ReadBlocks reads) {
-    return cell == count
-        ? Integer.MAX_VALUE
-        : rows.readInt((long) cell * Integer.BYTES, reads) & Segment.MAX_ROW_COUNT;
+    if (cell == count) {
+return Integer.MAX_VALUE;
+}
+int row = rows.getUnrecordedRow(cell);
+rows.recordRead(cell, reads);
+return row;
   }
 
   /** Returns the index of the cell of {@code row}, or -1. */
@@ -130,11 +134,11 @@ public final class ChangedCells {
     // touches few cache lines.
     int low = Math.min(count, (int) (row * cellsPerRow));
     int high = low;
-    for (int step = FIRST_SEARCH_STEP; low > 0 && getUnrecordedRow(low - 1) >= row; step *= 2) {
+    for (int step = FIRST_SEARCH_STEP; low > 0 && rows.getUnrecordedRow(low - 1) >= row; step *= 2) {
       high = low - 1;
       low = Math.max(0, low - step);
     }
-    for (int step = FIRST_SEARCH_STEP; high < count && getUnrecordedRow(high) < row; step *= 2) {
+    for (int step = FIRST_SEARCH_STEP; high < count && rows.getUnrecordedRow(high) < row; step *= 2) {
       low = high + 1;
       high = Math.min(count, high + step);
     }
@@ -149,7 +153,7 @@ public final class ChangedCells {
   int findCeiling(int row, int start) {
     int low = start;
     int high = start;
-    for (int step = 1; high < count && getUnrecordedRow(high) < row; step *= 2) {
+    for (int step = 1; high < count && rows.getUnrecordedRow(high) < row; step *= 2) {
       low = high + 1;
       high += step;
     }
@@ -164,19 +168,15 @@ public final class ChangedCells {
     int high = maxCell;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (getUnrecordedRow(middle) < row) {
+      if (rows.getUnrecordedRow(middle) < row) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     // The rows ascend, so the result is right if the two probes beside it were.
-    rows.recordWord((long) Math.max(0, low - 1) * Integer.BYTES, reads);
-    rows.recordWord((long) Math.min(low, count - 1) * Integer.BYTES, reads);
+    rows.recordRead(Math.max(0, low - 1), reads);
+    rows.recordRead(Math.min(low, count - 1), reads);
     return low;
-  }
-
-  private int getUnrecordedRow(int cell) {
-    return rows.readUnrecordedInt((long) cell * Integer.BYTES) & Segment.MAX_ROW_COUNT;
   }
 }

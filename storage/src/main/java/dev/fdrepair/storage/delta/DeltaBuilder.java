@@ -110,8 +110,7 @@ public final class DeltaBuilder {
       long startOffset = buffer.getContent().byteSize();
       Cells cells = getCells(column);
       buffer.appendInt(column);
-      buffer.appendInt(cells.rows().size());
-      cells.rows().forEach(buffer::appendInt);
+      DeltaRows.writeRows(cells.rows(), buffer);
       codedColumn.codeCells(cells.values());
       codedColumn.writeColumn(
           cells.values().getByteCount() < MIN_COMPRESSED_COLUMN_BYTES

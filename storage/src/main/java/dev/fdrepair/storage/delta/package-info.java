@@ -5,9 +5,14 @@
  * <pre>
  * file  = delta*                                       one section each; the metadata is empty
  * delta = columnCount:u32 cells*
- * cells = column:i32 cellCount:u32 row:u32* column     rows ascend; column -1 is the history
+ * cells = column:i32 rows column                       column -1 is the history
+ * rows  = cellCount:u32 row:u32*                       they ascend
+ *       | 2^31+cellCount:u32 intercept:i32 span:u32 packedInts     since STORAGE_FILE 8
  * </pre>
  *
- * <p>The last field has the encoding of {@link dev.fdrepair.storage.column}, with one row per cell.
+ * <p>In the second form, row i is intercept + (i * (span * 2^32 / cellCount)) / 2^32 + packedInts[i],
+ * with integer divisions.
+ *
+ * <p>The last field of a column's cells has the encoding of {@link dev.fdrepair.storage.column}, with one row per cell.
  */
 package dev.fdrepair.storage.delta;

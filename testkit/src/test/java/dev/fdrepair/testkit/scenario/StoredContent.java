@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.storage.delta.DeltaRows;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -139,8 +140,7 @@ final class StoredContent {
   private void addDelta(SectionReader section) {
     for (int columnCount = section.readInt(); columnCount > 0; columnCount--) {
       var _ = section.readInt();
-      int cellCount = section.readInt();
-      var _ = section.readSlice((long) Integer.BYTES * cellCount);
+      int cellCount = new DeltaRows(section, Integer.MAX_VALUE).getCount();
       addDictionary(new EncodedColumn(section, cellCount));
     }
   }
