@@ -7,9 +7,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionReader;
-import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.index.HashIndex;
-import dev.fdrepair.storage.segment.Segment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -35,9 +33,9 @@ public final class ChangedCells {
 
   ChangedCells(SectionReader input, int segmentRowCount) {
     rows = new DeltaRows(input, segmentRowCount);
-count = rows.getCount();
+    count = rows.getCount();
     cellsPerRow = (float) count / Math.max(1, segmentRowCount);
-    
+
     values = new EncodedColumn(input, count);
     index = Suppliers.memoize(() -> HashIndex.buildInMemory(values, count));
   }
@@ -120,11 +118,11 @@ count = rows.getCount();
 
   private int getRow(int cell, ReadBlocks reads) {
     if (cell == count) {
-return Integer.MAX_VALUE;
-}
-int row = rows.getUnrecordedRow(cell);
-rows.recordRead(cell, reads);
-return row;
+      return Integer.MAX_VALUE;
+    }
+    int row = rows.getUnrecordedRow(cell);
+    rows.recordRead(cell, reads);
+    return row;
   }
 
   /** Returns the index of the cell of {@code row}, or -1. */
@@ -134,11 +132,15 @@ return row;
     // touches few cache lines.
     int low = Math.min(count, (int) (row * cellsPerRow));
     int high = low;
-    for (int step = FIRST_SEARCH_STEP; low > 0 && rows.getUnrecordedRow(low - 1) >= row; step *= 2) {
+    for (int step = FIRST_SEARCH_STEP;
+        low > 0 && rows.getUnrecordedRow(low - 1) >= row;
+        step *= 2) {
       high = low - 1;
       low = Math.max(0, low - step);
     }
-    for (int step = FIRST_SEARCH_STEP; high < count && rows.getUnrecordedRow(high) < row; step *= 2) {
+    for (int step = FIRST_SEARCH_STEP;
+        high < count && rows.getUnrecordedRow(high) < row;
+        step *= 2) {
       low = high + 1;
       high = Math.min(count, high + step);
     }

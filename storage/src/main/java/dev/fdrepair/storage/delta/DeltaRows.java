@@ -1,15 +1,16 @@
 package dev.fdrepair.storage.delta;
 
 import static java.util.Objects.requireNonNull;
-import dev.fdrepair.storage.file.SectionSlice;
-import org.jspecify.annotations.Nullable;
+
 import dev.fdrepair.storage.column.PackedInts;
 import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ascending rows of a {@link ChangedCells}. Changes are usually spread evenly, so it stores
@@ -20,17 +21,17 @@ public final class DeltaRows {
   private static final int PACKED_FLAG = Integer.MIN_VALUE;
 
   /** Fewer rows are smaller as integers. */
-private static final int MIN_PACKED_COUNT = 16;
+  private static final int MIN_PACKED_COUNT = 16;
 
-private static final int SLOPE_FRACTION_BITS = 32;
+  private static final int SLOPE_FRACTION_BITS = 32;
 
   private final int count;
   private final int intercept;
   private final long slope;
-  
-// One of these is null.
-private final @Nullable PackedInts distances;
-private final @Nullable SectionSlice integers;
+
+  // One of these is null.
+  private final @Nullable PackedInts distances;
+  private final @Nullable SectionSlice integers;
 
   public DeltaRows(SectionReader input, int segmentRowCount) {
     int header = input.readInt();
@@ -40,23 +41,22 @@ private final @Nullable SectionSlice integers;
       intercept = 0;
       slope = 0;
       distances = null;
-integers = input.readSlice((long) count * Integer.BYTES);
+      integers = input.readSlice((long) count * Integer.BYTES);
     } else {
       intercept = input.readInt();
       slope = computeSlope(input.readInt(), count);
       distances = new PackedInts(input);
-integers = null;
+      integers = null;
     }
   }
 
-  
   static void writeRows(IntArrayList rows, SectionBuffer output) {
     if (rows.size() < MIN_PACKED_COUNT) {
-output.appendInt(rows.size());
-rows.forEach(output::appendInt);
-return;
-}
-int rowSpan = rows.topInt() - rows.getInt(0) + 1;
+      output.appendInt(rows.size());
+      rows.forEach(output::appendInt);
+      return;
+    }
+    int rowSpan = rows.topInt() - rows.getInt(0) + 1;
     long slope = computeSlope(rowSpan, rows.size());
     int[] distances = new int[rows.size()];
     Arrays.setAll(distances, cell -> rows.getInt(cell) - predictOffset(cell, slope));
@@ -78,8 +78,10 @@ int rowSpan = rows.topInt() - rows.getInt(0) + 1;
 
   /** See {@link SectionSlice#readUnrecordedLong}. */
   int getUnrecordedRow(int cell) {
-    int row = distances != null ? intercept + predictOffset(cell, slope) + distances.getUnrecorded(cell)
-      : requireNonNull(integers).readUnrecordedInt((long) cell * Integer.BYTES);
+    int row =
+        distances != null
+            ? intercept + predictOffset(cell, slope) + distances.getUnrecorded(cell)
+            : requireNonNull(integers).readUnrecordedInt((long) cell * Integer.BYTES);
     return row & Segment.MAX_ROW_COUNT;
   }
 

@@ -10,9 +10,10 @@
  *       | 2^31+cellCount:u32 intercept:i32 span:u32 packedInts     since STORAGE_FILE 8
  * </pre>
  *
- * <p>In the second form, row i is intercept + (i * (span * 2^32 / cellCount)) / 2^32 + packedInts[i],
- * with integer divisions.
+ * <p>In the second form, row i is intercept + (i * (span * 2^32 / cellCount)) / 2^32 +
+ * packedInts[i], with integer divisions.
  *
- * <p>The last field of a column's cells has the encoding of {@link dev.fdrepair.storage.column}, with one row per cell.
+ * <p>The last field of a column's cells has the encoding of {@link dev.fdrepair.storage.column},
+ * with one row per cell.
  */
 package dev.fdrepair.storage.delta;

@@ -21,7 +21,11 @@ class DeltaRowsTest {
   @Test
   void keepsRowsAtBothEndsOfASegment() {
     for (int count : new int[] {1, 7, 8, 9, 1000}) {
-      int[] rows = IntStream.concat(IntStream.range(0, count), IntStream.range(Segment.MAX_ROW_COUNT - count, Segment.MAX_ROW_COUNT)).toArray();
+      int[] rows =
+          IntStream.concat(
+                  IntStream.range(0, count),
+                  IntStream.range(Segment.MAX_ROW_COUNT - count, Segment.MAX_ROW_COUNT))
+              .toArray();
 
       assertThat(checkRoundTrip(rows)).isLessThanOrEqualTo(40 + 4L * rows.length);
     }
@@ -31,8 +35,11 @@ class DeltaRowsTest {
   private static long checkRoundTrip(int[] rows) {
     var buffer = new SectionBuffer();
     DeltaRows.writeRows(IntArrayList.wrap(rows), buffer);
-    var decoded = new DeltaRows(InMemorySection.copyOf(buffer.getContent()).openReader(), Segment.MAX_ROW_COUNT);
-    assertThat(IntStream.range(0, decoded.getCount()).map(decoded::getUnrecordedRow).toArray()).isEqualTo(rows);
+    var decoded =
+        new DeltaRows(
+            InMemorySection.copyOf(buffer.getContent()).openReader(), Segment.MAX_ROW_COUNT);
+    assertThat(IntStream.range(0, decoded.getCount()).map(decoded::getUnrecordedRow).toArray())
+        .isEqualTo(rows);
     return buffer.getContent().byteSize();
   }
 }

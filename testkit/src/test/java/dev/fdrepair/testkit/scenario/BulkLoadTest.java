@@ -43,8 +43,8 @@ class BulkLoadTest {
   @ParameterizedTest
   @CsvSource({
     "load.open_shard,false",
-    "load.append_block,false",
-    "load.append_block,true",
+    "load.append_batch,false",
+    "load.append_batch,true",
     "load.finish_shard,false",
     "load.finish_shard,true"
   })

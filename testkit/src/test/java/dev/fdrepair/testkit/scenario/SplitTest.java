@@ -179,7 +179,7 @@ class SplitTest {
         .simulation
         .getNetwork()
         .setRequestDelays(method ->
-            method.equals(LoadMethods.APPEND_BLOCK.name())
+            method.equals(LoadMethods.APPEND_BATCH.name())
                     && fixture.cluster.getShardMap().getShardCount() == 6
                 ? Duration.ofSeconds(3)
                 : Duration.ZERO);

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.storage.delta.DeltaRows;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.archive.proto.StoredArchive;
 import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.delta.DeltaRows;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
