@@ -3,6 +3,7 @@ package dev.fdrepair.core.exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Supplier;
 
@@ -70,6 +71,15 @@ public interface Exchange {
   default RoundResult exchangeAndReduce(
       byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
     return new RoundResult(exchangeAll(outgoing), reduceAll(contribution, combiner));
+  }
+
+  /**
+   * Runs {@code step}. While that waits in a round, the worker's task may call {@code idleWork},
+   * which does a few milliseconds of local work and returns false if none is left. The number of
+   * those calls depends on timing, so it must not change a message of a later round.
+   */
+  default void runWithIdleWork(Runnable step, BooleanSupplier idleWork) {
+    step.run();
   }
 
   /** Returns the requests between single workers, which need no round. */

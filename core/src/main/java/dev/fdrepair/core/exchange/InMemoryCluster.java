@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,7 @@ public final class InMemoryCluster {
 
   private final class WorkerExchange implements Exchange, PeerRequests {
     private final int workerIndex;
+    private final IdleWork idleWork = new IdleWork();
 
     WorkerExchange(int workerIndex) {
       this.workerIndex = workerIndex;
@@ -185,6 +187,11 @@ public final class InMemoryCluster {
     @Override
     public int getRoundCount() {
       return InMemoryCluster.this.getRoundCount();
+    }
+
+    @Override
+    public void runWithIdleWork(Runnable step, BooleanSupplier work) {
+      idleWork.runStep(step, work);
     }
 
     @Override
@@ -232,7 +239,9 @@ public final class InMemoryCluster {
     }
 
     private byte[][][] runRound(byte[][] outgoing, UnaryOperator<byte[][][]> finisher) {
-      byte[][][] messages = scheduler.await(enterRound(workerIndex, outgoing, finisher));
+      CompletableFuture<byte[][][]> result = enterRound(workerIndex, outgoing, finisher);
+      idleWork.workUntil(result);
+      byte[][][] messages = scheduler.await(result);
       servers[workerIndex].finishInterval();
       return messages;
     }

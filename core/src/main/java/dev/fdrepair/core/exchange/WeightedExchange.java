@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** An exchange whose workers own hashes in proportion to their weights. */
@@ -82,6 +83,11 @@ public final class WeightedExchange implements Exchange {
   public RoundResult exchangeAndReduce(
       byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
     return delegate.exchangeAndReduce(outgoing, contribution, combiner);
+  }
+
+  @Override
+  public void runWithIdleWork(Runnable step, BooleanSupplier idleWork) {
+    delegate.runWithIdleWork(step, idleWork);
   }
 
   @Override

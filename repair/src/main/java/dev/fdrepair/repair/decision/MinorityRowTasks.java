@@ -37,6 +37,9 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
   private final IdentityHashMap<RowEvaluation, MinorityRowBatch> stolenBatchesBySearch =
       new IdentityHashMap<>();
 
+  /** The tasks that have run before {@link #runTasks}. */
+  private int finishedTaskCount;
+
   private record StolenBatch(
       TaskQueue.StolenTask task,
       MemoryAccount memory,
@@ -58,6 +61,21 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
         new ArrayList<>(Collections.nCopies(Math.ceilDiv(end - start, ROWS_PER_TASK), List.of()));
   }
 
+  /** Runs the collective {@code step}, and own tasks while that waits for other workers. */
+  void runTasksDuringRounds(Runnable step) {
+    context.exchange().runWithIdleWork(step, this::tryRunNextTask);
+  }
+
+  private boolean tryRunNextTask() {
+    if (finishedTaskCount == waitingByTask.size()) {
+      return false;
+    }
+    context.exchange().throwIfCancelled();
+    context.scheduler().yieldTask();
+    runTask(finishedTaskCount++);
+    return true;
+  }
+
   /**
    * Returns the outcomes of this worker's rows. Those that another worker has computed have only
    * rewrites. Collective.
@@ -74,7 +92,7 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
             : (int) context.parameters().get(Parameter.VICTIM_COUNT);
     var queue =
         new TaskQueue(
-            context.exchange(), context.scheduler(), waitingByTask.size(), victimCount, this);
+            context.exchange(), context.scheduler(), finishedTaskCount, waitingByTask.size(), victimCount, this);
     context.timer().startPhase("tasks");
     queue.runOwnTasks();
     context.timer().startPhase("unambiguous");

@@ -32,7 +32,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
   Result repairRows(long selectedRowCount) {
     try (MemoryAccount memory = context.memory().openChild();
         var pending = new PendingRewrites(context);
-        var retractions = new RetractionCheck(context)) {
+        var retractions = new RetractionCheck(context, model.costs().getErrorModel())) {
       BatchPlan plan =
           BatchPlan.planBatches(
               context,
@@ -52,21 +52,23 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
                 cells,
                 findStartPosition(plan, batch),
                 findStartPosition(plan, batch + 1));
+        if (batch == 0 && retractions.hasLargeLoad()) {
+          context.timer().startPhase("retractions");
+          tasks.runTasksDuringRounds(() -> retractions.checkAllMajorities(cells));
+        }
         tasks
             .runTasks(selectedRowCount, result::addOutcome)
             .forEachOutcome(outcome -> {
               result.addOutcome(outcome);
               byte[] rewrites = outcome.rewrites();
-              if (rewrites != null && outcome.uncheckedMajorities().isEmpty()) {
-                pending.addRow(rewrites);
-              } else if (rewrites != null) {
-                retractions.addRow(rewrites, outcome.uncheckedMajorities());
+              if (rewrites != null) {
+                retractions.addRow(rewrites, outcome.uncheckedMajorities(), pending, result.groupsToLoad);
               }
             });
       }
       memory.resizeTo(0);
       context.timer().startPhase("retractions");
-      retractions.releaseRewrites(pending, result.groupsToLoad, model.costs().getErrorModel());
+      retractions.releaseRewrites(pending, result.groupsToLoad);
       pending.applyRewrites();
       return result;
     }

@@ -68,6 +68,7 @@ public final class TaskQueue {
   private final Exchange exchange;
   private final Scheduler scheduler;
   private final Tasks tasks;
+  private final int finishedTaskCount;
   private final int taskCount;
   private final long startNanos;
 
@@ -95,15 +96,18 @@ public final class TaskQueue {
   /**
    * Every worker creates its queue in the same interval, and offers its tasks from then on.
    *
+   * @param finishedTaskCount the tasks that this worker has run before
    * @param maxVictimCount the workers on other nodes that each worker asks; equal on all workers
    */
   public TaskQueue(
-      Exchange exchange, Scheduler scheduler, int taskCount, int maxVictimCount, Tasks tasks) {
+      Exchange exchange, Scheduler scheduler, int finishedTaskCount, int taskCount, int maxVictimCount, Tasks tasks) {
     this.exchange = exchange;
     this.scheduler = scheduler;
     this.tasks = tasks;
     this.taskCount = taskCount;
     startNanos = scheduler.getNanoTime();
+    this.finishedTaskCount = finishedTaskCount;
+    firstTask = finishedTaskCount;
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
     victimCount = Math.min(maxVictimCount, workerCount - 1);
@@ -266,7 +270,7 @@ public final class TaskQueue {
   /** Whether this worker lags an idle one by more than the workers of equal nodes usually do. */
   private synchronized boolean isBehind() {
     int remainingCount = countRemainingTasks();
-    long nanosPerTask = (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask);
+    long nanosPerTask = (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask - finishedTaskCount);
     return taskLimit < taskCount
         || 2 * remainingCount >= taskCount
         || remainingCount * nanosPerTask >= MIN_REMAINING_TIME.toNanos();

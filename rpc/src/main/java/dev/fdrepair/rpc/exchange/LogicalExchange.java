@@ -3,6 +3,7 @@ package dev.fdrepair.rpc.exchange;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.fdrepair.core.exchange.IdleWork;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
@@ -35,6 +36,7 @@ final class LogicalExchange implements LogicalWorker {
   private final Mailbox mailbox;
   private final ConcurrentMap<Object, Object> sharedObjects;
   private final LogicalRequests requests;
+  private final IdleWork idleWork = new IdleWork();
   private final CompletableFuture<Integer> generation = new CompletableFuture<>();
 
   /** Null for an instance with which the job has started. */
@@ -206,7 +208,10 @@ final class LogicalExchange implements LogicalWorker {
     RoundEntry entry = enterRound(new SharedRound.Input(outgoing, contribution, combiner), false);
     long startNanos = host.scheduler().getNanoTime();
     if (replay != null) {
+      // Idle work could include a task that an earlier instance has given to a thief.
       replayRound(replay, entry);
+    } else {
+      idleWork.workUntil(entry.result);
     }
     RoundResult result = mailbox.awaitConcurrently(entry.result);
     resetBusyTime();
@@ -214,6 +219,11 @@ final class LogicalExchange implements LogicalWorker {
     leaveRound(entry);
     requests.getServer().finishInterval();
     return result;
+  }
+
+  @Override
+  public void runWithIdleWork(Runnable step, BooleanSupplier work) {
+    idleWork.runStep(step, work);
   }
 
   @Override
