@@ -2,27 +2,27 @@ package dev.fdrepair.core.exchange;
 
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Implements {@link Exchange#runWithIdleWork}. The worker's task owns an instance. */
 public final class IdleWork {
-  private static final BooleanSupplier NONE = () -> false;
-
-  private BooleanSupplier work = NONE;
+  private @Nullable BooleanSupplier work;
 
   public void runStep(Runnable step, BooleanSupplier idleWork) {
     work = idleWork;
     try {
       step.run();
     } finally {
-      work = NONE;
+      work = null;
     }
   }
 
   /** Works until {@code round} has ended or no work is left. */
   public void workUntil(Future<?> round) {
-    boolean hasWork = true;
- while (hasWork && !round.isDone()) {
- hasWork = work.getAsBoolean();
-}
+    while (work != null && !round.isDone()) {
+      if (!work.getAsBoolean()) {
+        work = null;
+      }
+    }
   }
 }

@@ -84,10 +84,12 @@ public interface GroupCounter {
    * examined.
    */
   default void recheckTable() {
+    var _ = lookUpGroups(List.of());
     recheckTable(() -> {});
   }
 
   /**
+   * Like {@link #recheckTable()}, but a search or a lookup must have followed the last rewrite.
    * Also runs {@code concurrentStep} on the calling task, while the other cores check the groups.
    * The step may read the table and run rounds, but must neither change it nor use this counter.
    */

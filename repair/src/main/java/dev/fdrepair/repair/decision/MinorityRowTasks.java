@@ -92,7 +92,12 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
             : (int) context.parameters().get(Parameter.VICTIM_COUNT);
     var queue =
         new TaskQueue(
-            context.exchange(), context.scheduler(), finishedTaskCount, waitingByTask.size(), victimCount, this);
+            context.exchange(),
+            context.scheduler(),
+            finishedTaskCount,
+            waitingByTask.size(),
+            victimCount,
+            this);
     context.timer().startPhase("tasks");
     queue.runOwnTasks();
     context.timer().startPhase("unambiguous");

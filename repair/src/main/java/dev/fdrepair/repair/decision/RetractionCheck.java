@@ -1,44 +1,28 @@
 package dev.fdrepair.repair.decision;
 
-import dev.fdrepair.repair.decision.statistics.MinorityCells;
-import dev.fdrepair.repair.count.ValueAggregate;
-import dev.fdrepair.repair.count.ColumnSummary;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.core.table.CellHistory;
-import dev.fdrepair.core.table.RowHistory;
-import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.ValueAggregate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.table.ClassIds;
-import dev.fdrepair.repair.table.Ranges;
-import dev.fdrepair.repair.table.RowOrder;
 import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.Outbox;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a pass from reverting a load with its own copies of the value that the load has replaced.
@@ -105,19 +89,29 @@ final class RetractionCheck implements AutoCloseable {
       if (conflict.violation() != null && mayBeRetracted(choice.row().getTimeline(), conflict)) {
         Value value = conflict.conflicting().value();
         majorities.add(
-            Majority.of(conflict.violation().getRule(), conflict.group().getKey(), value, conflict.group().countRows(conflict.column(), value)));
+            Majority.of(
+                conflict.violation().getRule(),
+                conflict.group().getKey(),
+                value,
+                conflict.group().countRows(conflict.column(), value)));
       }
     }
     return majorities;
   }
 
-  /** Whether loads have changed enough cells for {@link #checkAllMajorities}. Equal on all workers. */
+  /**
+   * Whether loads have changed enough cells for {@link #checkAllMajorities}. Equal on all workers.
+   */
   boolean hasLargeLoad() {
     return reloadedCellCount
-        >= context.exchange().getWorkerCount() * context.parameters().get(Parameter.MIN_WITNESS_CELL_COUNT);
+        >= context.exchange().getWorkerCount()
+            * context.parameters().get(Parameter.MIN_WITNESS_CELL_COUNT);
   }
 
-  /** Tests each majority that {@link #listMajorities} can return for a row of {@code cells}. Collective. */
+  /**
+   * Tests each majority that {@link #listMajorities} can return for a row of {@code cells}.
+   * Collective.
+   */
   void checkAllMajorities(MinorityCells cells) {
     try (var candidates = new CopiedMajorities(context)) {
       for (int entry = 0; entry < cells.getFirstEntry(cells.getRowCount()); entry++) {
@@ -147,7 +141,11 @@ final class RetractionCheck implements AutoCloseable {
    *
    * @param groupsToLoad receives the groups of the other majorities
    */
-  void addRow(byte[] rewrites, List<Majority> rowMajorities, PendingRewrites pending, GroupKeySet groupsToLoad) {
+  void addRow(
+      byte[] rewrites,
+      List<Majority> rowMajorities,
+      PendingRewrites pending,
+      GroupKeySet groupsToLoad) {
     boolean isAccepted = true;
     for (Majority majority : rowMajorities) {
       if (copiedIds == null) {

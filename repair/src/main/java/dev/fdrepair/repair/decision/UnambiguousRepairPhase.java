@@ -62,7 +62,8 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
               result.addOutcome(outcome);
               byte[] rewrites = outcome.rewrites();
               if (rewrites != null) {
-                retractions.addRow(rewrites, outcome.uncheckedMajorities(), pending, result.groupsToLoad);
+                retractions.addRow(
+                    rewrites, outcome.uncheckedMajorities(), pending, result.groupsToLoad);
               }
             });
       }

@@ -100,7 +100,12 @@ public final class TaskQueue {
    * @param maxVictimCount the workers on other nodes that each worker asks; equal on all workers
    */
   public TaskQueue(
-      Exchange exchange, Scheduler scheduler, int finishedTaskCount, int taskCount, int maxVictimCount, Tasks tasks) {
+      Exchange exchange,
+      Scheduler scheduler,
+      int finishedTaskCount,
+      int taskCount,
+      int maxVictimCount,
+      Tasks tasks) {
     this.exchange = exchange;
     this.scheduler = scheduler;
     this.tasks = tasks;
@@ -270,7 +275,8 @@ public final class TaskQueue {
   /** Whether this worker lags an idle one by more than the workers of equal nodes usually do. */
   private synchronized boolean isBehind() {
     int remainingCount = countRemainingTasks();
-    long nanosPerTask = (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask - finishedTaskCount);
+    long nanosPerTask =
+        (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask - finishedTaskCount);
     return taskLimit < taskCount
         || 2 * remainingCount >= taskCount
         || remainingCount * nanosPerTask >= MIN_REMAINING_TIME.toNanos();

@@ -3,10 +3,10 @@ package dev.fdrepair.rpc.exchange;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import dev.fdrepair.core.exchange.IdleWork;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.exchange.IdleWork;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.WorkerCall;

@@ -156,7 +156,8 @@ public final class RepairWorker {
             .withGuardedRules(parameters.getInput().getGuardedRulesList());
     TouchedCells touchedCells =
         BaselineChanges.findTouchedCells(parameters, input, index != null).orElse(null);
-    if (touchedCells == null) {
+    // The keep-alive has opened the connections while the index was built.
+    if (touchedCells == null && index == null) {
       input.prepareFullExchange();
     }
     PatchStager.Staging staging = stager.createStaging(parameters, input);

@@ -9,6 +9,7 @@ import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -45,24 +46,28 @@ final class ChangeSample {
   private ChangeSample() {}
 
   /**
-   * Returns the key hashes to split in each of {@code indexes}. A collective call of one reduction.
+   * Adds to {@code batch} the key hashes to split in each of {@code indexCount} indexes.
+   *
+   * @param indexes empty on a worker that will not use them
    */
-  static List<LongSet> findHeavyKeys(CountContext context, List<KeyIndex> indexes) {
+  static List<Supplier<LongSet>> findHeavyKeys(
+      CountContext context, List<KeyIndex> indexes, int indexCount, ReductionBatch batch) {
     if (!context.options().splitsHeavyGroups() || context.getWorkerCount() == 1) {
-      return Collections.nCopies(indexes.size(), LongSet.of());
+      return Collections.nCopies(indexCount, LongSet::of);
     }
-    var batch = new ReductionBatch();
-    List<Supplier<Long2LongMap>> sums =
-        context.scheduler().mapInParallel(indexes, index -> countTuples(context, index)).stream()
-            .map(counts -> batch.addRecord(SUM, counts))
-            .toList();
-    batch.reduceAll(context.exchange());
+    List<Long2LongMap> localCounts =
+        indexes.isEmpty()
+            ? Collections.nCopies(indexCount, Long2LongMaps.EMPTY_MAP)
+            : context.scheduler().mapInParallel(indexes, index -> countTuples(context, index));
     double minTupleCount = getMinHeavyTupleCount(context);
-    List<LongSet> heavyKeys = new ArrayList<>();
-    for (Supplier<Long2LongMap> sum : sums) {
-      Long2LongMap counts = sum.get();
-      counts.values().removeIf(count -> count < minTupleCount);
-      heavyKeys.add(counts.keySet());
+    List<Supplier<LongSet>> heavyKeys = new ArrayList<>();
+    for (Long2LongMap local : localCounts) {
+      Supplier<Long2LongMap> sum = batch.addRecord(SUM, local);
+      heavyKeys.add(() -> {
+        Long2LongMap counts = sum.get();
+        counts.values().removeIf(count -> count < minTupleCount);
+        return counts.keySet();
+      });
     }
     return heavyKeys;
   }

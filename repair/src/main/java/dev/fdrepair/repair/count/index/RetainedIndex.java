@@ -3,6 +3,7 @@ package dev.fdrepair.repair.count.index;
 import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.AggregateFormat;
@@ -13,11 +14,12 @@ import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's indexes of a snapshot, which later passes use instead of a screen. Such a pass must
@@ -93,6 +95,24 @@ public final class RetainedIndex {
                     shareMappings(passContext, mapping), passContext, mapping, indexes.keySet())));
   }
 
+  /**
+   * Yields the pass's index of each retained grouping, once {@code batch} has run.
+   *
+   * @param update if it is null on any worker, none may use the result
+   */
+  public Supplier<Map<Grouping, KeyIndex>> prepareIndexes(
+      CountContext passContext, @Nullable Update update, ReductionBatch batch) {
+    List<KeyIndex> passIndexes = update == null ? List.of() : update.createIndexes();
+    List<Supplier<LongSet>> heavyKeys =
+        ChangeSample.findHeavyKeys(passContext, passIndexes, indexes.size(), batch);
+    return () -> {
+      for (int position = 0; position < passIndexes.size(); position++) {
+        passIndexes.get(position).setLateSplitKeys(heavyKeys.get(position).get());
+      }
+      return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
+    };
+  }
+
   /** The pass reads nearly the same blocks of both snapshots, and would verify each twice. */
   private CountContext shareMappings(CountContext passContext, RowMapping mapping) {
     List<RowBatch> batches = new ArrayList<>();
@@ -128,16 +148,11 @@ public final class RetainedIndex {
       return difference.isComplete();
     }
 
-    /** Returns the pass's index of each retained grouping. Collective. */
-    public Map<Grouping, KeyIndex> createIndexes() {
+    private List<KeyIndex> createIndexes() {
       passContext.cellCache().addRows(difference.listChangedRows());
-      List<KeyIndex> passIndexes =
-          context
-              .scheduler()
-              .mapInParallel(listIndexes(), index -> new KeyIndex(index, difference));
-      Iterator<LongSet> heavyKeys = ChangeSample.findHeavyKeys(passContext, passIndexes).iterator();
-      passIndexes.forEach(index -> index.setLateSplitKeys(heavyKeys.next()));
-      return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
+      return context
+          .scheduler()
+          .mapInParallel(listIndexes(), index -> new KeyIndex(index, difference));
     }
   }
 }
