@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,6 +45,9 @@ public interface GroupCounter {
 
   /** Returns the reductions that the next search or lookup runs, without a round of their own. */
   ReductionBatch getNextReductions();
+
+  /** Makes the first round of the next search or lookup carry the messages of {@code channel}. */
+  void attachChannel(Channel channel);
 
   /**
    * Returns the summary of each of this worker's {@code keys}, in order. Keys may repeat, and the

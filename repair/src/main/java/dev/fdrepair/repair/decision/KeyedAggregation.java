@@ -1,5 +1,9 @@
 package dev.fdrepair.repair.decision;
 
+import java.util.function.IntFunction;
+import java.util.Arrays;
+import com.google.common.base.Suppliers;
+import dev.fdrepair.repair.wire.Channel;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
@@ -117,10 +121,15 @@ final class KeyedAggregation<T> implements AutoCloseable {
   private boolean usesHashOwners;
 
   /** Null before the first round. */
-  private @Nullable Route route;
+  private @Nullable Supplier<Route> sharedRoute;
 
-  /** Each sender's requests of the only key range, if the first round has brought them. */
-  private MessageReader @Nullable [] receivedRequests;
+  /** Carries the requests of the first round. */
+  private Channel firstRequests = new Channel();
+
+  /** Whether the first round has sent to the resolvers. It is equal on all workers. */
+  private boolean usesResolvers;
+
+  private boolean hasQueuedRequests;
 
   /**
    * Creates an aggregation without requests.
@@ -193,29 +202,52 @@ final class KeyedAggregation<T> implements AutoCloseable {
    * @param expectsGathering whether to spare the messages to the resolvers; equal on all workers
    */
   void sendRequests(ReductionBatch reductions, boolean expectsGathering) {
-    Route localRoute = createLocalRoute();
-    Supplier<Route> sharedRoute = reductions.addRecord(GATHER, localRoute);
-    MessageReader[] messages = null;
-    receivedRequests = null;
+    firstRequests = new Channel();
+    hasQueuedRequests = false;
+    prepareFirstRound(reductions, expectsGathering, /* isComplete= */ true);
     if (expectsGathering) {
       reductions.reduceAll(context.exchange());
     } else {
-      Outbox outbox =
-          localRoute.rangeCount == 1 ? queueRequests(0, 1) : new Outbox(context.exchange());
-      messages = outbox.exchangeMessages(reductions.attachTo(context.exchange()));
+      var _ = Channel.exchangeMessages(context.exchange(), List.of(firstRequests), reductions.attachTo(context.exchange()));
     }
-    route = sharedRoute.get();
-    receivedRequests = route.rangeCount == 1 ? messages : null;
+  }
+
+  /**
+   * Makes the counter's next round a first round, like {@link #sendRequests}. All workers repeat
+   * this until one round has followed a call with {@code isComplete} on each of them.
+   *
+   * @param isComplete whether this worker has added all of its records
+   */
+  void attachRequests(boolean expectsGathering, boolean isComplete) {
+    prepareFirstRound(context.counter().getNextReductions(), expectsGathering, isComplete);
+    if (!expectsGathering) {
+      context.counter().attachChannel(firstRequests);
+    }
+  }
+
+  private void prepareFirstRound(ReductionBatch reductions, boolean expectsGathering, boolean isComplete) {
+    Route localRoute = createLocalRoute();
+    sharedRoute = Suppliers.memoize(reductions.addRecord(GATHER, localRoute)::get);
+    usesResolvers = !expectsGathering;
+    if (usesResolvers && isComplete && !hasQueuedRequests && localRoute.rangeCount == 1) {
+      hasQueuedRequests = true;
+      firstRequests.setJobMemory(context.exchange().getMemory());
+      queueRequests(0, 1, firstRequests::getWriter);
+    }
+  }
+
+  private Route getRoute() {
+    return Objects.requireNonNull(sharedRoute).get();
   }
 
   /** Whether {@link #sendRequests} has gathered the requests. It is equal on all workers. */
   boolean isGathered() {
-    return Objects.requireNonNull(route).gatheredRequests != null;
+    return getRoute().gatheredRequests != null;
   }
 
   /** Answers all requests after {@link #sendRequests}, and runs {@code reductions}. Collective. */
   void receiveReplies(ReductionBatch reductions) {
-    Route route = Objects.requireNonNull(this.route);
+    Route route = getRoute();
     if (route.gatheredRequests != null) {
       Map<Value, OwnedKey> keys = new HashMap<>();
       var reader = new MessageReader(route.gatheredRequests.getBytes());
@@ -256,13 +288,24 @@ final class KeyedAggregation<T> implements AutoCloseable {
         requestBytes <= MAX_GATHERED_BYTES ? Value.wrap(writer.toByteArray()) : null);
   }
 
-  private Outbox queueRequests(int range, int rangeCount) {
-    var outbox = new Outbox(context.exchange());
+  private void queueRequests(int range, int rangeCount, IntFunction<MessageWriter> writers) {
     visitRequests(
         range,
         rangeCount,
-        index -> outbox.getWriter(getResolver(index)).writeRawBytes(requests.getString(index)));
-    return outbox;
+        index -> writers.apply(getResolver(index)).writeRawBytes(requests.getString(index)));
+  }
+
+  /** Returns each sender's requests, which take a round unless the first one has brought them. */
+  private MessageReader[] receiveRequests(int range, int rangeCount) {
+    var messages = new MessageReader[context.exchange().getWorkerCount()];
+    Arrays.setAll(messages, _ -> ByteSlice.EMPTY.openReader());
+    firstRequests.readMessages((reader, sender) -> messages[sender] = reader);
+    if (usesResolvers && rangeCount == 1) {
+      return messages;
+    }
+    var outbox = new Outbox(context.exchange());
+    queueRequests(range, rangeCount, outbox::getWriter);
+    return outbox.exchangeMessages();
   }
 
   private void visitRequests(int range, int rangeCount, IntConsumer visitor) {
@@ -280,10 +323,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
       List<OwnedKey> receivedKeys = new ArrayList<>();
       var senders = new IntArrayList();
       MessageReader[] messages =
-          receivedRequests != null
-              ? receivedRequests
-              : queueRequests(range, rangeCount).exchangeMessages();
-      receivedRequests = null;
+          receiveRequests(range, rangeCount);
       for (int sender = 0; sender < messages.length; sender++) {
         ByteSlice message = messages[sender].readRemainingBytes();
         memory.reserveBytes(estimateOwnerBytes(message));

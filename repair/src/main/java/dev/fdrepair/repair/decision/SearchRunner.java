@@ -36,11 +36,18 @@ final class SearchRunner {
   /** An estimate of the keys that all workers have yet to look up. It is equal on all of them. */
   private long remainingKeyCount;
 
+  private Runnable roundListener = () -> {};
+
   /** {@code rowCount} is an upper bound of the searches of all workers. */
   SearchRunner(EngineContext context, long rowCount) {
     this.context = context;
     maxCallCount = context.parameters().get(Parameter.MAX_DIRECT_CALL_COUNT);
     remainingKeyCount = KEYS_PER_ROW * rowCount;
+  }
+
+  /** Runs {@code listener} before each batch of lookups that takes rounds, and the empty last one. */
+  void setRoundListener(Runnable listener) {
+    roundListener = listener;
   }
 
   /** Lets other workers look up groups here, until the next round. */
@@ -120,6 +127,7 @@ final class SearchRunner {
 
   /** Sets the summary of each group, and returns whether any worker had one. Collective. */
   private boolean lookUpInRounds(List<Group> groups) {
+    roundListener.run();
     Supplier<long[]> keyCount = context.counter().getNextReductions().addSums(groups.size());
     Optional<List<GroupSummary>> summaries =
         context.counter().lookUpGroupsIfAny(Lists.transform(groups, Group::getKey));

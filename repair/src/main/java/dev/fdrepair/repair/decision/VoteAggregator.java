@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
+import java.util.function.Supplier;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
@@ -61,8 +63,15 @@ final class VoteAggregator implements AutoCloseable {
 
   private final EngineContext context;
   private final KeyedAggregation<Vote> aggregation;
+  private final boolean wereSidesGathered;
+  private int remainingBatchCount;
+  private boolean hasNonVoter;
+  private Supplier<Boolean> anyNonVoter = () -> false;
 
-  VoteAggregator(EngineContext context) {
+  /** There are about as many votes as sides, which {@code wereSidesGathered}. */
+  VoteAggregator(EngineContext context, int batchCount, boolean wereSidesGathered) {
+    this.wereSidesGathered = wereSidesGathered;
+    remainingBatchCount = batchCount;
     this.context = context;
     aggregation = new KeyedAggregation<>(context, CODEC, (_, votes) -> selectTopVotes(votes));
   }
@@ -81,18 +90,27 @@ final class VoteAggregator implements AutoCloseable {
 
   /** Adds the votes of the next batch, whose rows have {@code evaluations}. */
   void addBatch(ViolationSet violations, List<RowEvaluation> evaluations) {
+    remainingBatchCount--;
+    hasNonVoter |= !Iterables.all(evaluations, RowEvaluation::isComplete);
     aggregation.addBatch(
         violations,
         (index, collector) -> castVotes(evaluations.get(index), collector),
         VoteAggregator::selectTopVotes);
   }
 
-  /**
-   * Also runs {@code reduction}. Collective. There are about as many votes as sides, which {@code
-   * wereSidesGathered}.
-   */
-  void countVotes(ReductionBatch reduction, boolean wereSidesGathered) {
-    aggregation.sendRequests(reduction, wereSidesGathered);
+  /** Precedes each round of the last batch's lookups, so that the votes need no round of their own. */
+  void attachVotes() {
+    anyNonVoter = context.counter().getNextReductions().addDisjunction(hasNonVoter);
+    aggregation.attachRequests(wereSidesGathered, remainingBatchCount == 0);
+  }
+
+  /** Whether any worker has a row that has not searched. Follows {@link #countVotes}. */
+  boolean hasAnyNonVoter() {
+    return anyNonVoter.get();
+  }
+
+  /** Follows the round that has carried the last votes. Collective. */
+  void countVotes() {
     aggregation.receiveReplies(new ReductionBatch());
   }
 

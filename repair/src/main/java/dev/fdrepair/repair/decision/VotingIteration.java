@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.decision;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -165,23 +167,22 @@ final class VotingIteration implements AutoCloseable {
     aggregateSupport(status, reduction);
     startPhase("search");
     var result = new Result(context);
-    try (var votes = new VoteAggregator(context);
+    try (var votes = new VoteAggregator(context, status.batchCount, supports.getAggregation().isGathered());
         var pending = new PendingRewrites(context)) {
       var voters = new VoterSample(iteration);
       EvaluatedBatch onlyBatch = null;
-      boolean hasNonVoter = false;
       for (int batch = 0; batch < status.batchCount; batch++) {
-        ViolationSet violations = loadSides(batch, result);
-        EvaluatedBatch evaluated = searchRows(violations, status, voters::containsRow);
-        hasNonVoter |= !Iterables.all(evaluated.evaluations, RowEvaluation::isComplete);
-        votes.addBatch(violations, evaluated.evaluations);
+        if (batch == status.batchCount - 1) {
+          searches.setRoundListener(votes::attachVotes);
+        }
+        EvaluatedBatch evaluated = searchRows(loadSides(batch, result), status, voters::containsRow,
+            complete -> votes.addBatch(complete.violations, complete.evaluations));
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
+      searches.setRoundListener(() -> {});
       startPhase("vote");
       rows.releaseBatch();
-      var voteReduction = new ReductionBatch();
-      Supplier<Boolean> anyNonVoter = voteReduction.addDisjunction(hasNonVoter);
-      votes.countVotes(voteReduction, supports.getAggregation().isGathered());
+      votes.countVotes();
       boolean defersColumns = appliesRepairs && iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
         ViolationSet violations =
@@ -192,8 +193,8 @@ final class VotingIteration implements AutoCloseable {
             onlyBatch != null
                 ? onlyBatch
                 : searchRows(
-                    violations, status, row -> voters.containsRow(row) && hasLost(row, verdicts));
-        if (anyNonVoter.get()) {
+                    violations, status, row -> voters.containsRow(row) && hasLost(row, verdicts), _ -> {});
+        if (votes.hasAnyNonVoter()) {
           searches.serveLookups();
           List<RowEvaluation> losers =
               selectRows(evaluated.evaluations, row -> hasLost(row, verdicts));
@@ -288,9 +289,11 @@ final class VotingIteration implements AutoCloseable {
    * Completes the searches of the rows that {@code filter} accepts. Their first lookups share their
    * rounds with those of {@link SharedValues}, whose evidence then reopens a search that it
    * affects.
+   *
+   * @param completionListener runs before this worker waits for the searches of the others
    */
   private EvaluatedBatch searchRows(
-      ViolationSet violations, Status status, Predicate<ViolatingRow> filter) {
+      ViolationSet violations, Status status, Predicate<ViolatingRow> filter, Consumer<EvaluatedBatch> completionListener) {
     searches.serveLookups();
     if (iteration >= PROPAGATING_ITERATION_COUNT) {
       violations.getRows().forEach(ViolatingRow::stopPropagation);
@@ -322,8 +325,14 @@ final class VotingIteration implements AutoCloseable {
           index -> loadedChanges.markMajorityChange(violationList.get(index)));
       context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
     }
-    searches.completeSearches(waiting, _ -> {});
-    return new EvaluatedBatch(violations, evaluations);
+    var batch = new EvaluatedBatch(violations, evaluations);
+    var isReported = new AtomicBoolean();
+    searches.completeSearches(waiting, _ -> {}, () -> {
+      if (waiting.isEmpty() && !isReported.getAndSet(true)) {
+        completionListener.accept(batch);
+      }
+    });
+    return batch;
   }
 
   private void chooseRepairs(

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.pass;
 
+import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
@@ -64,6 +65,11 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
     reserveViolations(violations);
     return violations;
   }
+
+  @Override
+  public void attachChannel(Channel channel) {
+ delegate.attachChannel(channel);
+}
 
   @Override
   public ReductionBatch getNextReductions() {

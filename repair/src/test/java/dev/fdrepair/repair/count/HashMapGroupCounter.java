@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.repair.wire.Channel;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -88,6 +89,11 @@ final class HashMapGroupCounter implements GroupCounter {
     return new Violations(
         groupCounts, groups.stream().mapToLong(group -> group.rows().length).sum(), groups);
   }
+
+  @Override
+  public void attachChannel(Channel channel) {
+ throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
+}
 
   @Override
   public ReductionBatch getNextReductions() {
