@@ -16,7 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class InferenceRoundCountTest {
   /**
    * The sample, the errors, the empty retraction check and the empty lookups of both phases take
-   * one round each, and the counts before and after the vote two each. The support takes one if it is gathered, and otherwise two. The votes share the round of the lookups, and take one more unless they are gathered.
+   * one round each, and the counts before and after the vote two each. The support takes one if it
+   * is gathered, and otherwise two. The votes share the round of the lookups, and take one more
+   * unless they are gathered.
    */
   @ParameterizedTest
   @CsvSource({"5, 10", "5000, 12"})

@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.wire.Channel;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -89,13 +89,15 @@ public interface GroupCounter {
    */
   default void recheckTable() {
     var _ = lookUpGroups(List.of());
-    recheckTable(() -> {});
+    recheckTable(() -> {}, () -> {});
   }
 
   /**
    * Like {@link #recheckTable()}, but a search or a lookup must have followed the last rewrite.
    * Also runs {@code concurrentStep} on the calling task, while the other cores check the groups.
    * The step may read the table and run rounds, but must neither change it nor use this counter.
+   *
+   * @param lastStep runs after this worker's last read, and before it waits for the others' checks
    */
-  void recheckTable(Runnable concurrentStep);
+  void recheckTable(Runnable concurrentStep, Runnable lastStep);
 }

@@ -1,9 +1,6 @@
 package dev.fdrepair.repair.decision;
 
-import java.util.function.IntFunction;
-import java.util.Arrays;
 import com.google.common.base.Suppliers;
-import dev.fdrepair.repair.wire.Channel;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
@@ -17,11 +14,13 @@ import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -208,7 +208,9 @@ final class KeyedAggregation<T> implements AutoCloseable {
     if (expectsGathering) {
       reductions.reduceAll(context.exchange());
     } else {
-      var _ = Channel.exchangeMessages(context.exchange(), List.of(firstRequests), reductions.attachTo(context.exchange()));
+      var _ =
+          Channel.exchangeMessages(
+              context.exchange(), List.of(firstRequests), reductions.attachTo(context.exchange()));
     }
   }
 
@@ -225,7 +227,8 @@ final class KeyedAggregation<T> implements AutoCloseable {
     }
   }
 
-  private void prepareFirstRound(ReductionBatch reductions, boolean expectsGathering, boolean isComplete) {
+  private void prepareFirstRound(
+      ReductionBatch reductions, boolean expectsGathering, boolean isComplete) {
     Route localRoute = createLocalRoute();
     sharedRoute = Suppliers.memoize(reductions.addRecord(GATHER, localRoute)::get);
     usesResolvers = !expectsGathering;
@@ -322,8 +325,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
       Map<Value, OwnedKey> keys = new HashMap<>();
       List<OwnedKey> receivedKeys = new ArrayList<>();
       var senders = new IntArrayList();
-      MessageReader[] messages =
-          receiveRequests(range, rangeCount);
+      MessageReader[] messages = receiveRequests(range, rangeCount);
       for (int sender = 0; sender < messages.length; sender++) {
         ByteSlice message = messages[sender].readRemainingBytes();
         memory.reserveBytes(estimateOwnerBytes(message));

@@ -45,7 +45,9 @@ final class SearchRunner {
     remainingKeyCount = KEYS_PER_ROW * rowCount;
   }
 
-  /** Runs {@code listener} before each batch of lookups that takes rounds, and the empty last one. */
+  /**
+   * Runs {@code listener} before each batch of lookups that takes rounds, and the empty last one.
+   */
   void setRoundListener(Runnable listener) {
     roundListener = listener;
   }

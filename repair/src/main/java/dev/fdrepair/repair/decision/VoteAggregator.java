@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
-import java.util.function.Supplier;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each violation to the value of the row that has the greatest lead. */
@@ -98,7 +98,9 @@ final class VoteAggregator implements AutoCloseable {
         VoteAggregator::selectTopVotes);
   }
 
-  /** Precedes each round of the last batch's lookups, so that the votes need no round of their own. */
+  /**
+   * Precedes each round of the last batch's lookups, so that the votes need no round of their own.
+   */
   void attachVotes() {
     anyNonVoter = context.counter().getNextReductions().addDisjunction(hasNonVoter);
     aggregation.attachRequests(wereSidesGathered, remainingBatchCount == 0);

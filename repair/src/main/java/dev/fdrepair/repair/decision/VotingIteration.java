@@ -1,7 +1,5 @@
 package dev.fdrepair.repair.decision;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
@@ -15,6 +13,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +167,8 @@ final class VotingIteration implements AutoCloseable {
     aggregateSupport(status, reduction);
     startPhase("search");
     var result = new Result(context);
-    try (var votes = new VoteAggregator(context, status.batchCount, supports.getAggregation().isGathered());
+    try (var votes =
+            new VoteAggregator(context, status.batchCount, supports.getAggregation().isGathered());
         var pending = new PendingRewrites(context)) {
       var voters = new VoterSample(iteration);
       EvaluatedBatch onlyBatch = null;
@@ -175,8 +176,12 @@ final class VotingIteration implements AutoCloseable {
         if (batch == status.batchCount - 1) {
           searches.setRoundListener(votes::attachVotes);
         }
-        EvaluatedBatch evaluated = searchRows(loadSides(batch, result), status, voters::containsRow,
-            complete -> votes.addBatch(complete.violations, complete.evaluations));
+        EvaluatedBatch evaluated =
+            searchRows(
+                loadSides(batch, result),
+                status,
+                voters::containsRow,
+                complete -> votes.addBatch(complete.violations, complete.evaluations));
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
       searches.setRoundListener(() -> {});
@@ -193,7 +198,10 @@ final class VotingIteration implements AutoCloseable {
             onlyBatch != null
                 ? onlyBatch
                 : searchRows(
-                    violations, status, row -> voters.containsRow(row) && hasLost(row, verdicts), _ -> {});
+                    violations,
+                    status,
+                    row -> voters.containsRow(row) && hasLost(row, verdicts),
+                    _ -> {});
         if (votes.hasAnyNonVoter()) {
           searches.serveLookups();
           List<RowEvaluation> losers =
@@ -293,7 +301,10 @@ final class VotingIteration implements AutoCloseable {
    * @param completionListener runs before this worker waits for the searches of the others
    */
   private EvaluatedBatch searchRows(
-      ViolationSet violations, Status status, Predicate<ViolatingRow> filter, Consumer<EvaluatedBatch> completionListener) {
+      ViolationSet violations,
+      Status status,
+      Predicate<ViolatingRow> filter,
+      Consumer<EvaluatedBatch> completionListener) {
     searches.serveLookups();
     if (iteration >= PROPAGATING_ITERATION_COUNT) {
       violations.getRows().forEach(ViolatingRow::stopPropagation);
@@ -327,11 +338,14 @@ final class VotingIteration implements AutoCloseable {
     }
     var batch = new EvaluatedBatch(violations, evaluations);
     var isReported = new AtomicBoolean();
-    searches.completeSearches(waiting, _ -> {}, () -> {
-      if (waiting.isEmpty() && !isReported.getAndSet(true)) {
-        completionListener.accept(batch);
-      }
-    });
+    searches.completeSearches(
+        waiting,
+        _ -> {},
+        () -> {
+          if (waiting.isEmpty() && !isReported.getAndSet(true)) {
+            completionListener.accept(batch);
+          }
+        });
     return batch;
   }
 

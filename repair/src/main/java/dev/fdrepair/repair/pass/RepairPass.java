@@ -34,7 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +48,16 @@ public final class RepairPass {
    * spills.
    */
   private static final int CHANGE_BUDGET_DIVISOR = 4;
+
+  /** Receives a result during its recheck. That is valid only if the pass returns it. */
+  @FunctionalInterface
+  public interface ResultListener {
+    /** May run rounds. */
+    void acceptResult(RepairResult result);
+
+    /** Follows once this worker reads neither its table nor its index any more. */
+    default void finishReads() {}
+  }
 
   private final WorkerContext context;
   private final RepairOptions options;
@@ -102,14 +111,14 @@ public final class RepairPass {
 
   /**
    * Also passes the result to {@code resultListener} during the recheck, so that its patch can be
-   * staged meanwhile. That may run rounds. The result is valid only if this method returns it.
+   * staged meanwhile.
    */
   public static RepairResult runPass(
       WorkerContext context,
       RepairOptions options,
       @Nullable TouchedCells touchedCells,
       @Nullable RetainedIndex retainedIndex,
-      Consumer<RepairResult> resultListener) {
+      ResultListener resultListener) {
     context.phaseListener().accept(Phase.SCREEN);
     var pass = new RepairPass(context, options, touchedCells, retainedIndex);
     RepairResult result = pass.computeResult(resultListener);
@@ -127,7 +136,7 @@ public final class RepairPass {
     return messages;
   }
 
-  private RepairResult computeResult(Consumer<RepairResult> resultListener) {
+  private RepairResult computeResult(ResultListener resultListener) {
     TimestampCheck.checkColumns(table, exchange);
     List<Integer> latestColumns =
         context.rules().preferences().stream()
@@ -150,13 +159,17 @@ public final class RepairPass {
     DecisionEngine.Result result = repairViolations(violations);
     context.phaseListener().accept(Phase.STAGE);
     var collectedResult = new AtomicReference<RepairResult>();
-    counter.recheckTable(() -> {
-      collectedResult.set(
-          collectResult(
-              result, earlyBreaches.isEmpty() ? markerBreaches : earlyBreaches, suspectedRules));
-      resultListener.accept(collectedResult.get());
-      context.phaseListener().accept(Phase.RECHECK);
-    });
+    counter.recheckTable(
+        () -> {
+          collectedResult.set(
+              collectResult(
+                  result,
+                  earlyBreaches.isEmpty() ? markerBreaches : earlyBreaches,
+                  suspectedRules));
+          resultListener.acceptResult(collectedResult.get());
+          context.phaseListener().accept(Phase.RECHECK);
+        },
+        resultListener::finishReads);
     return Objects.requireNonNull(collectedResult.get());
   }
 

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.pass;
 
-import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
@@ -10,6 +9,7 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.wire.Channel;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -68,8 +68,8 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
 
   @Override
   public void attachChannel(Channel channel) {
- delegate.attachChannel(channel);
-}
+    delegate.attachChannel(channel);
+  }
 
   @Override
   public ReductionBatch getNextReductions() {
@@ -98,7 +98,7 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   }
 
   @Override
-  public void recheckTable(Runnable concurrentStep) {
-    delegate.recheckTable(concurrentStep);
+  public void recheckTable(Runnable concurrentStep, Runnable lastStep) {
+    delegate.recheckTable(concurrentStep, lastStep);
   }
 }

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.wire.Channel;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -11,6 +10,7 @@ import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.Channel;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -92,8 +92,8 @@ final class HashMapGroupCounter implements GroupCounter {
 
   @Override
   public void attachChannel(Channel channel) {
- throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
-}
+    throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
+  }
 
   @Override
   public ReductionBatch getNextReductions() {
@@ -109,8 +109,9 @@ final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
-  public void recheckTable(Runnable concurrentStep) {
+  public void recheckTable(Runnable concurrentStep, Runnable lastStep) {
     concurrentStep.run();
+    lastStep.run();
     for (Rule rule : table.getRuleSet().rules()) {
       if (!rule.isApproximate()
           && findViolations(List.of(rule.dependent()), RowSelection.ALL)

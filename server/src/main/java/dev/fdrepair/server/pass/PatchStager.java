@@ -12,6 +12,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.rpc.Dispatcher;
@@ -71,7 +72,7 @@ public final class PatchStager {
   }
 
   /** The staging of one worker's patches. The worker's task owns it. */
-  final class Staging {
+  final class Staging implements RepairPass.ResultListener {
     private final RepairParameters parameters;
     private final LocalSnapshots.WorkerInput input;
     private PassStatistics.Builder statistics = PassStatistics.newBuilder();
@@ -86,7 +87,8 @@ public final class PatchStager {
      * Sums the decisions of {@code result}, and starts to stage its patches unless the pass will
      * abort. Every worker calls it.
      */
-    void stageResult(RepairResult result) {
+    @Override
+    public void acceptResult(RepairResult result) {
       WorkerContext context = input.context();
       var counts = new RewriteStatistics(context.schema(), context.rules().rules());
       var records = new DecisionRecords(result.rewrites().getPool());
@@ -109,11 +111,15 @@ public final class PatchStager {
       statistics = counts.describeResult(context, result);
     }
 
+    /** The job ends with this verification, which then finds almost nothing left. */
+    @Override
+    public void finishReads() {
+      input.parts().forEach(part -> part.snapshot().verifyReads(environment.scheduler()));
+    }
+
     /** Waits until the patches are staged, and returns the counts of the result. */
     PassStatistics.Builder awaitStatistics() {
       input.context().phaseListener().accept(Phase.STAGE);
-      // The job ends with this verification, which then finds almost nothing left.
-      input.parts().forEach(part -> part.snapshot().verifyReads(environment.scheduler()));
       input.cancellation().await(replication);
       return statistics;
     }

@@ -163,7 +163,7 @@ public final class RepairWorker {
     PatchStager.Staging staging = stager.createStaging(parameters, input);
     RepairResult result =
         index == null
-            ? RepairPass.runPass(context, options, touchedCells, null, staging::stageResult)
+            ? RepairPass.runPass(context, options, touchedCells, null, staging)
             : runIndexedPass(context, options, touchedCells, index, staging);
     PassStatistics.Builder statistics = staging.awaitStatistics();
     if (context.exchange().getWorkerIndex() == 0) {
@@ -183,17 +183,33 @@ public final class RepairWorker {
       @Nullable TouchedCells touchedCells,
       IndexPart index,
       PatchStager.Staging staging) {
-    boolean isIndexRead = true;
+    var listener =
+        new RepairPass.ResultListener() {
+          boolean needsVerification = true;
+
+          @Override
+          public void acceptResult(RepairResult result) {
+            staging.acceptResult(result);
+            needsVerification = result.plan() == CountPlan.INDEXED;
+          }
+
+          @Override
+          public void finishReads() {
+            verifyIndex();
+            staging.finishReads();
+          }
+
+          void verifyIndex() {
+            if (needsVerification) {
+              index.verifyReads();
+              needsVerification = false;
+            }
+          }
+        };
     try {
-      RepairResult result =
-          RepairPass.runPass(
-              context, options, touchedCells, index.getIndex(context), staging::stageResult);
-      isIndexRead = result.plan() == CountPlan.INDEXED;
-      return result;
+      return RepairPass.runPass(context, options, touchedCells, index.getIndex(context), listener);
     } finally {
-      if (isIndexRead) {
-        index.verifyReads();
-      }
+      listener.verifyIndex();
     }
   }
 }
