@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the searches are scheduled changes the rounds of a pass, but no rewrite. */
 class SchedulingTest {
-  private static final int WORKER_COUNT = 5;
+  private static final int WORKER_COUNT = 17;
 
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
 

@@ -209,8 +209,7 @@ class ReplayTest {
     fixture
         .simulation
         .getNetwork()
-        .setRequestDelays(
-            method -> Duration.ofMillis(method.equals("exchange.deliver") ? 1_400 : 0));
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("exchange.deliver") ? 700 : 0));
     int number = fixture.passes.startRepair(TABLE, DRY_RUN);
     fixture.simulation.runFor(Duration.ofSeconds(3));
 
