@@ -35,8 +35,8 @@ The four public tables were not run.
 
 | Symptom | Rule |
 |---|---|
-| `UNK`, `Invalid Date` and `Keine Angabe` overwrote streets | A text is missing if it lacks both the digit and the word count of nine in ten values. `One Market Plaza` has the words. `Broadway` alone loses, which is the price |
-| `1970-01-01` overwrote a phone | A date is missing in a column that has none |
+| `UNK`, `Invalid Date` and `Keine Angabe` overwrote streets | A text has no time if it lacks both the digit and the word count of the other values. `One Market Plaza` has the words. A newer `Broadway` alone loses, which is the price. A first version made such a text a missing value, so that a majority of `Broadway` lost without any directive, as did `Rose Cottage` in a column with 7% of house names |
+| `1970-01-01` overwrote a phone | A date has no time in a column that has none |
 | `Mßlaga` overwrote `Málaga` | A sharp s after a consonant is misplaced. That alone would leave `Espańa`, `Mõrz` and `Dvoøák`, whose direction no rule shows. So time does not decide between two transcodings: the newer one needs more rows |
 | Copies won under `merge` | The class's aggregate already has its three heaviest values. The pairs are compared after the reduction, which therefore stays associative |
 | `Keine Angabe` overwrote cities | `UnlistedMarkers` aborts the pass, and names the `ignore` line |

@@ -104,7 +104,7 @@ of full passes needs the pause anyway.
 
 ## Untried remedies
 
-- Surviving a lost worker; [durable-index.md](durable-index.md#a-lost-machine-not-solved) compares the designs.
+- Surviving a lost worker; [durable-index.md](durable-index.md) compares the designs.
 - Not loading a group that only loses a row, or whose new row has the fingerprint of its only tuple. The first already needs no
   fetch, because the removed tuple is the indexed one. All loads together take 11% of the counter's time.
 - Storing the projections with the index. Building them takes 12% of the counter's time for `claims`, and 3% for `insurer`.

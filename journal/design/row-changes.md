@@ -41,6 +41,9 @@ runs on a busy machine. A temporary build without the record is the baseline.
 
 The medians differ by 4.5%, and the worst pair by 16%. The directly timed archive is 4%, and a profile gives the sweep's encoding another 2%.
 
+At `19b24129`, after the merge had become faster, four alternating runs took 13.0, 12.5, 12.7 and 12.6 µs per upsert with the record, and 12.7, 13.1, 11.7 and 12.1 µs without it. The
+means differ by 2.3%, and the worst pair by 8%.
+
 The first guess was the protobuf builders in the sweep. But a night's changes take only 0.2 µs per upsert to write, and the rest was the recompression of
 earlier nights: the archive compares the uncompressed size of new records with the compressed size of its files, so it merged almost every time. Copying compressed
 blocks would avoid all of that, but the key index cannot be rebuilt without the records.

@@ -50,6 +50,7 @@ class ValueFormInvariantTest {
           city   | St. Louis         | Stlouis       | 2
           city   | Y                 | Oakton        | 2
           street | One Market Plaza  | 7 Oakton St   | 2
+          street | Broadway          | 7 Oakton St   | 2
           street | P.O. Box 12       | 7 Oakton St   | 2
           zip    | K1A 0B1           | 60601         | 3
           zip    | 02130-1234        | 60601         | 3
@@ -240,6 +241,7 @@ class ValueFormInvariantTest {
     "city, Nat",
     "city, Winston-Salem",
     "street, One Market Plaza",
+    "house, Rose Cottage",
     "zip, K1A 0B1"
   })
   void newestValueWinsIfItIsDataInItsColumn(String column, String newest) {
@@ -477,6 +479,9 @@ class ValueFormInvariantTest {
     return switch (name) {
       case "city" -> ValueFormInvariantTest::createCity;
       case "street" -> index -> (index + 1) + " " + createCity(index) + " St";
+      case "house" ->
+          index ->
+              index % 15 == 0 ? createCity(index) + " House" : getColumn("street").apply(index);
       case "zip" -> index -> "%05d".formatted(1000 + 487 * index);
       case "phone" -> index -> "617-555-%04d".formatted(index * 37);
       case "date" -> index -> LocalDate.ofEpochDay(97L * index - 9000).toString();

@@ -10,7 +10,9 @@ public enum CellOrigin {
   EDIT,
   /** A pass rewrote the cell. */
   REWRITE,
-  /** A pass copied another row's edit. It has that edit's time, but is not a further witness. */
+  /**
+   * A pass copied another row's edit. It has that edit's time, but is not a further observation.
+   */
   SPREAD_EDIT;
 
   /** Whether this is an edit of the row itself or one that was spread to it. */

@@ -218,8 +218,7 @@ public final class NullMarkers {
     return value == null
         || isMissingValue(value)
         || domain.isMarker(value)
-        || domain.excludesValue(value)
-        || domain.hasOtherType(value);
+        || domain.excludesValue(value);
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

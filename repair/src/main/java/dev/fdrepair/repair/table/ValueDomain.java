@@ -85,7 +85,9 @@ public final class ValueDomain {
   /** Whether at most one value is a date, and nearly all are none. */
   private final boolean hasNoDates;
 
-  /** The number of words that nearly all values reach, if they also have a digit, or else 0. */
+  /**
+   * The number of words that nearly all values reach, if only stray ones lack a digit, or else 0.
+   */
   private final int minWordCount;
 
   /** Whether the values have one format, and are too long or too padded to be amounts. */
@@ -153,7 +155,9 @@ public final class ValueDomain {
     hasNoDates = isStray(dateCount, count) && isNearlyAll(count - dateCount, count);
     wordCounts.sort(null);
     minWordCount =
-        hasDigits ? wordCounts.getInt((int) ((1 - MIN_CONFORMING_SHARE) * wordCounts.size())) : 0;
+        hasDigits && isStray(count - valuesWithDigitCount, count)
+            ? wordCounts.getInt((int) ((1 - MIN_CONFORMING_SHARE) * wordCounts.size()))
+            : 0;
     type =
         digitCount > 2 * letterCount && hasDigits
             ? Type.NUMERIC

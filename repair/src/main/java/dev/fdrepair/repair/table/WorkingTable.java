@@ -388,7 +388,8 @@ public final class WorkingTable {
 
   /**
    * Returns the {@link Recency} of the cell's snapshot value. A client's edit to NULL has one, but
-   * {@code prefer latest} never selects a missing value, and no directive an ignored one.
+   * {@code prefer latest} never selects a missing value or one of another type, and no directive an
+   * ignored one.
    */
   public long getRecency(int row, int column) {
     long recency = Recency.NONE;
@@ -412,7 +413,9 @@ public final class WorkingTable {
         yield editTimeMillis == 0 ? Recency.NONE : Recency.fromEditTime(editTimeMillis);
       }
       case PreferLatest(_, int timestampColumn) ->
-          NullMarkers.isMissingValue(this, preference.column(), value)
+          value == null
+                  || NullMarkers.isMissingValue(this, preference.column(), value)
+                  || getDomain(preference.column()).hasOtherType(value)
               ? Recency.NONE
               : getLatestRecency(timestampColumn, snapshot.getValue(row, timestampColumn));
     };
