@@ -15,10 +15,10 @@ These were compared by reasoning. Only the last was built.
 | A Bloom filter of each shard on every node | 5 GB per column for 4 billion rows, and it is out of date after any write |
 | One node polls all shards for new values while lookups wait | Bounds the total cost, but one lookup still costs a request per node |
 | Leases that make a writer wait for an index node | Safety would depend on clocks |
-| **A map from value hash to shards, in the leaders' memory, valid for one version and term** | Chosen |
+| **A map from value hash to shards, in the leaders' memory, valid for one term** | Chosen |
 
-The map is a superset, so a delete or an old value needs no message, and the shards' own indexes decide. Loads and passes do nothing for it: their commit
-makes it obsolete, which each part learns from its own shard's version. Until it is built again, lookups ask every node.
+The map is a superset, so a delete or an old value needs no message, and the shards' own indexes decide. Loads and passes do not wait for it: each part learns of their
+commit from its own shard's version.
 
 ## Writes
 
@@ -33,8 +33,30 @@ the version ends, because another shard may not have heard of the drop.
 
 Only `CREATE INDEX` has this cost. Building a map for any column that a reader looks up would let that reader slow the writers.
 
+## Commits
+
+Every load and pass discarded all parts. A new build hashes the whole column and sends one request per pair of shards, 640,000 on 400 nodes, and lookups asked
+every node until then. These options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| Each shard announces its staged values before it acknowledges the prepare | No wait at all, but it lengthens every pass's commit, also without lookups. A new kind of operation that omitted the step would hide rows |
+| Find the changed rows from their histories, after the commit | Merges the load first, and a patch's rows have the position of its marker, not of its commit |
+| Each part asks each shard for the commit's values | As many requests as before, for a change of one cell |
+| **A leader hashes what its store commits. One shard asks all others for which parts they have values, and a part asks only those** | Chosen |
+
+A shard that lacks the history, after a change of leader or a dropped index, sends its whole column instead. So a part never relies on a shard that was not announcing its
+writes. The first row above would have needed a generation for each index: a part that had heard of neither a drop nor the new `CREATE INDEX` would have stayed in use.
+
+In the simulator, two loads of one row were followed by 299 lookups. None asked every node.
+
+| Nodes; shards | Requests per lookup | Requests for the update, in all | One new build, by arithmetic |
+|---|--:|--:|--:|
+| 8; 16 | 2 | 34 | 256 |
+| 64; 128 | 2 | 246 | 16,384 |
+
+Old values stay in a part, so it is built again once it has doubled.
+
 ## Open
 
-- A build sends one request for each pair of shards, and hashes the whole column. Under passes every few seconds, the index would be obsolete most of the time.
-  The shards could announce a small patch's values like writes.
 - A lookup in a join, or in a transaction that has written the table, scans all shards.

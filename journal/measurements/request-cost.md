@@ -157,3 +157,26 @@ was 7 to 8 ms, and up to 49 when other work disturbed it. A compaction has only 
 A fourth run of `2f53c394` had 56, 50 and 86 ms in the merge, the nightly pass and the compaction.
 These nodes still miss the target, at 3 to 5 times the idle p99, and more in the first pass. The smaller exchange window was not
 adopted, because three nodes cannot show what it costs a round among hundreds.
+
+## On 400 machines
+
+Samples of five two-core machines at `c36c8b99`, with 50 writes/s and 12 reads/s each. The shares are of one core.
+
+| State | Sent packets/s | Machine | Of which the node |
+|---|--:|--:|--:|
+| Idle, before the first keep-alive pings | 30 | 3 to 4% | Under 1% |
+| Requests, no job | 380 to 450 | 38 to 41% | 12% |
+
+So idle Raft groups cost nearly nothing, and most of a request's cost is the network tunnel's, at about 0.65 ms per sent packet. By arithmetic, a write needs
+three packets from the nodes and 0.4 acknowledgements, and so does a read. With the heartbeats and 50 packets/s of keep-alive pings, that is about 300 packets/s.
+
+We suspected the rest to be requests that go to the second follower, because a round trip there takes about as long as the fixed delay of 7 ms. The delay now
+rises by 0.9 ms at each such request and falls by 0.1 ms at any other, between 7 and 25 ms. Appends per write in the simulator, at 25 writes/s:
+
+| Mean round trip | Fixed delay | **Adaptive delay** |
+|--:|--:|--:|
+| 1 and 4 ms | 1.02 | 1.02 |
+| 8 ms | 1.47 | 1.04 |
+
+The price is that on such a network a stalled follower costs up to 25 ms once. **The effect on real machines' packets and p99 has no measurement of its own.** A first
+count in `RaftCluster` showed 1.64 appends for any delay, apparently because its short logs release the deferred entries every few writes.

@@ -128,3 +128,17 @@ Warm CPU µs per row, alternating on a shared machine:
   scope is shipped on its own. Spilling partitions to the scratch space would avoid that.
 - Shipping a 128-bit hash of the dependents would save most bytes, but `verify` would then be
   probabilistic like the screen that it checks.
+
+## Slow machines
+
+At `c36c8b99`, 400 machines took 215 s. Four rounds took 114 s of that, because of the same few machines:
+
+| Round | Median machine, s | 90%, s | Slowest, s |
+|---|--:|--:|--:|
+| Opening the snapshots | 1.1 | 1.6 | 22.5 |
+| Combining the repeated keys | 8.6 | 10.4 | 51.0 |
+| Finding the shared keys | 1.8 | 2.4 | 15.1 |
+| Checking the partitions | 2.1 | 3.0 | 24.2 |
+
+The 16 rounds that ship the tuples took 83 s. The median machine used about 45 CPU-seconds in all, of which the literal coder has 28% and no other step over 17%. So
+moving work off slow machines can gain far more than the coder, which was left as it is.
