@@ -137,3 +137,7 @@ of patched and compacted segments. It now runs three workers over three stores, 
 The counts are sums over three nodes with 4.5 million rows, from the end of the merge to the end of the compaction. Each is one run
 on a busy machine, so the difference in time is within the noise. The warm-up uses the `insurer` generator, as the benchmark does. The first
 night of another table may take more branches that it has not seen.
+
+## Refinement
+
+G1's concurrent refinement is off; [the CPU time on real nodes](../measurements/pass-cpu-on-real-nodes.md) has its figures and further rejected settings.
