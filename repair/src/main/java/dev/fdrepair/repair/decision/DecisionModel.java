@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.decision;
 
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.cost.LossFunction;
 import dev.fdrepair.repair.decision.statistics.TableSample;
@@ -10,4 +12,15 @@ record DecisionModel(
     LossFunction losses,
     CostFunction costs,
     DecisionWriter writer,
-    SharingCosts sharingCosts) {}
+    SharingCosts sharingCosts) {
+  static DecisionModel createModel(
+      EngineContext context, TableSample sample, LossFunction losses, ErrorModel errors) {
+    RuleIndex rules = context.rules();
+    return new DecisionModel(
+        sample,
+        losses,
+        new CostFunction(rules, errors, losses),
+        new DecisionWriter(rules, context.rewrites(), losses, sample, errors.getSources()),
+        new SharingCosts(rules, sample));
+  }
+}

@@ -96,6 +96,22 @@ class ReplayTest {
     }
   }
 
+  /** A worker then runs some of its searches while it waits in rounds, and its replay does not. */
+  @Test
+  void nodeIsReplayedDuringTheRetractionCheckOfALargeLoad() {
+    loadWorkload("insurer", 1000);
+    PassOptions.Builder options = DRY_RUN.toBuilder().putTuning("min-witness-cell-count", "0");
+
+    var _ = runPass(options);
+    for (int node = 0; node < 3; node++) {
+      int lostNode = node;
+      Pass pass = runPass(options, new Fault(0.3 + 0.15 * node, () -> killNode(lostNode)));
+
+      assertThat(pass.getAttemptCount()).isOne();
+      assertThat(readLog(pass)).isEqualTo(expectedLog);
+    }
+  }
+
   @Test
   void replayToleratesFurtherFaults() {
     loadWorkload("insurer", 1000);

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.core.exchange.Exchange;
+import java.util.Iterator;
 import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RowBatch;
@@ -96,21 +98,27 @@ public final class RetainedIndex {
   }
 
   /**
-   * Yields the pass's index of each retained grouping, once {@code batch} has run.
+   * Returns the pass's index of each retained grouping, after a round that also runs {@code batch}. Collective.
    *
    * @param update if it is null on any worker, none may use the result
    */
-  public Supplier<Map<Grouping, KeyIndex>> prepareIndexes(
+  public Map<Grouping, KeyIndex> createIndexes(
       CountContext passContext, @Nullable Update update, ReductionBatch batch) {
     List<KeyIndex> passIndexes = update == null ? List.of() : update.createIndexes();
     List<Supplier<LongSet>> heavyKeys =
         ChangeSample.findHeavyKeys(passContext, passIndexes, indexes.size(), batch);
-    return () -> {
+    Iterator<KeyIndex> unloadedIndexes = passIndexes.iterator();
+    Exchange exchange = passContext.exchange();
+    exchange.runWithIdleWork(() -> batch.reduceAll(exchange), () -> {
+      if (unloadedIndexes.hasNext()) {
+        unloadedIndexes.next().loadChangedCells();
+      }
+      return unloadedIndexes.hasNext();
+    });
       for (int position = 0; position < passIndexes.size(); position++) {
         passIndexes.get(position).setLateSplitKeys(heavyKeys.get(position).get());
       }
       return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
-    };
   }
 
   /** The pass reads nearly the same blocks of both snapshots, and would verify each twice. */

@@ -44,6 +44,12 @@ record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedR
     return checksum;
   }
 
+  /** Fills the cell cache for {@link #visitTuples}. */
+  void loadCells(Grouping grouping) {
+    var _ = difference.openOldCursor(grouping, removedRows);
+    var _ = difference.getNewContext().openCachedCursor(grouping, addedRows);
+  }
+
   private static final class ChangeCursor {
     private final CountContext context;
     private final Grouping grouping;
