@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.decision;
 
-import dev.fdrepair.repair.decision.statistics.ErrorModel;
-import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.cost.LossFunction;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 
 /** What the engine has learned about a table. Equal on all workers. */

@@ -67,7 +67,9 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
   }
 
   private boolean tryRunNextTask() {
-    if (finishedTaskCount == waitingByTask.size()) {
+    if (finishedTaskCount
+        >= Math.min(
+            waitingByTask.size(), context.parameters().get(Parameter.MAX_IDLE_TASK_COUNT))) {
       return false;
     }
     context.exchange().throwIfCancelled();

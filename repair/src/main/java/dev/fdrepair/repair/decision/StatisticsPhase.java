@@ -1,37 +1,23 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Hashes;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Condition;
-import dev.fdrepair.core.table.Decision;
-import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.count.GroupCounter;
-import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
-import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.cost.LossFunction;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
-import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
-import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.placeholder.IdSequences;
-import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.BitSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Estimates how the table's cells go wrong, from its violations and a sample of its rows. */
 final class StatisticsPhase {
@@ -93,7 +79,10 @@ final class StatisticsPhase {
             rules, sample, minorities, violations.countGroups(), exchange, reduction);
     table.setIsolatedKeys(Set.copyOf(isolatedKeys.get()));
     return new Result(
-        DecisionModel.createModel(context, sample, losses, errors), placeholders, defaultKeys, minorities);
+        DecisionModel.createModel(context, sample, losses, errors),
+        placeholders,
+        defaultKeys,
+        minorities);
   }
 
   private void buildValueModels(TableSample sample) {

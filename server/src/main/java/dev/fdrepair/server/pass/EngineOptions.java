@@ -23,7 +23,8 @@ import java.util.TreeMap;
 /**
  * Translates a pass's options for the repair module. The tuning keys are {@code
  * split-heavy-groups}, {@code balance}, {@code move} and {@code broadcast}, each true or false, and
- * the numbers {@code max-direct-call-count} and {@code victim-count}.
+ * the numbers {@code max-direct-call-count}, {@code victim-count}, {@code min-witness-cell-count}
+ * and {@code max-idle-task-count}.
  */
 final class EngineOptions {
   private static final String BALANCE_KEY = "balance";
@@ -92,6 +93,8 @@ final class EngineOptions {
         applyChoice(
             parameters, Parameter.MAX_DIRECT_CALL_COUNT, tuning, List.of(0, 16, 64, 256, 1024));
     parameters = applyChoice(parameters, Parameter.VICTIM_COUNT, tuning, List.of(0, 1, 3, 7));
+    parameters = applyChoice(parameters, Parameter.MIN_WITNESS_CELL_COUNT, tuning, List.of(0));
+    parameters = applyChoice(parameters, Parameter.MAX_IDLE_TASK_COUNT, tuning, List.of(0));
     var _ = removeChoice(tuning, BALANCE_KEY, List.of(true, false));
     var _ = removeChoice(tuning, MOVE_KEY, List.of(true, false));
     var _ = removeChoice(tuning, BROADCAST_KEY, List.of(true, false));

@@ -1,9 +1,8 @@
 package dev.fdrepair.repair.count.index;
 
-import dev.fdrepair.core.exchange.Exchange;
-import java.util.Iterator;
 import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
@@ -16,6 +15,7 @@ import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,7 +98,8 @@ public final class RetainedIndex {
   }
 
   /**
-   * Returns the pass's index of each retained grouping, after a round that also runs {@code batch}. Collective.
+   * Returns the pass's index of each retained grouping, after a round that also runs {@code batch}.
+   * Collective.
    *
    * @param update if it is null on any worker, none may use the result
    */
@@ -109,16 +110,18 @@ public final class RetainedIndex {
         ChangeSample.findHeavyKeys(passContext, passIndexes, indexes.size(), batch);
     Iterator<KeyIndex> unloadedIndexes = passIndexes.iterator();
     Exchange exchange = passContext.exchange();
-    exchange.runWithIdleWork(() -> batch.reduceAll(exchange), () -> {
-      if (unloadedIndexes.hasNext()) {
-        unloadedIndexes.next().loadChangedCells();
-      }
-      return unloadedIndexes.hasNext();
-    });
-      for (int position = 0; position < passIndexes.size(); position++) {
-        passIndexes.get(position).setLateSplitKeys(heavyKeys.get(position).get());
-      }
-      return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
+    exchange.runWithIdleWork(
+        () -> batch.reduceAll(exchange),
+        () -> {
+          if (unloadedIndexes.hasNext()) {
+            unloadedIndexes.next().loadChangedCells();
+          }
+          return unloadedIndexes.hasNext();
+        });
+    for (int position = 0; position < passIndexes.size(); position++) {
+      passIndexes.get(position).setLateSplitKeys(heavyKeys.get(position).get());
+    }
+    return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
   }
 
   /** The pass reads nearly the same blocks of both snapshots, and would verify each twice. */
