@@ -6,6 +6,7 @@ A test of a pass on 1,000 nodes, with 10 on each of 100 machines and the client 
     many_nodes.py hosts machines.txt > hosts.txt           # once; then `fdrepair cluster init`
     many_nodes.py run LAUNCHER --machine INDEX --data DIR  # on each machine, in the background
     fdrepair bench --rows 10000000 --seed 1 --table t --tuning balance=true
+    fdrepair undo t --pass 1
     many_nodes.py kill --data DIR --mean-interval 1500     # on each machine, during the next command
     fdrepair bench --rows 10000000 --seed 1 --table t --tuning balance=true --skip-load
 

@@ -54,6 +54,7 @@ public final class JobCoordinator {
   private final int nodeId;
   private final JobAdmission admission = new JobAdmission();
   private final FullNodes fullNodes = new FullNodes();
+  private final SlowdownJudge slowdownJudge = new SlowdownJudge();
   private final Map<Long, JobMonitor> monitorsByJob = new ConcurrentHashMap<>();
 
   public JobCoordinator(
@@ -184,7 +185,8 @@ public final class JobCoordinator {
               .toList();
       Map<Integer, WorkerOutput> outputs = new TreeMap<>();
       ended.forEach(monitor -> outputs.put(monitor.getNodeId(), monitor.getOutput().resultNow()));
-      Map<Integer, Double> slowdowns = Slowdown.computeFactors(outputs);
+      Map<Integer, Double> slowdowns =
+          slowdownJudge.judgeNodes(outputs, monitors.size(), scheduler.getNanoTime());
       monitors.stream()
           .filter(monitor -> !monitor.getOutput().isDone())
           .forEach(monitor -> monitor.cancelWorker(slowdowns.get(monitor.getNodeId())));

@@ -1,14 +1,7 @@
 package dev.fdrepair.server.job;
 
-import com.google.common.collect.Collections2;
-import com.google.common.collect.Maps;
-import com.google.common.math.Quantiles;
-import dev.fdrepair.client.admin.proto.PhaseTime;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.server.job.proto.WorkerOutput;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,16 +16,10 @@ public final class Slowdown {
   private static final Logger LOGGER = LoggerFactory.getLogger(Slowdown.class);
 
   /** The nodes that take over have 1.5 times the work, and some of those are slow too. */
-  private static final double MIN_SLOW_FACTOR = 2.25;
+  static final double MIN_SLOW_FACTOR = 2.25;
 
   /** On shared hosts, most slow machines stay so for longer; see journal/design/hedging.md. */
-  private static final Duration HOLD_TIME = Duration.ofMinutes(15);
-
-  /** A shorter job mostly measures pauses. */
-  private static final double MIN_MEDIAN_BUSY_SECONDS = 2;
-
-  /** That of a node whose workers have all been replaced, and which has no time of its own. */
-  private static final double REPLACED_NODE_FACTOR = 3;
+  static final Duration HOLD_TIME = Duration.ofMinutes(15);
 
   private final Scheduler scheduler;
   private volatile BooleanSupplier warmUpDetector = () -> false;
@@ -42,27 +29,6 @@ public final class Slowdown {
 
   Slowdown(Scheduler scheduler) {
     this.scheduler = scheduler;
-  }
-
-  /** Returns the factor of each node that has read shards, or none after a short job. */
-  static Map<Integer, Double> computeFactors(Map<Integer, WorkerOutput> outputsByNode) {
-    Map<Integer, WorkerOutput> readers =
-        Maps.filterValues(outputsByNode, output -> output.getShardCount() > 0);
-    if (readers.isEmpty()
-        || Quantiles.median()
-                .compute(Collections2.transform(readers.values(), Slowdown::sumBusySeconds))
-            < MIN_MEDIAN_BUSY_SECONDS) {
-      return Map.of();
-    }
-    Map<Integer, Double> secondsPerShard =
-        Maps.transformValues(readers, output -> sumBusySeconds(output) / output.getShardCount());
-    double median = Quantiles.median().compute(secondsPerShard.values());
-    Map<Integer, Double> factors =
-        new HashMap<>(Maps.transformValues(secondsPerShard, seconds -> seconds / median));
-    for (WorkerOutput output : readers.values()) {
-      output.getSpareNodesList().forEach(node -> factors.put(node, REPLACED_NODE_FACTOR));
-    }
-    return factors;
   }
 
   /** A job that starts while {@code detector} is true says little about the machine. */
@@ -94,9 +60,5 @@ public final class Slowdown {
           HOLD_TIME.toMinutes());
     }
     verdict = factor >= MIN_SLOW_FACTOR ? new Verdict(factor, scheduler.getNanoTime()) : null;
-  }
-
-  private static double sumBusySeconds(WorkerOutput output) {
-    return output.getPhasesList().stream().mapToDouble(PhaseTime::getBusySeconds).sum();
   }
 }

@@ -119,7 +119,7 @@ public final class RaftService {
             membership,
             () -> diskHangDetector.getAsBoolean(),
             () -> drainDetector.getAsBoolean(),
-            () -> slowdownDetector.getAsBoolean(),
+            () -> !group.equals(GroupId.CONTROLLER) && slowdownDetector.getAsBoolean(),
             () -> startDetector.getAsBoolean(),
             group,
             Placement.ofInitialNodes(initialNodes),
@@ -153,7 +153,10 @@ public final class RaftService {
     drainDetector = detector;
   }
 
-  /** Like {@link #setDrainDetector}, but a leader stays while its state machine is busy. */
+  /**
+   * Like {@link #setDrainDetector}, but a shard's leader stays while its state machine is busy. The
+   * controller's always stays, because it has just ended a job that it must record.
+   */
   public void setSlowdownDetector(BooleanSupplier detector) {
     slowdownDetector = detector;
   }

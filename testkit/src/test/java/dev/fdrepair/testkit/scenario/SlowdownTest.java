@@ -56,6 +56,23 @@ class SlowdownTest {
     assertThat(listNodesWithoutLeaders()).isEmpty();
   }
 
+  @Test
+  void slowCoordinatorStaysUntilItHasRecordedThePass() {
+    int coordinator = fixture.cluster.getStatus().getControllerLeader();
+
+    var _ = runPass(Map.of(coordinator, 800), false);
+
+    assertThat(fixture.cluster.getStatus().getControllerLeader()).isEqualTo(coordinator);
+  }
+
+  @Test
+  void onlyAFewNodesAreSlowAtATime() {
+    var _ = runPass(Map.of(1, 800, 4, 800), false);
+    var _ = runPass(Map.of(2, 800), false);
+
+    assertThat(listNodesWithoutLeaders()).containsExactly(1, 4);
+  }
+
   /** A step takes 200 ms on the other nodes. */
   private Pass runPass(Map<Integer, Integer> stepMillisByNode, boolean allowsMoves) {
     setStepMillis(node -> stepMillisByNode.getOrDefault(node, 200));
