@@ -47,8 +47,8 @@ nodes of 900 MiB:
 | An uncorrelated subquery of 200 KB, concatenated with each row | 394 | 7; 53200 | The block's condition counts it like a column |
 | A window's text, likewise | 402 | 4; 53200 | A condition in `QUALIFY` |
 | 90 copies of an aggregate of 4 MB | 369 | 29; 53200 | A condition in `HAVING` |
-| 6,000 computed columns | 1,067 | 53200 before the engine starts | 8 KB are reserved for each parenthesis and comma |
-| `IN` with 20,000 numbers | 263 | Not measured | The list is one literal, which the engine splits |
+| 6,000 computed columns | 1,067 | 73; 53200 | 8 KB are reserved for each parenthesis and comma |
+| `IN` with 20,000 numbers | 263 | 10; it succeeds | The list is one literal, which the engine splits |
 
 Wrong guess: that the vectors of many expressions were the cause, and that the block's condition could count them. It saved nothing (1,092 MB), because the engine takes
 the memory before the first row, in proportion to the length of the statement. A correlated subquery in a condition would run for rows that the other conditions

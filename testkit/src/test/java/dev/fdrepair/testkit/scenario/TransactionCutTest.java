@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
 import dev.fdrepair.client.table.ChangeCursor;
+import dev.fdrepair.client.table.CommonCut;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -14,6 +15,8 @@ import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,38 @@ class TransactionCutTest {
         assertThat(cut.count(Filter.equalTo("city", "earlier")))
             .isEqualTo(table.count(Filter.equalTo("city", "later")))
             .isEqualTo(50);
+      }
+    }
+  }
+
+  @Test
+  void repeatableCutNeverShowsALaterWriteOfOneShard() {
+    try (var fixture = new ClusterFixture(3, 3)) {
+      Table table = createTable(fixture);
+      Key key = Key.of("1");
+      try (TableView version = table.pinVersion();
+          CommonCut cut =
+              CommonCut.tryOpen(List.of(new CommonCut.Member(version, true))).orElseThrow()) {
+        TableView view = cut.getViews().getFirst();
+        table.put(key, Map.of("city", "later"));
+        // Short statements must not evict the cut of a long one.
+        for (int statement = 0; statement < 300; statement++) {
+          CommonCut.tryOpen(List.of(new CommonCut.Member(version, true))).orElseThrow().close();
+          table.put(key, Map.of("city", "later" + statement));
+        }
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(view.get(key).orElseThrow().getText("city")).isEqualTo("earlier");
+        assertThat(view.count(Filter.equalTo("city", "earlier"))).isEqualTo(50);
+
+        int leader =
+            fixture.client.getControllerClient().getRouter().getPresumedLeader(table.getShard(key));
+        fixture.cluster.getProcess(leader).losePower();
+
+        assertThatThrownBy(() -> view.get(key))
+            .isInstanceOfSatisfying(
+                FdRepairException.class,
+                failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.ABORTED));
       }
     }
   }
