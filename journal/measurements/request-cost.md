@@ -180,3 +180,16 @@ rises by 0.9 ms at each such request and falls by 0.1 ms at any other, between 7
 
 The price is that on such a network a stalled follower costs up to 25 ms once. **The effect on real machines' packets and p99 has no measurement of its own.** A first
 count in `RaftCluster` showed 1.64 appends for any delay, apparently because its short logs release the deferred entries every few writes.
+
+A later run with the adaptive delay had 24 machines at the same rates, and so few keep-alive pings. Without a job they sent about 300 packets/s. One run, p99 in ms:
+
+| Step | Reads | Writes |
+|---|--:|--:|
+| Idle | 17.8 | 19.7 |
+| First pass | 44.4 | 55.7 |
+| Merge | 54.0 | 62.0 |
+| Nightly pass | 36.1 | 44.3 |
+| Compaction | 34.4 | 38.6 |
+
+**Only the compaction meets the goal of twice the idle p99.** The 8 ms batching cannot be the cause, because a shard has 25 writes/s. In the merge the collector used 2 to 5% of a
+core, the hosts withheld 8 to 14%, and a machine sent up to 28 MB/s through the tunnel that the requests use too. Those shares do not show which of them the slow requests waited for.
