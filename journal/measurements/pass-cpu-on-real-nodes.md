@@ -6,7 +6,7 @@
 |---|---|
 | 4 CPU-seconds per 10 million rows in the nightly pass | **Missed.** The whole process takes 11 to 12 on a local node, 12% less than before. The warm pass takes 6% less |
 | No compilation during the nightly pass | **Missed.** A third less, 0.7 to 0.8 s per node; [some is inherent](#why-a-warm-up-cannot-end-the-compilation) |
-| A first pass of 10 million rows on 16 cores in 4.1 s | See [below](#the-first-pass-on-16-cores) |
+| A first pass of 10 million rows on 16 cores in 4.1 s | **Not timed,** for lack of idle cores. [A model](#the-first-pass-on-16-cores) gives about 2.8 s once the code is compiled |
 | The cost follows the changed cells | Holds: feeds with 8.3% of the rows cost 3% more than with 5%, at equal errors |
 
 This continues [the CPU time of a dirty row](cpu-per-dirty-row.md) and [compilation during a pass](compilation-in-a-pass.md).
