@@ -5,8 +5,8 @@
 | Goal | Result |
 |---|---|
 | 4 CPU-seconds per 10 million rows in the nightly pass | **Missed.** The whole process takes 11 to 12 on a local node, 12% less than before. The warm pass takes 6% less |
-| No compilation during the nightly pass | **Missed.** A third less, 0.7 to 0.8 s per node; [some is inherent](#why-a-warm-up-cannot-end-the-compilation) |
-| A first pass of 10 million rows on 16 cores in 4.1 s | **Not timed,** for lack of idle cores. [A model](#the-first-pass-on-16-cores) gives about 2.8 s once the code is compiled |
+| No compilation during the nightly pass | **Missed.** A third less on a local node, 0.7 to 0.8 s, but 3.3 s on one of 24 machines; [some is inherent](#why-a-warm-up-cannot-end-the-compilation) |
+| A first pass of 10 million rows on 16 cores in 4.1 s | **Met in the median:** [4.10, 4.56 and 3.79 s](#the-first-pass-on-16-cores) on one node |
 | The cost follows the changed cells | Holds: feeds with 8.3% of the rows cost 3% more than with 5%, at equal errors |
 
 This continues [the CPU time of a dirty row](cpu-per-dirty-row.md) and [compilation during a pass](compilation-in-a-pass.md).
@@ -33,8 +33,10 @@ on node 0, which leads the controller. *Cold* is the first dry run after a resta
 | A section is prefetched only if `mincore` finds a missing page | µs per cached MiB, in a loop of its own | 20 | 3 to 9 |
 
 The last took 2.8% of the pass's threads on 400 machines, whose nodes read only 1.5 MB from their disks meanwhile. Its gain there is not measured.
+One of 24 machines, at `b8587bde` and with injected faults, read 440 MB during its nightly pass, and spent 0.7 s in `madvise`, nearly half of it for the final verification. That pass
+used 13.2 CPU-seconds, the compiler 3.3 and the collector 1.6, against 13.4, 3.2 and 1.9 on 400 machines. **So only the collector's gain shows between machines.**
 
-These have no figure, because the machine had no 16 idle cores:
+These were timed only together, in [the first pass on 16 cores](#the-first-pass-on-16-cores):
 
 - A store allocates a slab outside its lock. The first pass's own thread had waited for that lock in 3% of its elapsed time.
 - The scan's counted tuples and links are stored on all cores, which was a fifth of the serial time.
@@ -93,11 +95,25 @@ The variant is on node 1, and the default beside it on node 0.
 
 ## The first pass on 16 cores
 
+    taskset -c 0-15 fdrepair bench --nodes 1 --memory 12g --rows 10000000 --seed 77140 --skip-checks --warmup-time 1s --idle-time 1s
+
+Seconds, in three alternating runs on an idle machine, under 4,000 requests/s. The results were not checked. The later commit has many other changes too, and DuckDB, whose first
+repair took 8.2 s, was not run again.
+
+| | `703d3f02` | `40e5979e` |
+|---|---|---|
+| Load | 32.8, 29.4, 30.4 | 13.3, 13.7, 13.0 |
+| **First pass** | 9.70, 5.79, 6.07 | **4.10, 4.56, 3.79** |
+| ... with a pre-touched heap | | 4.48, 4.26, 3.99 |
+| Fourth pass | 4.17, 4.12, 4.19 | 3.36, 3.57, 3.40 |
+
+The screen has 1.5 to 1.8 s of that first pass, the inference 1.6 to 1.9, and the count and the stage 0.3 each.
+
 Running every parallel loop on one thread, and scheduling its tasks' CPU times on 16, gives a bound that does not depend on other load. For a warm pass over 10 million rows it is
 **about 2.3 s** without the collector's pauses of 0.5 s: 0.55 s of serial steps, 0.53 for the scans, 0.37 for the index's rounds, 0.37 for the count, 0.33 for the searches and 0.16 for the stage.
 
-After a complete warm-up, the first pass used only 9% more CPU time than the fourth. So what a user waits for beyond that bound is a warm-up that has not
-finished, and the first touch of about 3 GB of heap. That cost between 0.3 and 13 CPU-seconds in the kernel on this virtual machine.
+After a complete warm-up, a first pass used only 9% more CPU time than the fourth. Wrong guess: that the first touch of about 3 GB of heap was the rest. It cost up to
+13 CPU-seconds in the kernel of the busy machine, but pre-touching gained nothing on the idle one.
 
 ## Not done
 
