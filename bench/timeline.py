@@ -150,6 +150,13 @@ def explain_delay(spans: list[Span]) -> list[float]:
 
 def print_rounds(spans: list[Span], samples: dict[str, Samples], key: str) -> None:
     """A phase's times are sums over its rounds, since each round waits for its last node."""
+    # A node without workers waits for the whole job in one local span.
+    last_round = max(span.get_number("round") for span in spans)
+    spans = [
+        span
+        for span in spans
+        if span.fields["kind"] != "local" or span.get_number("round") == last_round
+    ]
     rounds = group_spans(spans, lambda span: span.fields["round"]).values()
     rounds_by_phase = defaultdict(list)
     for spans in rounds:

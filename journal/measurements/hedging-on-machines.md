@@ -9,3 +9,18 @@ With 10 million rows per node, and a network:
 2. What does a node cost that slows to a quarter, or is destroyed late in the pass?
 
 One machine has no memory for several such nodes beside a real network. 24 machines give each node distant peers, and a few of them are slow by themselves.
+
+## Result
+
+One run of `b8587bde` with seed 63012, whose checks passed: the load took 143 s, the first pass 66.5 s, the merge 30.6 s and the nightly pass 25.8 s. The machines cost 17 core-hours.
+Dry runs of the nightly pass followed, without requests. Each took one attempt and had the same number of rewrites, and no replay mismatched.
+
+| Dry run | Seconds |
+|---|---|
+| With hedging | 30.5, 46.5, 21.7, 27.5 |
+| Without (`move=false`) | 20.6, 25.6, 24.3 |
+| With hedging; one node at a quarter of its speed after 7 s | 33.5 |
+| With hedging; one machine cut off after 15 s | 49.0 |
+
+**Hedging lost without a fault.** A pass started 7 to 15 standbys, many in its first seconds. They slowed their own machines, whose workers were then hedged in turn.
+Local runs had not shown that, because their nodes have equal speeds.
