@@ -58,3 +58,8 @@ The benchmark's client first shared a machine with 10 nodes. It fell behind, pro
 again and again, and ended with 4 million queued probes. The run above had its own client machine.
 
 Not repeated: 400 processes on one machine, which once needed three attempts.
+
+## With logical workers and failures
+
+Question: does a pass commit on 1,000 nodes while some of them are killed, now that each node has two workers, logs its messages and can be replayed? One machine
+holds only 40 such nodes, and the earlier collapses appeared only at the full count. The test is that of `bench/many_nodes.py`, on 100 machines.
