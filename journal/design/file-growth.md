@@ -3,7 +3,7 @@
     fdrepair bench --nightly --nights 30 --rows 1000000 --write-time 1s --write-rate 100 --read-rate 20
 
 The figures are bytes per row on all three replicas, directly after each night, from single runs. A night takes seconds here, so they
-include obsolete files of the last minute. The goal for night 30 is 1,200. **It is missed: 1,238 remain** once those files are deleted.
+include obsolete files of the last minute. The goal for night 30 is 1,200. **It is just met at this size: 1,197 remain** once those files are deleted. At full size it is not.
 
 | Night | 1 | 12 | 20 | 30 | Of night 30: segments, indexes, deltas, logs, changes |
 |---|--:|--:|--:|--:|---|
@@ -16,7 +16,8 @@ include obsolete files of the last minute. The goal for night 30 is 1,200. **It 
 | Seed 5150: joining only the smallest segments | 634 | 1,657 | 1,923 | 2,920 | 1,454, 320, 794, 133, 206 |
 | Packed histories, ratio 2, and rewrites for replaced cells only | 632 | 1,346 | | 2,160 | |
 | The same 100 s later | | | | 1,331 | 448, 129, 512, 133, 107 |
-| **And a ratio of 1.25 to 2.5 by segment** (chosen), 100 s later | | | | 1,238 | 448, 129, 420, 133, 107 |
+| And a ratio of 1.25 to 2.5 by segment, 100 s later | | | | 1,238 | 448, 129, 420, 133, 107 |
+| **And packed row numbers** (chosen), heaps of 3,000 MB, 100 s later | | | | 1,197 | |
 
 The second run was on a busy machine, where longer nights leave fewer obsolete files, and with another seed.
 
@@ -40,6 +41,7 @@ and their merges 2.9 to 3.0 s, but 3.7 s at 0.5.
 |---|---|---|
 | A history repeats one position four times, and a symbol table spends two bytes on each byte that it lacks | A packed format of differences. A delta went from 76 to about 45 bytes per changed row | Compressing blocks of histories, which each point read and merge would have to expand. Omitting an old value that the segment has, which helps only a row's first change |
 | Segments were rewritten for their histories, which a rewrite only copies | The limit of a third counts replaced cells. Histories count against a limit four times as high | |
+| A row number takes 4 bytes in each column of a delta | Its distance from a straight line, in 9 to 13 bits | A bitmap, which needs a select operation for each cell. One list for all columns, whose rows differ after a pass |
 | Deltas had to fit one builder together | Deltas stay apart beyond that size | |
 | All segments combine and rewrite in the same night | Each segment's limits have a factor from its random name | A budget per compaction, which cannot divide a shard of one segment. Never combining a delta of over a tenth of its segment, which would leave eight deltas on night 30 |
 
@@ -47,7 +49,7 @@ Wrong guess: that the run's own figure showed the files that a user has. Six mor
 
 ## What is left
 
-Of the 420 bytes of deltas, about half are kept only by snapshots. Row numbers take 8 bytes per changed row, and could be bitmaps.
+About half of the deltas are kept only by snapshots.
 
 These are estimates for nights that last a day, and for 4 billion rows. The record of changes expires, which saves 75. Rows and indexes take 130 more, and a retained
-index at least 90. Rewrite logs of over 1 MiB per shard are never compressed, which adds 80. So such a table needs about 1,450.
+index at least 90. Rewrite logs of over 1 MiB per shard are never compressed, which adds 80. So such a table needs about 1,400.

@@ -21,7 +21,14 @@ Those probes are now batched. They still grow with the square of the segment cou
 
 On two cores the load has become slower, although its own work has not. Six million rows took 51 s at `703d3f02` and 70 s at `b649bf09`, in one run each.
 Generating and encoding took 40 and 42 CPU-s. The warm-up, the compiler and the collector took 45 and 73 meanwhile. On 64 machines the load
-took 204 and 238 s. Deferring the warm-up until the load ends would make the first pass run cold; that was not tried.
+took 204 and 238 s.
+
+The warm-up now pauses while a node with few cores takes rows. Six million rows then took 30 s on two cores, and 4 million took 17.0 s against 27.4 s
+at `703d3f02`, in one run each. **That work has only moved:** a first pass that began 10 s after the load took 20.6 s, beside the column indexes and the compiler.
+On 400 machines the median shard was written after 123 s and the last after 236 s, because its machine lost half of its CPU time.
+
+**Twice the speed is missed on two cores.** A row takes 6.6 µs: 2.2 in the generator, 1.5 in interning, 1.0 in copying cells and 0.8 in symbol compression.
+On a cluster, replication and the disk add about half as much again.
 
 ## Parquet export
 
@@ -36,3 +43,7 @@ a record alternates between 65 of them. `StringRowWriter` buffers a row group an
 
 pyarrow reads equal tables from both files. What remains is the library's dictionary (5 s), statistics (2 s) and one object per cell of the scan (3 s).
 Passing the scan's column chunks to the writer would remove the last.
+
+With column chunks passed to the writer, one file of 4 million rows from one node, with the node and the command on four cores, took 20.3, 22.2 and 23.2 s.
+`703d3f02` took 69.2, 52.4 and 58.6 s directly before. The command uses 37 to 42 CPU-s and the node 24, of which 10 decode dictionary entries. Sending each
+segment's dictionaries once would save most of those and 8 in the command. It was not built, because the goal of twice the speed is met.

@@ -102,12 +102,35 @@ Wrong guesses:
 
 Rejected: returning from the last load before the sweep. It would show as a faster merge, and add the same time to the pass.
 
+## Less work per upsert
+
+A [shared commit](shared-commit.md) and [hedged sweeps](hedged-compaction.md) followed. On A, the merge then took 10.4 and 10.6 s and 18.8 CPU-s, and
+allocated 12.9 GB, or 25 kB per upsert. The figures below are from one profile before and one after, in CPU-s.
+
+| Change | Before | After |
+|---|--:|--:|
+| The benchmark's generator injects errors without strings. This is no gain of the product | 3.5 | 1.6 |
+| Histories are read and written without protobuf's objects | 1.3 | 1.2 |
+| A small load's blocks are held, and encoded by one task in buffers of the right size | 2.0 | 1.9 |
+| The collector, through all three | 1.8 | 1.2 |
+| The whole merge | 18.8 | 15.0, in 8.5 s |
+
+The profiler's samples are scaled to the process's CPU time. So the two changes of the product gain little beside the collector's share, although they
+address 6 of the 12.9 GB. Wrong guess: that allocating less would halve those steps. The rest is flat: comparing 2.0, the compiler 2.2, counting 1.2
+and sending 0.9. A node writes 196 MB for 510,000 upserts, without replicas; `703d3f02` wrote 1.34 GB with them.
+
+**The request p99 is still higher than at `703d3f02`,** whose loads ran one at a time and left cores idle. With one node on two cores, 4 million rows and
+250 writes/s, it was 29 and 57 ms against 12, in single runs on a busy machine. A client in a process of its own saw no write above 46 ms, so part of it
+is in the benchmark's process, which also runs the 30 loads. Collections pause the node for up to 15 ms, and take a tenth of the merge's time. Counting at
+low priority, and at most one encoding task per core, showed no gain with three nodes on four cores (125 to 184 ms before, 217 after). They were kept, because they
+bound the runnable threads, but that test says little: see the [wrong guess about sessions](hedged-compaction.md#measured).
+
+Finished loads were suspected to retain 45 MB of heap. A histogram after a night had 36 MB in all, and no object of a load but 60 timers.
+
 ## Next
 
-1. Measure on many machines again. If the commits still follow the uploads, commit several loads in one operation. That needs several open
-   operations per shard, a log position per load, and counts that survive the abort of an earlier member.
-2. The sweep runs at the pace of the slowest leader. A follower could compute it instead.
-3. Counting verifies the blocks of every match (0.5 CPU-s in A), although equal keys prove one.
-4. A history is decoded to protobuf objects and packed again, which allocates 2.6 kB per changed row.
-5. Each of 30 `load` commands spends 2 CPU-s on starting its JVM and compiling. For feeds of 10,000 rows that is 28 s on four cores, against 5.2 s
+1. A slow machine still encodes and counts the rows of its shards. A follower could receive them instead.
+2. Counting verifies the blocks of every match (0.4 CPU-s in A), and the sweep repeats its join.
+3. The compiler's time is that of the first night only. The warm-up does not run the sender.
+4. Each of 30 `load` commands spends 2 CPU-s on starting its JVM and compiling. For feeds of 10,000 rows that is 28 s on four cores, against 5.2 s
    for one command with the 30 files.

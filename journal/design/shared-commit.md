@@ -1,0 +1,49 @@
+# One commit for concurrent loads
+
+**Problem.** Thirty feeds took 30 commits in series. Each has four steps on all shards and five commands of the controller, and each step waits for
+the slowest machine. That was 0.55 s per load on 64 machines. On 400 it was 1.0 to 1.6 s: the commits ran from second 32 to second 78 of a merge of
+107 s, and the cores were 60% idle meanwhile.
+
+## Options
+
+| Option | Why not, or result |
+|---|---|
+| One step per load, which finishes the previous load and prepares the next | The shards would be prepared all the time, so every request would ask the controller |
+| Several open operations per shard, pipelined | The same number of steps, and a request could be in doubt about several decisions |
+| Count and check without the lock, then commit in a batch | Two loads with the same new key would both count it as inserted, and neither would see the other's near duplicates. A serial path would have to stay for those |
+| **Later loads join the one that holds the lock** | Chosen. A single load is a group of one, so there is one path |
+
+None but the last was built.
+
+## Design
+
+A member is an ordinary operation of the catalog, with its own id, token, version, decision and history record. Only the first load is begun,
+prepared and finished on the shards. Joining ends when it requests its commit, so a group is as large as the queue behind the lock, and a single
+load never waits.
+
+- A shard counts a member on top of the staged loads before it. Each shard does that at its own pace, so a group needs no further barrier.
+- The decision commits a prefix. An abort excludes all later members, because their counts and checks assumed it. An excluded client reads its input
+  again and takes the lock alone. A dry run, a load of over 524,288 rows per shard, and one whose row sizes depend on stored cells never join.
+- Histories and the record of changes identify a load by its position and its logical time. The finish command therefore takes one position per
+  member, through the offset that a restore already uses, and the controller's clock skips one millisecond per member.
+- The shards know only the first load's token. A member's is a SipHash of it, which the controller returns masked with the member's own.
+- A member has no lease. The first load waits 15 s for each, and excludes the rest after 25 s.
+
+`SharedCommitTest` compares rows, counts and numbers with a serial model, under refusals and power losses. It passed 60 seeds.
+
+## Fewer requests
+
+Each node sent one block per feed and shard: 24,000 requests of 21 rows on 400 machines, where the median node needed 35 s to send its parts.
+`BlockBatcher` holds the last blocks of each part until a request has 64 KiB, no other part waits, or 2 s have passed. By count that leaves
+about 3,200 requests. On 64 machines it only joins a node's two shards.
+
+Not built: two hops through √n relays, which doubles the bytes; and compressed blocks, which by estimate save 2.8 CPU-s of network time for 1.7.
+
+Two more costs grew with the cluster. The client polled each part each second with a map of 800 entries, which is 12,000 polls per second. A part
+now answers after 10 s while others wait. And the benchmark's generator hashed all 4 billion ids for each shard, at 10 ns each. It now has a
+specialized hash.
+
+## What is not measured
+
+One machine cannot show these gains: with one node of 10 million rows and two cores, the merge took 10.4 and 10.6 s with both changes, against 10.8 s on
+another day without them.
