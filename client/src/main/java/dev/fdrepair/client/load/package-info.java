@@ -6,8 +6,8 @@
  * <ol>
  *   <li>The client opens each shard on that shard's leader, under a lease that it keeps renewing.
  *   <li>The client, or each node for its own part, partitions the rows into blocks and appends them
- *       to the shards. A shard acknowledges a block of a large load when it starts to encode it, and a sender bounds its
- *       unacknowledged bytes.
+ *       to the shards. A shard acknowledges a block of a large load when it starts to encode it,
+ *       and a sender bounds its unacknowledged bytes.
  *   <li>The client finishes each shard, which checks its row count and writes its last segment.
  *   <li>It locks the table in the controller. Any number of loads can run the earlier steps at the
  *       same time. A load takes the lock first if it creates the table, or a node lacks the memory.

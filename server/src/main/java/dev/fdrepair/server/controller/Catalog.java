@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  * The controller's replicated state. Immutable, so any thread may read it.
  *
  * <p>A table has at most one open operation, which holds its lock until every shard has applied the
- * decision, apart from the loads that {@linkplain LoadGroups join} it. Only a decision changes a table's version.
+ * decision, apart from the loads that {@linkplain LoadGroups join} it. Only a decision changes a
+ * table's version.
  */
 public record Catalog(CatalogState state) {
   /** That of a cluster that has finalized no upgrade. */

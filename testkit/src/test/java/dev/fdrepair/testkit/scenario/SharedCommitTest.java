@@ -10,7 +10,9 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
@@ -141,6 +143,43 @@ class SharedCommitTest {
   }
 
   @Test
+  void stagedMembersSurviveCheckpointsAndAPowerLossOfAllNodes() {
+    try (ClusterFixture fixture = createFixture(1)) {
+      var isReleased = new CompletableFuture<Boolean>();
+      Scheduler scheduler = fixture.client.getEnvironment().scheduler();
+      List<CompletableFuture<LoadResult>> loads = new ArrayList<>();
+      for (int feed = 0; feed < 3; feed++) {
+        var source =
+            new ListRowSource(
+                COLUMNS, List.of(List.of("k", "v" + feed, "u"), List.of("own" + feed, "x", "u")));
+        loads.add(
+            scheduler.startTask(
+                "feed",
+                () ->
+                    fixture
+                        .client
+                        .getLoader()
+                        .withRejects(0, _ -> scheduler.await(isReleased))
+                        .loadRows(REQUEST, source, _ -> {})));
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+      }
+      Table table = fixture.client.openTable(TABLE);
+      for (int write = 0; write < 500; write++) {
+        table.put(Key.of("k"), Map.of("value", "edit" + write));
+      }
+      IntStream.range(0, NODE_COUNT).forEach(node -> fixture.cluster.getProcess(node).losePower());
+      IntStream.range(0, NODE_COUNT).forEach(fixture.cluster::startNode);
+      fixture.cluster.awaitReady();
+
+      isReleased.complete(true);
+
+      assertThat(awaitAll(fixture, loads)).map(LoadResult::number).containsExactly(2, 3, 4);
+      assertOneDecision(fixture);
+      assertThat(readRows(fixture)).hasSize(4).containsEntry("k", "v2");
+    }
+  }
+
+  @Test
   void memberOfAKilledClientIsExcluded() {
     try (ClusterFixture fixture = createFixture(1)) {
       SimulatedProcess process = fixture.cluster.startClientProcess();
@@ -198,13 +237,17 @@ class SharedCommitTest {
       fixture.simulation.runFor(Duration.ofMillis(500));
     }
     List<LoadResult> results = awaitAll(fixture, loads);
+    assertOneDecision(fixture);
+    return results;
+  }
+
+  private static void assertOneDecision(ClusterFixture fixture) {
     assertThat(
             fixture.admin.getLoadHistory(TABLE).getLoadsList().stream()
                 .skip(1)
                 .map(LoadRecord::getTimeMillis)
                 .distinct())
         .hasSize(1);
-    return results;
   }
 
   private static CompletableFuture<LoadResult> startLoad(
