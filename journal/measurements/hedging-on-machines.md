@@ -13,7 +13,7 @@ One machine has no memory for several such nodes beside a real network. 24 machi
 ## Result
 
 One run of `b8587bde` with seed 63012, whose checks passed: the load took 143 s, the first pass 66.5 s, the merge 30.6 s and the nightly pass 25.8 s. The machines cost 17 core-hours.
-Dry runs of the nightly pass followed, without requests. Each took one attempt and had the same number of rewrites, and no replay mismatched.
+Dry runs of the nightly pass followed, without requests. Each had the same number of rewrites.
 
 | Dry run | Seconds |
 |---|---|
@@ -24,3 +24,10 @@ Dry runs of the nightly pass followed, without requests. Each took one attempt a
 
 **Hedging lost without a fault.** A pass started 7 to 15 standbys, many in its first seconds. They slowed their own machines, whose workers were then hedged in turn.
 Local runs had not shown that, because their nodes have equal speeds.
+
+**Correction:** we first took every dry run for one attempt, because the output did not show attempts. The logs show two or three in four of the nine, after replays that differed.
+That inflates the figures with hedging and with the cut.
+
+## Question for 64 machines
+
+With the replay's fixes and a limit on the standbys, is hedging harmless without a fault? And how have the merge and the nightly pass changed since the 56 s and 42 s of the last run at this size?

@@ -63,3 +63,12 @@ Not repeated: 400 processes on one machine, which once needed three attempts.
 
 Question: does a pass commit on 1,000 nodes while some of them are killed, now that each node has two workers, logs its messages and can be replayed? One machine
 holds only 40 such nodes, and the earlier collapses appeared only at the full count. The test is that of `bench/many_nodes.py`, on 100 machines.
+
+Single runs of `584a31d4` with seed 63013, 10 million rows, 1,000 writes/s and `--tuning balance=true`. They cost 35 core-hours.
+
+| Run | Result |
+|---|---|
+| With hedging, and no fault | **Collapsed.** Nearly every node started two standbys in the first round. The two sampled machines had 18,000 and 25,000 TCP connections, and shards lost their leaders. A second attempt began after 124 s, and we aborted it |
+| Without hedging (`move=false`); three nodes killed 51 to 56 s into the pass, in the inference | Committed in **one attempt** after 125 s, with no failed request. All checks passed |
+
+With ten nodes on two cores, any node can seem late to its neighbors, and each standby adds load. No run without a fault was completed, so the kills' cost is unknown.
