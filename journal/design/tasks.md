@@ -115,6 +115,8 @@ probably gained nothing. These changes follow from that, and **none has been mea
 - It asks seven workers that are spread over the cluster. Slow nodes often had adjacent indexes, so successors were poor thieves.
 - A worker gives tasks away only if it has half of them, or 250 ms of work, left.
 
+[fewer-barriers.md](fewer-barriers.md) has the run on 400 machines, and the rule for direct lookups beyond 256 workers.
+
 ## Next steps
 
 1. Measure both tuning keys again on 64 machines, and on 400.
