@@ -114,11 +114,14 @@ public final class Channel {
   }
 
   /**
-   * Removes the queued messages, and passes each with its destination to {@code visitor}, instead
+   * Removes the queued messages, and passes them in the order of their destinations to {@code visitor}, instead
    * of a round. The broadcasts go to {@code broadcastDestination} alone.
    */
   public void drainMessages(int broadcastDestination, ObjIntConsumer<ByteSlice> visitor) {
-    writers.forEach((destination, message) -> visitor.accept(message.asSlice(), destination));
+    // The map's own order depends on its capacity, and so on earlier messages.
+    for (int destination : writers.keySet().intStream().sorted().toArray()) {
+      visitor.accept(writers.get(destination).asSlice(), destination);
+    }
     if (broadcastWriter.getSize() > 0) {
       visitor.accept(broadcastWriter.asSlice(), broadcastDestination);
       broadcastWriter.releaseBuffer();
