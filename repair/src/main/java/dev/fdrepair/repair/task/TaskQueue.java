@@ -41,7 +41,10 @@ public final class TaskQueue {
 
   private static final int MAX_STOLEN_TASK_COUNT = 8;
 
-  /** The tasks' inputs are at most half as large, and so fit into one message. */
+  /**
+   * The tasks' inputs are at most half as large, and so fit into one message. A replay must repeat
+   * a request, so only a lack of memory may make it ask for less.
+   */
   private static final long MAX_STOLEN_BYTES = 96 << 20;
 
   private static final int MAX_QUEUED_RESULT_BYTES = 4 << 20;
@@ -155,7 +158,7 @@ public final class TaskQueue {
     request.writeBoolean(true);
     request.writeVarint(exchange.getWorkerIndex());
     request.writeVarint(++requestCount);
-    request.writeVarint(Math.clamp(maxBytes / Math.max(1, victimCount), 0, MAX_STOLEN_BYTES));
+    request.writeVarint(Math.clamp(maxBytes, 0, MAX_STOLEN_BYTES) / Math.max(1, victimCount));
     List<StolenTask> stolenTasks = new ArrayList<>();
     callWorkers(Maps.toMap(victims, _ -> request.toByteArray()))
         .forEach((victim, response) -> {

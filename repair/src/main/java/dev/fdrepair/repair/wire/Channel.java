@@ -114,8 +114,8 @@ public final class Channel {
   }
 
   /**
-   * Removes the queued messages, and passes them in the order of their destinations to {@code visitor}, instead
-   * of a round. The broadcasts go to {@code broadcastDestination} alone.
+   * Removes the queued messages, and passes them in the order of their destinations to {@code
+   * visitor}, instead of a round. The broadcasts go to {@code broadcastDestination} alone.
    */
   public void drainMessages(int broadcastDestination, ObjIntConsumer<ByteSlice> visitor) {
     // The map's own order depends on its capacity, and so on earlier messages.
