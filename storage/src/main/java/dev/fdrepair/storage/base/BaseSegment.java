@@ -220,7 +220,10 @@ public final class BaseSegment implements RowBatch {
 
   /** Makes reads of scattered rows use {@code copy} until it is closed. */
   public void setRowCopy(RowCopy copy) {
-    rowCopy = copy;
+    if (!copy.equals(rowCopy)) {
+      rowCopy = copy;
+      wholeRows.evictCachedRows();
+    }
   }
 
   /** Returns 0 unless the segment is durable. */

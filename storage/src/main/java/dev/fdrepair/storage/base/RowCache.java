@@ -36,6 +36,10 @@ final class RowCache {
     return NEXT_SEGMENT_ID.getAndIncrement();
   }
 
+  static void removeRows(long segmentId) {
+    ROWS.asMap().keySet().removeIf(key -> key / (Segment.MAX_ROW_COUNT + 1) == segmentId);
+  }
+
   /** {@code reader} returns verified cells, or null. */
   static @Nullable Value @Nullable [] getOrRead(
       long segmentId, int row, int columnCount, Supplier<@Nullable Value @Nullable []> reader) {

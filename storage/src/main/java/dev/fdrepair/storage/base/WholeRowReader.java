@@ -59,6 +59,10 @@ final class WholeRowReader {
                 : Optional.empty());
   }
 
+  void evictCachedRows() {
+    RowCache.removeRows(cacheId);
+  }
+
   boolean isFasterFor(int cellCount) {
     return cellCount >= Math.max(MIN_CELL_COUNT, columnCount / BLOCK_COST_RATIO);
   }
