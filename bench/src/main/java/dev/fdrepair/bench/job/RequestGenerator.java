@@ -29,8 +29,7 @@ final class RequestGenerator {
     Table table = client.openTable(plan.table());
     this.sqlPool =
         plan.usesSql()
-            ? new SqlRowPool(
-                scheduler, cluster, plan.table(), table.getSchema().getColumnName(0), clientIndex)
+            ? new SqlRowPool(cluster, plan.table(), table.getSchema().getColumnName(0), clientIndex)
             : null;
     this.traffic = new LiveTraffic(table, WorkloadOptions.createWorkload(plan.workload()), sqlPool);
     this.lostWriteCount = Suppliers.memoize(traffic::countLostWrites);

@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.history.JdbcConnections;
@@ -16,6 +15,8 @@ import java.sql.SQLException;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class SqlRowPool implements AutoCloseable {
   private static final int CONNECTION_COUNT = 48;
 
-  private final Scheduler scheduler;
+  /**
+   * Requests beyond the connections wait in its queue, so an overload starts no further threads.
+   */
+  private final ExecutorService executor =
+      Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
+
   private final ClusterDirectory cluster;
   private final AtomicInteger nextNode;
   private final String table;
   private final String keyColumn;
   private final BlockingQueue<Connection> idleConnections = new LinkedBlockingQueue<>();
 
-  SqlRowPool(
-      Scheduler scheduler,
-      ClusterDirectory cluster,
-      String table,
-      String keyColumn,
-      int clientIndex) {
-    this.scheduler = scheduler;
+  SqlRowPool(ClusterDirectory cluster, String table, String keyColumn, int clientIndex) {
     this.table = table;
     this.keyColumn = keyColumn;
     this.cluster = cluster;
@@ -81,6 +81,7 @@ final class SqlRowPool implements AutoCloseable {
   /** No statement may be running. */
   @Override
   public void close() {
+    executor.close();
     try {
       for (Connection connection : idleConnections) {
         connection.close();
@@ -103,8 +104,7 @@ final class SqlRowPool implements AutoCloseable {
 
   /** pgjdbc keeps each connection's prepared statements by their text. */
   private CompletableFuture<?> executeStatement(String sql, Execution execution) {
-    return scheduler.startTask(
-        "sql-request",
+    return CompletableFuture.runAsync(
         () -> {
           Connection connection = Uninterruptibles.takeUninterruptibly(idleConnections);
           try {
@@ -113,11 +113,13 @@ final class SqlRowPool implements AutoCloseable {
             }
             try (PreparedStatement statement = connection.prepareStatement(sql)) {
               Verify.verify(execution.executeStatement(statement), "%s found no row", sql);
-              return true;
             }
+          } catch (SQLException failure) {
+            throw FdRepairException.from(failure);
           } finally {
             idleConnections.add(connection);
           }
-        });
+        },
+        executor);
   }
 }
