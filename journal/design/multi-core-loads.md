@@ -27,7 +27,7 @@ The warm-up now pauses while a node with few cores takes rows. Six million rows 
 at `703d3f02`, in one run each. **That work has only moved:** a first pass that began 10 s after the load took 20.6 s, beside the column indexes and the compiler.
 On 400 machines the median shard was written after 123 s and the last after 236 s, because its machine lost half of its CPU time.
 
-**Twice the speed is missed on two cores.** A row takes 6.6 µs: 2.2 in the generator, 1.5 in interning, 1.0 in copying cells and 0.8 in symbol compression.
+**The load's own work is not twice as fast.** See the [comparison](../measurements/merge-on-two-cores.md). A row takes 6.6 µs: 2.2 in the generator, 1.5 in interning, 1.0 in copying cells and 0.8 in symbol compression.
 On a cluster, replication and the disk add about half as much again.
 
 ## Parquet export
