@@ -1,13 +1,17 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Int64Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.HostTimes;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -16,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Uses the time in which one host waits for slower ones. If a worker that this host can run is
  * late, a standby replays it from the logs. Once that has caught up and the primary is still late,
- * the host asks for a rebalance, which promotes it. So a wrong suspicion costs only idle time.
+ * the host asks for a rebalance, which promotes it. 
  * Thread-safe.
  */
 final class Hedger {
@@ -28,6 +32,12 @@ final class Hedger {
 
   /** A standby ends if less than one part in this many of the jobs' memory is left. */
   private static final int MEMORY_RESERVE_DIVISOR = 8;
+
+  /** So many further hosts must confirm that a neighbor is late, and not this host early. */
+  private static final int SAMPLE_COUNT = 3;
+
+  /** All hosts wait while a promoted standby replays the rest. */
+  private static final Duration MAX_REPLAY_BACKLOG = Duration.ofMillis(100);
 
   private final HostContext host;
   private final WorkerInstances instances;
@@ -88,7 +98,7 @@ final class Hedger {
     List<LogicalExchange> primaries = instances.listPrimaries();
     return HostTimes.newBuilder()
         .addAllBusyNanos(pace.listBusyNanos(getOpenBusyNanos(primaries)))
-        .setHasEnteredRound(primaries.stream().allMatch(LogicalExchange::hasEnteredRound))
+        .setIsHedging(isPrimaryLate && instances.findStandby().isPresent()).setHasEnteredRound(primaries.stream().allMatch(LogicalExchange::hasEnteredRound))
         .build();
   }
 
@@ -122,10 +132,18 @@ final class Hedger {
     standby.ifPresent(worker -> pollNode(assignment, worker.getWorkerIndex()));
     if (hasWaited && !memory.isPoolNearlyFull() && (standby.isEmpty() || !isPrimaryLate)) {
       candidates.stream()
-          .filter(instances::canStartStandby)
+          .filter(worker -> instances.canStartStandby(worker) && isFirstAlternative(assignment, worker))
           .forEach(worker -> pollNode(assignment, worker));
     }
     host.state().signalChange();
+  }
+
+  /** Only one node hedges a worker. */
+  private boolean isFirstAlternative(WorkerAssignment assignment, int worker) {
+    return host.plan().nodesByWorker().get(worker).stream()
+        .filter(node -> node != assignment.getNode(worker) && assignment.nodesByWorker().contains(node))
+        .limit(1)
+        .anyMatch(node -> node == host.localNode());
   }
 
   private void pollNode(WorkerAssignment assignment, int worker) {
@@ -134,27 +152,57 @@ final class Hedger {
       return;
     }
     Futures.onCompletion(
-        host.transport()
-            .call(
-                node,
-                ExchangeService.GET_TIMES,
-                Int64Value.of(host.exchangeId()),
-                EncodedRequests.CALL_TIMEOUT),
-        (times, failure) -> {
-          polledNodes.remove(node);
-          if (failure == null && host.state().getAssignment().epoch() == assignment.epoch()) {
-            compareTimes(worker, node, times);
-          }
-        });
+        getTimes(node)
+            .thenCompose(times ->
+                (instances.canStartStandby(worker) && isLate(worker, times, List.of())
+                        ? sampleTimes(assignment, node)
+                        : CompletableFuture.completedFuture(List.<HostTimes>of()))
+                    .thenAccept(samples -> {
+                      if (host.state().getAssignment().epoch() == assignment.epoch()) {
+                        compareTimes(worker, node, times, isLate(worker, times, samples));
+                      }
+                    })),
+        // The next check repeats a call that has failed.
+        (_, _) -> polledNodes.remove(node));
   }
 
-  private synchronized void compareTimes(int worker, int node, HostTimes times) {
+  private CompletableFuture<HostTimes> getTimes(int node) {
+    return host.transport()
+        .call(
+            node,
+            ExchangeService.GET_TIMES,
+            Int64Value.of(host.exchangeId()),
+            EncodedRequests.CALL_TIMEOUT);
+  }
+
+  /** Adjacent nodes are often slow together, so the samples are spread over the cluster. */
+  private CompletableFuture<List<HostTimes>> sampleTimes(
+      WorkerAssignment assignment, int lateNode) {
+    List<Integer> nodes = new ArrayList<>(assignment.listHostNodes());
+    nodes.removeAll(List.of(lateNode, host.localNode()));
+    Collections.rotate(nodes, -host.localNode());
+    int count = Math.min(SAMPLE_COUNT, nodes.size());
+    return Futures.collectResults(
+        IntStream.range(0, count)
+            .mapToObj(index -> getTimes(nodes.get((2 * index + 1) * nodes.size() / (2 * count))))
+            .toList());
+  }
+
+  private boolean isLate(int worker, HostTimes times, List<HostTimes> samples) {
     List<LogicalExchange> primaries = instances.listPrimaries();
-    if (isStopped || primaries.isEmpty()) {
+    boolean isStarting = instances.findInstance(worker).isEmpty();
+    return !primaries.isEmpty() && !(isStarting && times.getIsHedging())
+        && pace.isLate(
+            times.getBusyNanosList(),
+            getOpenBusyNanos(primaries),
+            primaries.size(),
+            Lists.transform(samples, HostTimes::getBusyNanosList), isStarting ? HostPace.START_GAIN : HostPace.MOVE_GAIN);
+  }
+
+  private synchronized void compareTimes(int worker, int node, HostTimes times, boolean isLate) {
+    if (isStopped) {
       return;
     }
-    boolean isLate =
-        pace.isLate(times.getBusyNanosList(), getOpenBusyNanos(primaries), primaries.size());
     Optional<LogicalExchange> standby = instances.findStandby();
     if (standby.isPresent() && standby.get().getWorkerIndex() == worker) {
       isPrimaryLate = isLate;
@@ -182,6 +230,6 @@ final class Hedger {
             .skip(standby.getRoundCount() + 1L)
             .mapToLong(nanos -> nanos)
             .sum();
-    return standby.isBlocked() && remainingNanos <= HostPace.MIN_DELAY.toNanos();
+    return standby.isBlocked() && remainingNanos <= MAX_REPLAY_BACKLOG.toNanos();
   }
 }

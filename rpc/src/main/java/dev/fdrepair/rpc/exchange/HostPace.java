@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,19 +8,23 @@ import java.util.stream.Stream;
 
 /** One host's busy time in each round, and its comparison with that of another. Thread-safe. */
 final class HostPace {
-  /** About the cost of a move whose standby is ready. */
-  static final Duration MIN_DELAY = Duration.ofMillis(100);
+  /** Shorter delays are mostly pauses, compilations and cold caches. */
+  private static final Duration MIN_DELAY = Duration.ofMillis(500);
 
-  /** A move must shorten the other host's rounds by this factor. */
-  private static final double MIN_GAIN = 1.15;
-
-  /** A host that is faster than this multiple of the mean is rarely the last of a round. */
-  private static final double MIN_MEAN_RATIO = 1.5;
+  /** A standby needs half of the busy time so far, and starts after a quarter of that. */
+  private static final int BUSY_TIME_PER_DELAY = 8;
 
   /**
-   * A standby needs half of the busy time so far, and starts after a delay of an eighth of that.
+   * A standby slows its own host, and a worker runs slower where its data is not cached. So on real
+   * machines, one that starts for less than this gain loses time; see journal/design/hedging.md.
    */
-  private static final int BUSY_TIME_PER_DELAY = 16;
+  static final double START_GAIN = 1.75;
+
+  /** The gain for which a standby that has started continues, and replaces its primary. */
+  static final double MOVE_GAIN = 1.15;
+
+  /** The work of a host with three workers, as a multiple of the usual two. */
+  private static final double ADOPTER_LOAD = 1.5;
 
   private final List<Round> rounds = new ArrayList<>();
 
@@ -49,9 +54,12 @@ final class HostPace {
    * that a standby is worth its cost. A round in which it is faster cancels its earlier delay.
    *
    * @param otherBusyNanos the other host's result of {@link #listBusyNanos}
+   * @param samples those of further hosts, whose median stands for the mean of the open round
+   * @param minGain the factor by which a move must shorten the rounds
    */
-  synchronized boolean isLate(List<Long> otherBusyNanos, long openBusyNanos, int workerCount) {
-    double ratio = MIN_GAIN * (workerCount + 1) / workerCount;
+  synchronized boolean isLate(
+      List<Long> otherBusyNanos, long openBusyNanos, int workerCount, List<List<Long>> samples, double minGain) {
+    double ratio = minGain * (workerCount + 1) / workerCount;
     long minDelayNanos =
         MIN_DELAY.toNanos()
             + rounds.stream().mapToLong(Round::busyNanos).sum() / BUSY_TIME_PER_DELAY;
@@ -59,12 +67,19 @@ final class HostPace {
     double delayNanos = 0;
     for (int index = firstComparedRound; index < completedCount; index++) {
       Round round = rounds.get(index);
-      double limitNanos = Math.max(ratio * round.busyNanos, MIN_MEAN_RATIO * round.meanBusyNanos);
+      double limitNanos = Math.max(ratio * round.busyNanos, minGain * ADOPTER_LOAD * round.meanBusyNanos);
       delayNanos =
           Math.clamp(delayNanos + otherBusyNanos.get(index) - limitNanos, 0, 2.0 * minDelayNanos);
     }
     if (otherBusyNanos.size() - 1 == rounds.size()) {
-      delayNanos += Math.max(0, otherBusyNanos.getLast() - ratio * openBusyNanos);
+      List<Long> sampledNanos =
+          samples.stream()
+              .filter(sample -> sample.size() > rounds.size())
+              .map(sample -> sample.get(rounds.size()))
+              .toList();
+      double medianNanos = sampledNanos.isEmpty() ? 0 : Quantiles.median().compute(sampledNanos);
+      double limitNanos = Math.max(ratio * openBusyNanos, minGain * ADOPTER_LOAD * medianNanos);
+      delayNanos += Math.max(0, otherBusyNanos.getLast() - limitNanos);
     }
     return delayNanos >= minDelayNanos;
   }

@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How many times as long as the median node this one has taken for equal work, in its last large
+ * How many times as long as the median node, and as its successors, this one has taken for equal work, in its last large
  * job. A slow node hands over its leaders, and with them its share of the following jobs and loads.
  * It then gets no work that could show its recovery, so the verdict expires. Thread-safe.
  */

@@ -27,8 +27,8 @@ final class SlowdownJudge {
 
   /** Returns the factor to send to each node. Beyond the limit, the least slow ones get 1. */
   synchronized Map<Integer, Double> judgeNodes(
-      Map<Integer, WorkerOutput> outputsByNode, int nodeCount, long nowNanos) {
-    Map<Integer, Double> factors = new TreeMap<>(computeFactors(outputsByNode));
+      Map<Integer, WorkerOutput> outputsByNode, ShardMap shardMap, int nodeCount, long nowNanos) {
+    Map<Integer, Double> factors = new TreeMap<>(computeFactors(outputsByNode, shardMap));
     verdictNanosBySlowNode
         .values()
         .removeIf(nanos -> nowNanos - nanos >= Slowdown.HOLD_TIME.toNanos());
@@ -56,7 +56,7 @@ final class SlowdownJudge {
   }
 
   /** Returns the factor of each node that has read shards, or none after a short job. */
-  private static Map<Integer, Double> computeFactors(Map<Integer, WorkerOutput> outputsByNode) {
+  private static Map<Integer, Double> computeFactors(Map<Integer, WorkerOutput> outputsByNode, ShardMap shardMap) {
     Map<Integer, WorkerOutput> readers =
         Maps.filterValues(outputsByNode, output -> output.getShardCount() > 0);
     if (readers.isEmpty()
@@ -68,8 +68,23 @@ final class SlowdownJudge {
     Map<Integer, Double> secondsPerShard =
         Maps.transformValues(readers, output -> sumBusySeconds(output) / output.getShardCount());
     double median = Quantiles.median().compute(secondsPerShard.values());
+    // Adjacent machines are often slow together, and a move to one of those gains nothing.
+    Map<Integer, Double> referenceSecondsByNode = new HashMap<>();
+    shardMap
+        .streamGroups()
+        .filter(group -> group != ShardMap.CONTROLLER_GROUP)
+        .mapToObj(shardMap::getReplicas)
+        .filter(replicas -> replicas.size() > 1)
+        .forEach(replicas ->
+            referenceSecondsByNode.merge(
+                replicas.getFirst(),
+                Math.max(median, secondsPerShard.getOrDefault(replicas.get(1), median)),
+                Math::max));
     Map<Integer, Double> factors =
-        new HashMap<>(Maps.transformValues(secondsPerShard, seconds -> seconds / median));
+        new HashMap<>(
+            Maps.transformEntries(
+                secondsPerShard,
+                (node, seconds) -> seconds / referenceSecondsByNode.getOrDefault(node, median)));
     for (WorkerOutput output : readers.values()) {
       output.getSpareNodesList().forEach(node -> factors.put(node, REPLACED_NODE_FACTOR));
     }

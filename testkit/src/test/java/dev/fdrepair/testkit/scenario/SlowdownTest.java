@@ -57,6 +57,13 @@ class SlowdownTest {
   }
 
   @Test
+  void slowNodeKeepsItsLeadersIfASuccessorIsNotMuchFaster() {
+    var _ = runPass(Map.of(3, 600, 4, 400), false);
+
+    assertThat(listNodesWithoutLeaders()).isEmpty();
+  }
+
+  @Test
   void slowCoordinatorStaysUntilItHasRecordedThePass() {
     int coordinator = fixture.cluster.getStatus().getControllerLeader();
 

@@ -1,0 +1,92 @@
+# Hedged workers, and replay from pulled logs
+
+## Problem
+
+[logical-workers.md](logical-workers.md) left five problems. The first run on 400 machines then showed what they cost:
+
+- Summed over its 179 rounds, the nightly pass's median node was busy for 13 s and the last one for 72 s. Six machines were 2.2 to 3.9 times as slow as the median.
+- The speed probe evicted none of them. In the first pass, one machine added 73 s, while the probe evicted another, whose replay stopped all 400 for 20 s.
+- A replay made every node repeat every round, so only one node was allowed to leave.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Run every worker twice, and take the first result | Doubles the CPU time and the logs' readers, for a tail of 2 to 3 times the median |
+| Steal segments in the difference, the stage and the recheck | A codec per phase, while those phases were being rewritten. The count's resolvers and the lookups' answers would still stay |
+| Evict by a better probe | See [the predictors](#which-nodes-are-slow). A wrong verdict costs a replay on the critical path |
+| **A neighbor replays a late worker while it waits, and takes over once it has caught up** | Works in every phase. It needs no probe, and a wrong suspicion costs only idle time |
+
+The last needs a replay in which no other worker takes part. That also serves a loss, so the repeated rounds were deleted.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Source of the input | The senders' logs. One call per node brings many rounds | The late node's own input needs a second log, and is gone after a loss. Forwarding all input to the neighbor doubles the traffic |
+| The two workers of a lost node | Each new node holds the other's fetch until it has computed that round | |
+| When a standby may run | In completed intervals, and in the open one until its first request | Requests have effects, so only the primary may make them |
+| The switch | The coordinator raises a counter, and one round of reports decides all moves. A loss takes the same path | A move announced in a round waits for the slow node to end its step. A handover between two nodes needs a second protocol that must survive a loss |
+| Calls of a replaced instance | Refused by generation. Its node keeps their log | With a log per instance, two workers that move together lose the calls between them |
+| A restarted node | Rejoins only if a worker has no other node | An eager rejoin costs a round with a cold process after every restart, and races with the next loss |
+
+## A model of the 400 machines
+
+The run predates this design, so these are **estimates**. The model takes each node's traced time in each round, scales it by the node's number of workers, and applies
+the hedging rule. A standby takes 1.3 times as long as a primary, and a switch 150 ms. The figure is the sum of the rounds' maxima, in seconds.
+
+| | Nightly pass | Moves; standbys | First pass |
+|---|--:|--:|--:|
+| As measured | 71.5 | | 198.8 |
+| Hedging after a delay of 200 ms and an eighth of the busy time | 54.0 | 16; 93 | 149.2 |
+| ... a quarter; a thirty-second; none | 54.2; 53.6; 53.3 | 13; 74 to 20; 194 | 152.2; 146.9; 147.9 |
+| ... a required gain of 1.0; 1.3, in place of 1.15 | 54.2; 54.6 | | 147.6; 150.5 |
+| ... a standby that takes twice as long | 57.5 | 10; 93 | 151.4 |
+| ... a switch of 400 ms | 56.7 | | 153.2 |
+| ... four workers per node, on four neighbors | 53.8 | 70; 258 | 136.7 |
+| An oracle moves the workers of the 2; 6; 10 slowest beforehand | 59.0; 53.6; 51.4 | | |
+| The same with four workers per node | 56.2; 49.7; 48.1 | | |
+| The same if their work vanished | 53.6; 46.4; 43.4 | | |
+
+- The constants hardly matter. The code uses 100 ms and a sixteenth.
+- **No placement gains much beyond hedging.** The rest is noise: in 132 small rounds the median node was busy for 0.65 s in all, and the last for 11.4 s, or 7.7 s without the six
+  slowest machines. Only fewer barriers remove that.
+- Four workers per node were therefore not made the default. They would also double the per-peer buffers.
+
+## Which nodes are slow
+
+`verify`, the index build and loads have no logs, so they need a verdict beforehand. These are the candidates' ranks among 400, from 0, for the six machines
+that were slowest in the nightly pass.
+
+| Predictor | Age | Correlation | Ranks |
+|---|--:|--:|---|
+| The first pass | 14 min | 0.38 | 319, 0, 78, 1, 15, 120 |
+| `verify` | 6 min | 0.61 | 4, 0, 2, 1, 17, 107 |
+| The index build | 4 min | 0.63 | 2, 3, 4, 0, 15, 211 |
+| The merge's sweep | 30 s | 0.71 | 0, 3, 2, 1, 9, 20 |
+| The CPU time that the hypervisor reports as stolen | 20 s | 0.34 | 0, 45, 64, 66, 163, 12 |
+| The share of the cores used at normal priority, including that | 20 s | 0.55 | 0, 1, 11, 4, 45, 17 |
+| The timer thread's CPU time | 20 s | 0.57 | 8, 0, 2, 1, 22, 39 |
+
+The last job's busy time finds the worst four and needs no new measurement, so `Slowdown` uses it. The slow node hands over its leaders, which every kind of job follows.
+The probe was deleted, with its second round. The sweep predicts slightly better and is not used. A table that has one job per night gets no use from a verdict of 15 minutes
+until its index build.
+
+## Measured
+
+MEASURED
+
+## Wrong guesses and bugs
+
+- **A slow coordinator handed over the controller** between a pass's end and its record, which cost the attempt. The controller now stays.
+- On 40 nodes that shared four cores, 15 were called slow within two jobs: each verdict gave the others more work. At most a tenth are now.
+- A holder sent a prefetched tuple once per lookup, and a replay serves equal lookups once. A request repeated after a timeout would have caused the same mismatch before.
+- Stopping a standby when the jobs' pool is three quarters full seemed safe, but a first pass's screen fills half of it with two workers. That limit now only prevents a start.
+- The simulator seemed to hang on one of the seeds 97101 to 97630 at `80c78e6f`. All 530 pass there, as do the first 60 with `--resize`. A seed takes about 6 s, but up to 142 s when
+  other work shares its core, which would explain a batch's timeout. `SimulatorMain` now prints each result, and a thread dump after 300 s.
+
+## Not solved
+
+- **25% for a slow node, if the nodes are busy.** Its two neighbors do 1.5 times the whole pass's work, whenever it slows. Splitting to four shards per node should halve that; it is not measured.
+- A late loss costs the detection and one worker's whole CPU time. No standby starts before the loss is declared, because the two workers' messages to each other are lost with the node.
+- A paused process serves no log, so it is not hedged, and counts as lost only after 8 s.
+- Nodes that share a machine's cores have no idle time of their own, and the rule does not know that.
+- An adopter reads its second copy from the disk if the page cache has dropped it.
