@@ -102,6 +102,7 @@ public final class RoundTrace {
     roundCount = count;
   }
 
+  /** A node without workers logs no span. */
   public synchronized void setWorkerCount(int count) {
     workerCount = count;
   }
@@ -139,7 +140,7 @@ public final class RoundTrace {
 
   /** Logs the current span and starts the next. */
   public synchronized void finishRound(String kind) {
-    if (source == null || span == null) {
+    if (source == null || span == null || workerCount == 0) {
       return;
     }
     Traffic traffic = source.trafficSupplier.get();

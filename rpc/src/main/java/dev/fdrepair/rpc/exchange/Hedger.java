@@ -20,8 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Uses the time in which one host waits for slower ones. If a worker that this host can run is
  * late, a standby replays it from the logs. Once that has caught up and the primary is still late,
- * the host asks for a rebalance, which promotes it. 
- * Thread-safe.
+ * the host asks for a rebalance, which promotes it. Thread-safe.
  */
 final class Hedger {
   private static final Logger LOGGER = LoggerFactory.getLogger(Hedger.class);
@@ -98,7 +97,8 @@ final class Hedger {
     List<LogicalExchange> primaries = instances.listPrimaries();
     return HostTimes.newBuilder()
         .addAllBusyNanos(pace.listBusyNanos(getOpenBusyNanos(primaries)))
-        .setIsHedging(isPrimaryLate && instances.findStandby().isPresent()).setHasEnteredRound(primaries.stream().allMatch(LogicalExchange::hasEnteredRound))
+        .setIsHedging(isPrimaryLate && instances.findStandby().isPresent())
+        .setHasEnteredRound(primaries.stream().allMatch(LogicalExchange::hasEnteredRound))
         .build();
   }
 
@@ -132,7 +132,8 @@ final class Hedger {
     standby.ifPresent(worker -> pollNode(assignment, worker.getWorkerIndex()));
     if (hasWaited && !memory.isPoolNearlyFull() && (standby.isEmpty() || !isPrimaryLate)) {
       candidates.stream()
-          .filter(worker -> instances.canStartStandby(worker) && isFirstAlternative(assignment, worker))
+          .filter(
+              worker -> instances.canStartStandby(worker) && isFirstAlternative(assignment, worker))
           .forEach(worker -> pollNode(assignment, worker));
     }
     host.state().signalChange();
@@ -141,7 +142,8 @@ final class Hedger {
   /** Only one node hedges a worker. */
   private boolean isFirstAlternative(WorkerAssignment assignment, int worker) {
     return host.plan().nodesByWorker().get(worker).stream()
-        .filter(node -> node != assignment.getNode(worker) && assignment.nodesByWorker().contains(node))
+        .filter(
+            node -> node != assignment.getNode(worker) && assignment.nodesByWorker().contains(node))
         .limit(1)
         .anyMatch(node -> node == host.localNode());
   }
@@ -191,12 +193,14 @@ final class Hedger {
   private boolean isLate(int worker, HostTimes times, List<HostTimes> samples) {
     List<LogicalExchange> primaries = instances.listPrimaries();
     boolean isStarting = instances.findInstance(worker).isEmpty();
-    return !primaries.isEmpty() && !(isStarting && times.getIsHedging())
+    return !primaries.isEmpty()
+        && !(isStarting && times.getIsHedging())
         && pace.isLate(
             times.getBusyNanosList(),
             getOpenBusyNanos(primaries),
             primaries.size(),
-            Lists.transform(samples, HostTimes::getBusyNanosList), isStarting ? HostPace.START_GAIN : HostPace.MOVE_GAIN);
+            Lists.transform(samples, HostTimes::getBusyNanosList),
+            isStarting ? HostPace.START_GAIN : HostPace.MOVE_GAIN);
   }
 
   private synchronized void compareTimes(int worker, int node, HostTimes times, boolean isLate) {

@@ -58,7 +58,11 @@ final class HostPace {
    * @param minGain the factor by which a move must shorten the rounds
    */
   synchronized boolean isLate(
-      List<Long> otherBusyNanos, long openBusyNanos, int workerCount, List<List<Long>> samples, double minGain) {
+      List<Long> otherBusyNanos,
+      long openBusyNanos,
+      int workerCount,
+      List<List<Long>> samples,
+      double minGain) {
     double ratio = minGain * (workerCount + 1) / workerCount;
     long minDelayNanos =
         MIN_DELAY.toNanos()
@@ -67,7 +71,8 @@ final class HostPace {
     double delayNanos = 0;
     for (int index = firstComparedRound; index < completedCount; index++) {
       Round round = rounds.get(index);
-      double limitNanos = Math.max(ratio * round.busyNanos, minGain * ADOPTER_LOAD * round.meanBusyNanos);
+      double limitNanos =
+          Math.max(ratio * round.busyNanos, minGain * ADOPTER_LOAD * round.meanBusyNanos);
       delayNanos =
           Math.clamp(delayNanos + otherBusyNanos.get(index) - limitNanos, 0, 2.0 * minDelayNanos);
     }

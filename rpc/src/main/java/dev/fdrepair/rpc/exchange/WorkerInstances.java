@@ -106,7 +106,7 @@ final class WorkerInstances {
           assignment.firstRound(),
           instance.getRoundCount());
     }
-    host.trace().setWorkerCount(Math.max(1, listPrimaries().size()));
+    host.trace().setWorkerCount(listPrimaries().size());
     host.state().signalChange();
   }
 

@@ -16,9 +16,12 @@ class HostPaceTest {
     List<Long> fast = List.of(SECOND);
     List<Long> slow = List.of(4 * SECOND);
 
-    assertThat(pace.isLate(slow, SECOND, 2, List.of(fast, fast, slow), HostPace.START_GAIN)).isTrue();
-    assertThat(pace.isLate(slow, SECOND, 2, List.of(fast, slow, slow), HostPace.START_GAIN)).isFalse();
-    assertThat(pace.isLate(List.of(3 * SECOND), SECOND, 2, List.of(fast), HostPace.START_GAIN)).isFalse();
+    assertThat(pace.isLate(slow, SECOND, 2, List.of(fast, fast, slow), HostPace.START_GAIN))
+        .isTrue();
+    assertThat(pace.isLate(slow, SECOND, 2, List.of(fast, slow, slow), HostPace.START_GAIN))
+        .isFalse();
+    assertThat(pace.isLate(List.of(3 * SECOND), SECOND, 2, List.of(fast), HostPace.START_GAIN))
+        .isFalse();
   }
 
   @Test
@@ -27,6 +30,7 @@ class HostPaceTest {
     assertThat(pace.isLate(List.of(9 * SECOND, 0L), 0, 2, List.of(), HostPace.START_GAIN)).isTrue();
 
     pace.recordRound(1, SECOND, SECOND);
-    assertThat(pace.isLate(List.of(9 * SECOND, SECOND, 0L), 0, 2, List.of(), HostPace.START_GAIN)).isFalse();
+    assertThat(pace.isLate(List.of(9 * SECOND, SECOND, 0L), 0, 2, List.of(), HostPace.START_GAIN))
+        .isFalse();
   }
 }

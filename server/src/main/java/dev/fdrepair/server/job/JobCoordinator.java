@@ -186,7 +186,8 @@ public final class JobCoordinator {
       Map<Integer, WorkerOutput> outputs = new TreeMap<>();
       ended.forEach(monitor -> outputs.put(monitor.getNodeId(), monitor.getOutput().resultNow()));
       Map<Integer, Double> slowdowns =
-          slowdownJudge.judgeNodes(outputs, shardMaps.get(), monitors.size(), scheduler.getNanoTime());
+          slowdownJudge.judgeNodes(
+              outputs, shardMaps.get(), monitors.size(), scheduler.getNanoTime());
       monitors.stream()
           .filter(monitor -> !monitor.getOutput().isDone())
           .forEach(monitor -> monitor.cancelWorker(slowdowns.get(monitor.getNodeId())));

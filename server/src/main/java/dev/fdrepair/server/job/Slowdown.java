@@ -8,9 +8,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How many times as long as the median node, and as its successors, this one has taken for equal work, in its last large
- * job. A slow node hands over its leaders, and with them its share of the following jobs and loads.
- * It then gets no work that could show its recovery, so the verdict expires. Thread-safe.
+ * How many times as long as the median node, and as its successors, this one has taken for equal
+ * work, in its last large job. A slow node hands over its leaders, and with them its share of the
+ * following jobs and loads. It then gets no work that could show its recovery, so the verdict
+ * expires. Thread-safe.
  */
 public final class Slowdown {
   private static final Logger LOGGER = LoggerFactory.getLogger(Slowdown.class);

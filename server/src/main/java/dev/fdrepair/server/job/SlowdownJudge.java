@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.math.Quantiles;
 import dev.fdrepair.client.admin.proto.PhaseTime;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.server.job.proto.WorkerOutput;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,7 +57,8 @@ final class SlowdownJudge {
   }
 
   /** Returns the factor of each node that has read shards, or none after a short job. */
-  private static Map<Integer, Double> computeFactors(Map<Integer, WorkerOutput> outputsByNode, ShardMap shardMap) {
+  private static Map<Integer, Double> computeFactors(
+      Map<Integer, WorkerOutput> outputsByNode, ShardMap shardMap) {
     Map<Integer, WorkerOutput> readers =
         Maps.filterValues(outputsByNode, output -> output.getShardCount() > 0);
     if (readers.isEmpty()
