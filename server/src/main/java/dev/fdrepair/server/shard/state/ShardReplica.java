@@ -495,8 +495,7 @@ public final class ShardReplica {
         stateMachine
             .getState()
             .findTable(read.view().getTableId())
-            .filter(
-                table -> table.findInDoubtOperation(read.view(), undecidedOperationId).isEmpty())
+            .filter(table -> table.findInDoubtChange(read.view(), undecidedOperationId).isEmpty())
             .map(table ->
                 CompletableFuture.completedFuture(table)
                     .thenApply(_ -> {
@@ -510,8 +509,7 @@ public final class ShardReplica {
 
   private <T> CompletableFuture<T> readOrResolve(Read<T> read, long undecidedOperationId) {
     ShardTable table = stateMachine.getState().getTable(read.view().getTableId());
-    Optional<OperationAttempt> inDoubt =
-        table.findInDoubtOperation(read.view(), undecidedOperationId);
+    Optional<OperationAttempt> inDoubt = table.findInDoubtChange(read.view(), undecidedOperationId);
     if (inDoubt.isPresent()) {
       return resolveOperation(inDoubt.get())
           .thenCompose(operationId -> readAfterBarrier(read, operationId));

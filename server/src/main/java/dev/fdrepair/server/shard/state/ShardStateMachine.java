@@ -214,10 +214,14 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
     return state.isAnyOperationOpen(_ -> true) || state.hasRunningLoads();
   }
 
-  /** Other loads queue behind an open one, whose steps are requests too. */
+  /**
+   * Other loads queue behind an open one, whose steps are requests too. A backup's cut needs no
+   * CPU.
+   */
   @Override
   public boolean pacesRequests() {
-    return state.isAnyOperationOpen(kind -> kind != OperationKind.LOAD);
+    return state.isAnyOperationOpen(
+        kind -> kind != OperationKind.LOAD && kind != OperationKind.BACKUP);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.fdrepair.server.shard.state;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -124,6 +125,12 @@ public record ShardTable(
                 && !participant.hasOtherShardCount(view.getShardCount()))
         ? Optional.empty()
         : participant.findInDoubtOperation(undecidedOperationId);
+  }
+
+  /** Like {@link #findInDoubtOperation}, but ignores a backup, whose cut only orders writes. */
+  Optional<OperationAttempt> findInDoubtChange(ViewSelector view, long undecidedOperationId) {
+    return findInDoubtOperation(view, undecidedOperationId)
+        .filter(operation -> operation.getKind() != OperationKind.BACKUP);
   }
 
   public TableSnapshot openSnapshot(ViewSelector view) {
