@@ -34,21 +34,27 @@ class BulkLoadTest {
   private static final LoadRequest IF_NEWER =
       LoadRequest.of(TABLE, List.of(), List.of()).withIfNewerColumn("note");
 
-  /** Enough bytes for several blocks per shard. */
-  private static final List<List<String>> ROWS =
-      IntStream.range(0, 2000)
-          .mapToObj(id -> List.of(Integer.toString(id), id + "x".repeat(2000)))
-          .toList();
+  private static final List<List<String>> ROWS = createRows(2000);
 
+  private static List<List<String>> createRows(int paddingLength) {
+    return IntStream.range(0, 2000)
+        .mapToObj(id -> List.of(Integer.toString(id), id + "x".repeat(paddingLength)))
+        .toList();
+  }
+
+  /** Only the longer rows fill blocks, which then travel in requests of their own. */
   @ParameterizedTest
   @CsvSource({
-    "load.open_shard,false",
-    "load.append_batch,false",
-    "load.append_batch,true",
-    "load.finish_shard,false",
-    "load.finish_shard,true"
+    "load.open_shard,false,2000",
+    "load.append_batch,false,2000",
+    "load.append_batch,true,2000",
+    "load.append_block,false,20000",
+    "load.append_block,true,20000",
+    "load.finish_shard,false,2000",
+    "load.finish_shard,true,2000"
   })
-  void commitsEveryRowAfterANodeIsKilled(String methodName, boolean restarts) {
+  void commitsEveryRowAfterANodeIsKilled(String methodName, boolean restarts, int paddingLength) {
+    List<List<String>> rows = createRows(paddingLength);
     try (var fixture = new ClusterFixture(1, 3)) {
       SimulatedProcess killedProcess = fixture.cluster.getProcess(0);
       fixture.runOnNextRequest(
@@ -60,7 +66,7 @@ class BulkLoadTest {
             }
           });
 
-      fixture.loadRows(COLUMNS, ROWS);
+      fixture.loadRows(COLUMNS, rows);
 
       assertThat(killedProcess.isAlive()).isFalse();
       assertThat(
@@ -68,7 +74,7 @@ class BulkLoadTest {
                   .map(row -> List.of(row.getText(0), row.getText(1)))
                   .sorted(Comparator.comparingInt(row -> Integer.parseInt(row.getFirst())))
                   .toList())
-          .isEqualTo(ROWS);
+          .isEqualTo(rows);
     }
   }
 

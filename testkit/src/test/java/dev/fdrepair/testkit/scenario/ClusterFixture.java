@@ -90,11 +90,11 @@ final class ClusterFixture implements AutoCloseable {
     return passes.awaitPass(TABLE, number, _ -> {});
   }
 
-  /** Advances the simulation by at least one second, until the retained index is current. */
   void setSlowdown(int node, double factor) {
     cluster.getNode(node).getWorkers().getSlowdown().recordFactor(factor);
   }
 
+  /** Advances the simulation by at least one second, until the retained index is current. */
   void awaitRetainedIndex() {
     do {
       simulation.runFor(Duration.ofSeconds(1));
