@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
@@ -67,6 +68,11 @@ public final class ExchangeService {
       Method.of("exchange.getSetup", Role.NODE, Int64Value.parser(), JobSetup.parser())
           .withTrafficClass(TrafficClass.PASS);
 
+  /** Takes the id of an exchange, and responds whether the caller may start a standby. */
+  static final Method<Int64Value, BoolValue> ADMIT_STANDBY =
+      Method.of("exchange.admitStandby", Role.NODE, Int64Value.parser(), BoolValue.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
   /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
   private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(10);
 
@@ -106,6 +112,9 @@ public final class ExchangeService {
         GET_TIMES, id -> getWorkerHost(id.getValue()).thenApply(LogicalWorkers::describeTimes));
     dispatcher.register(
         GET_SETUP, id -> getWorkerHost(id.getValue()).thenApply(LogicalWorkers::getSetup));
+    dispatcher.register(
+        ADMIT_STANDBY,
+        id -> getWorkerHost(id.getValue()).thenApply(host -> BoolValue.of(host.admitStandby())));
   }
 
   /**

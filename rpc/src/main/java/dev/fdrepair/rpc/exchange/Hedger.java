@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,9 @@ final class Hedger {
   /** All hosts wait while a promoted standby replays the rest. */
   private static final Duration MAX_REPLAY_BACKLOG = Duration.ofMillis(100);
 
+  /** Enough for the workers of two nodes. */
+  private static final int MIN_STANDBY_LIMIT = 4;
+
   private final HostContext host;
   private final WorkerInstances instances;
   private final HostPace pace;
@@ -47,6 +51,9 @@ final class Hedger {
   private final List<Integer> candidates;
 
   private final Set<Integer> polledNodes = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger requestedStandbyCount = new AtomicInteger();
+  private volatile boolean isRefused;
+  private volatile boolean isRequesting;
   private volatile boolean isStopped;
   private volatile boolean wasIdle;
   private volatile boolean isPrimaryLate;
@@ -92,6 +99,16 @@ final class Hedger {
     isStandbyReady = false;
   }
 
+  /**
+   * Decides for the whole job, on its last node. Each standby calls all n nodes, so only about √n
+   * may start. If more nodes are late, their neighbors are hardly idle.
+   */
+  boolean admitStandby() {
+    int nodeCount = host.state().getAssignment().liveNodes().size();
+    return requestedStandbyCount.incrementAndGet()
+        <= Math.max(MIN_STANDBY_LIMIT, Math.sqrt(nodeCount));
+  }
+
   /** Returns this host's times, for the hedgers of others. */
   HostTimes describeTimes() {
     List<LogicalExchange> primaries = instances.listPrimaries();
@@ -130,7 +147,12 @@ final class Hedger {
     }
     WorkerAssignment assignment = host.state().getAssignment();
     standby.ifPresent(worker -> pollNode(assignment, worker.getWorkerIndex()));
-    if (hasWaited && !memory.isPoolNearlyFull() && (standby.isEmpty() || !isPrimaryLate)) {
+    // The nodes enter the first round at times that depend on the starts of their jobs.
+    if (hasWaited
+        && !isRefused
+        && host.state().getNextRound() > 0
+        && !memory.isPoolNearlyFull()
+        && (standby.isEmpty() || !isPrimaryLate)) {
       candidates.stream()
           .filter(
               worker -> instances.canStartStandby(worker) && isFirstAlternative(assignment, worker))
@@ -220,7 +242,36 @@ final class Hedger {
     } else if (isLate
         && instances.canStartStandby(worker)
         && (standby.isEmpty() || !isPrimaryLate)) {
-      standby.ifPresent(other -> instances.stopStandby(other, "its primary is no longer late"));
+      requestStandby(worker, node);
+    }
+  }
+
+  private void requestStandby(int worker, int node) {
+    if (isRefused || isRequesting) {
+      return;
+    }
+    isRequesting = true;
+    Futures.onCompletion(
+        host.transport()
+            .call(
+                host.state().getAssignment().liveNodes().getLast(),
+                ExchangeService.ADMIT_STANDBY,
+                Int64Value.of(host.exchangeId()),
+                EncodedRequests.CALL_TIMEOUT),
+        (isAdmitted, failure) -> {
+          if (failure == null && isAdmitted.getValue()) {
+            startStandby(worker, node);
+          }
+          isRefused = failure == null && !isAdmitted.getValue();
+          isRequesting = false;
+        });
+  }
+
+  private synchronized void startStandby(int worker, int node) {
+    if (!isStopped) {
+      instances
+          .findStandby()
+          .ifPresent(other -> instances.stopStandby(other, "its primary is no longer late"));
       LOGGER.info("Node {} is late, so a standby replays its worker {}", node, worker);
       isPrimaryLate = true;
       isStandbyReady = false;

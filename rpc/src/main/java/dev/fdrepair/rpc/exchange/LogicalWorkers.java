@@ -147,6 +147,10 @@ final class LogicalWorkers {
     return logServer.readLog(request);
   }
 
+  boolean admitStandby() {
+    return hedger.admitStandby();
+  }
+
   JobSetup getSetup() {
     return setup;
   }

@@ -8,6 +8,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange.RoundResult;
+import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.proto.LogChunk;
 import dev.fdrepair.rpc.proto.LogExcerpt;
@@ -164,7 +165,6 @@ final class Replay {
     }
     List<LogRequest> requests = new ArrayList<>();
     List<CompletableFuture<ByteString>> responses = new ArrayList<>();
-    long deadlineNanos = host.scheduler().getNanoTime() + ChunkSender.DELIVERY_TIMEOUT.toNanos();
     for (int node : nodes) {
       int firstRound = Math.max(round, firstRoundsByNode.getOrDefault(node, endRound));
       LogRequest.Builder request =
@@ -176,8 +176,16 @@ final class Replay {
       }
       requests.add(request.build());
       responses.add(new CompletableFuture<>());
-      retryRequest(node, requests.getLast(), responses.getLast(), change, deadlineNanos);
     }
+    FanOut.startCalls(
+        nodes.size(),
+        index -> {
+          long deadlineNanos =
+              host.scheduler().getNanoTime() + ChunkSender.DELIVERY_TIMEOUT.toNanos();
+          retryRequest(
+              nodes.get(index), requests.get(index), responses.get(index), change, deadlineNanos);
+          return responses.get(index);
+        });
     CompletableFuture<List<ByteString>> excerpts = Futures.collectResults(responses);
     mailbox.awaitConcurrently(CompletableFuture.anyOf(excerpts, change));
     if (excerpts.state() == Future.State.SUCCESS) {

@@ -163,6 +163,19 @@ class ReplayTest {
   }
 
   @Test
+  void passStartsOnlyAFewStandbys() {
+    loadWorkload("insurer", 1000);
+
+    // Each of the first two nodes would lose both of its workers, and so would the third.
+    Pass pass =
+        assertOneAttempt(
+            new Fault(0.1, () -> List.of(0, 2).forEach(node -> setStepMillis(node, 1000))),
+            new Fault(0.6, () -> setStepMillis(3, 5000)));
+
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 2);
+  }
+
+  @Test
   void slowNodeTakesItsWorkerBackFromALostNeighbor() {
     loadWorkload("insurer", 1000);
 
