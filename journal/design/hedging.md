@@ -15,7 +15,7 @@
 | Run every worker twice, and take the first result | Doubles the CPU time and the logs' readers, for a tail of 2 to 3 times the median |
 | Steal segments in the difference, the stage and the recheck | A codec per phase, while those phases were being rewritten. The count's resolvers and the lookups' answers would still stay |
 | Evict by a better probe | See [the predictors](#which-nodes-are-slow). A wrong verdict costs a replay on the critical path |
-| **A neighbor replays a late worker while it waits, and takes over once it has caught up** | Works in every phase. It needs no probe, and a wrong suspicion costs only idle time |
+| **A neighbor replays a late worker while it waits, and takes over once it has caught up** | Works in every phase. It needs no probe, and a wrong suspicion should cost only idle time |
 
 The last needs a replay in which no other worker takes part. That also serves a loss, so the repeated rounds were deleted.
 
@@ -46,7 +46,7 @@ the hedging rule. A standby takes 1.3 times as long as a primary, and a switch 1
 | The same with four workers per node | 56.2; 49.7; 48.1 | | |
 | The same if their work vanished | 53.6; 46.4; 43.4 | | |
 
-- The constants hardly matter. The code uses 100 ms and a sixteenth.
+- The constants hardly matter in this model, which ignores that a standby slows its host. [Real machines](#on-real-machines) needed far stricter ones.
 - **No placement gains much beyond hedging.** The rest is noise: in 132 small rounds the median node was busy for 0.65 s in all, and the last for 11.4 s, or 7.7 s without the six
   slowest machines. Only fewer barriers remove that.
 - Four workers per node were therefore not made the default. They would also double the per-peer buffers.
@@ -72,21 +72,73 @@ until its index build.
 
 ## Measured
 
-MEASURED
+### On real machines
+
+Dry runs of the nightly pass on 24 machines at `b8587bde`, in this order. A standby then started at 1.72 times the neighbor's time, after 100 ms. All rewrite logs were equal.
+
+| Setting | Seconds | Attempts |
+|---|--:|--:|
+| Default | 30.5, 46.5 | 1, 2 |
+| `move=false` | 20.6, 25.6 | 1, 1 |
+| Default; `move=false` | 21.7; 24.3 | 1; 1 |
+| Default | 27.5 | 2 |
+| Default, with a machine at a quarter of its speed from 7 s | 33.5 | 2 |
+| Default, with a machine cut off at 15 s | 49.0 | 3 |
+
+**Hedging lost time.** There were three causes:
+
+- Up to 15 standbys started in a pass, most on the noise of its first steps. They slowed their hosts, which were hedged in turn.
+- Promoted standbys failed their replay in the searches: beyond about 24 workers, a lookup's response depended on earlier requests, and a request to steal had a size from the free memory. `04abff48` and `267524b0` address those. The tests had only ten workers.
+- Two nodes had been called slow, and their neighbors were slow too. With three workers each, those were the last in most long rounds, at 2 to 4 times the median.
+
+On 1,000 nodes, ten per machine, at `584a31d4`, nearly every node started standbys in the first round. Each calls all nodes, so a machine had 18,000 to 25,000 connections, and the attempt
+was lost. With `move=false` and three nodes killed in the inference, the pass committed in one attempt and 125 s, and its checks passed.
+
+These changes followed, and **this entry has no measurement of them on separate machines**:
+
+- A standby starts only at 2.6 times the host's own time and that of three sampled hosts, after an excess of 0.5 s and an eighth of the busy time. In the model, 13 start in place of 125, and the
+  nightly pass takes 60.0 s in place of 53.0. With 3 times and 2 s, it takes 69.6 s.
+- One node admits at most √n standbys per pass. None starts in the first round, or against a host that is hedging.
+- A node is called slow only beside fast successors.
+
+### On one machine
+
+Four nodes of one core with 4 million rows, at a load average of 40 to 140 on 32 cores. A slow node is stopped for 15 of every 20 ms. Each cell is one dry run and the one before it, in
+seconds; the fault's time is estimated from that one, and can miss. All took one attempt, with equal logs.
+
+| Fault, at a share of the pass | Indexed, eager thresholds | Full, eager thresholds | Indexed, present thresholds |
+|---|---|---|---|
+| Slow at 0.1 | 4.4/2.9, 4.4/2.6, 4.9/2.2 | 7.3/4.5 | 2.3/2.5, 4.1/2.3 |
+| Slow at 0.3 | 2.5/2.7, 3.7/2.6, 2.9/2.9 | 7.4/4.5 | |
+| Slow at 0.5 | 2.2/2.7, 3.7/2.4, 4.4/2.5 | 7.2/5.0 | 4.1/2.0, 4.3/1.9 |
+| Slow at 0.7 | 3.8/2.8, 2.7/2.2, 3.2/2.3 | 5.8/4.5 | |
+| Kill at 0.5 | | | 5.4/6.3 |
+| Kill at 0.8 | | | 3.8/2.0, 5.8/4.7 |
+
+The full pass shows the limit: on busy cores, the neighbors' 1.5 times the work. With the present thresholds, no standby starts in a pass of 2 s. One does for a node that has just restarted.
+
+On 40 nodes that shared four cores, the eager thresholds took 83 and 87 s, against 68 and 59 s with `move=false`.
+
+Three nodes of 128 MiB committed a pass over 1.06 million rows with 30% dirty ones in 88 s, and its checks passed. Logical workers were forced on, and exceeded the heap, so the second attempt had one worker per
+node. At 1% dirty rows, the first and the nightly pass took one attempt each.
 
 ## Wrong guesses and bugs
 
+- **A wrong suspicion is not free.** The standby's step outlasts its host's wait, and its calls reach every node.
 - **A slow coordinator handed over the controller** between a pass's end and its record, which cost the attempt. The controller now stays.
-- On 40 nodes that shared four cores, 15 were called slow within two jobs: each verdict gave the others more work. At most a tenth are now.
+- On 40 nodes that shared four cores, at least 15 were called slow within two jobs: each verdict gave the others more work. At most a tenth are now.
 - A holder sent a prefetched tuple once per lookup, and a replay serves equal lookups once. A request repeated after a timeout would have caused the same mismatch before.
 - Stopping a standby when the jobs' pool is three quarters full seemed safe, but a first pass's screen fills half of it with two workers. That limit now only prevents a start.
-- The simulator seemed to hang on one of the seeds 97101 to 97630 at `80c78e6f`. All 530 pass there, as do the first 60 with `--resize`. A seed takes about 6 s, but up to 142 s when
+- The simulator seemed to hang on one of the seeds 97101 to 97630 at `80c78e6f`. All 530 pass there, as do the first 60 with `--resize` and 9 with `--split`; `--resolve` was not run. A seed takes about 6 s, but up to 142 s when
   other work shares its core, which would explain a batch's timeout. `SimulatorMain` now prints each result, and a thread dump after 300 s.
 
 ## Not solved
 
 - **25% for a slow node, if the nodes are busy.** Its two neighbors do 1.5 times the whole pass's work, whenever it slows. Splitting to four shards per node should halve that; it is not measured.
 - A late loss costs the detection and one worker's whole CPU time. No standby starts before the loss is declared, because the two workers' messages to each other are lost with the node.
+- The batches of the searches, the ranges of the aggregations and decisions, and the sample's rounds depend on the free memory. A replay on a crowded host can differ, which costs the attempt
+  once the standby has been promoted.
+- A pass that outlasts a SIGKILL of every node in turn has run only in the simulator.
 - A paused process serves no log, so it is not hedged, and counts as lost only after 8 s.
 - Nodes that share a machine's cores have no idle time of their own, and the rule does not know that.
 - An adopter reads its second copy from the disk if the page cache has dropped it.

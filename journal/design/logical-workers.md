@@ -86,6 +86,8 @@ One kill came 5 s after a build, probably before the copies existed, and cost an
 
 ## Not solved
 
+[hedging.md](hedging.md) has since replaced the repeated rounds and the probe, and returns to this list.
+
 - **25% for a slow node.** Two neighbors have 1.5 times the work. A node that is slow from the start of a full pass now costs about 50%, where the deleted weighted shares
   cost 15 to 17%. Parts on four neighbors need shards whose replicas are spread over more than the two successors.
 - Nothing is hedged: a slow node leaves before its replay begins.
