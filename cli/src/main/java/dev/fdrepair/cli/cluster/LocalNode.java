@@ -132,7 +132,7 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
   }
 
   /** A killed process disappears from the process list shortly before it releases its ports. */
-  private void checkPortsAreFree(NodeAddress address) {
+  public void checkPortsAreFree(NodeAddress address) {
     if (!Polling.waitUntil(() -> Ports.isFree(address), PORT_RELEASE_TIMEOUT)) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,

@@ -29,7 +29,9 @@ class MovedPeersProcessTest {
           "cluster replace-node %d --address %s"
               .formatted(nodeId, spare.getNode(nodeId).address()));
     }
-    LocalCluster.open(directory.path()).getNode(0).kill();
+    var killedNode = LocalCluster.open(directory.path()).getNode(0);
+    killedNode.kill();
+    killedNode.checkPortsAreFree(outdatedConfig.getNode(0).address());
     ClusterConfig currentConfig = directory.readConfig();
     directory.writeConfig(outdatedConfig);
 
