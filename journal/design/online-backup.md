@@ -95,6 +95,28 @@ of the 12 that the cores have meanwhile, so the rest is probably the shared disk
 With SeaweedFS on the same cores, three nodes reached only 34 to 43 MB/s each, because the server took 4.9 CPU-seconds per backup, and the nodes 3.5. One node reached 105 to 110 MB/s, with a read p99 of 9 to 16 ms against 0.8.
 **Wrong guess:** the server takes the requests' cores. At idle priority it left 8 to 12 ms. The upload allocates about three times its bytes, most of them in `readNBytes` and the SDK's chunked encoding, and caused 13 collections of 2 to 7 ms in 3 s.
 
+### The short windows measured the cut
+
+Those backups last 1 to 1.5 s, so their p99 is the five to eight slowest requests. A timeline showed that they are mostly those of the cut, which delays about 20 requests by up to 27 ms, once per table.
+Five such backups of three nodes had a read p99 of 6.7 to 15.3 ms against 4.7 to 5.8 (once 65) when idle. Reads now pass the cut without asking the controller, and its requests are not paced. That change has no figure of its own.
+
+The next runs have one node on two cores with 1.3 GB, 1,000 requests/s from another core, and a machine load of 40 to 170. Each cell has the p99 in ms of the 8 s before, and then of the backup.
+
+| Store | MB/s | Reads | Writes |
+|---|--:|---|---|
+| Directory, the process's first backup | 119 | 3.9; 9.2 | 7.0; 16.3 |
+| Directory | 127 | 7.7; 6.1, and 5.5; 6.5, and 5.2; 10.0 | 28.9; 10.2, and 9.7; 9.2, and 11.9; 21.2 |
+| SeaweedFS on one core, the first | 81 | 1.9; 19.5 | 5.2; 23.0 |
+| SeaweedFS on one core | 76 to 81 | 2.9; 3.9, and 4.2; 5.2, and 3.0; 3.2 | 4.4; 6.4, and 5.2; 15.1, and 5.1; 191 |
+| SeaweedFS on two, one of them the client's | 104 to 117 | 4.5; 6.0, and 1.4; 6.1, and 0.7; 6.0 | 12.4; 52, and 5.2; 38, and 3.9; 40 |
+| The same before the change below | 95 to 104 | 5.3; 6.2, and 4.2; 7.4, and 3.5; 5.8 | 6.5; 9.5, and 5.3; 10.0, and 6.7; 125 |
+
+A warm backup to a directory stays within twice the idle p99, which the machine's load had raised. For S3 the goal is not shown. The store shares the client's core and the node's disk, and
+only writes have the long delays, so they probably wait for its dirty pages. That needs a remote store.
+
+Reusing the part buffers and turning off the chunked encoding were measured together, by uploads of 105 MB on one thread, three times each: 199 MB allocated and 445 to 532 ms of CPU before, and 2.8 MB
+and 316 to 349 ms after. The table shows no gain in latency above the noise.
+
 The increments after five nights were 4, 6, 6, 8 and 7%. On 400,000 rows they stayed between 4 and 12% for 15 nights. How many segments those nights rewrote was not counted.
 
 Five processes took four backups under four SQL writers and a pass every second, and one node was killed during each command, three times the controller's leader. Each backup was restored on 3 and on 9 nodes. Every writer's
@@ -105,10 +127,14 @@ rows were a prefix without gaps that included all writes acknowledged before the
 At first the count had to be set in `cluster.properties`. The next version (`76e6801b`) changed the count of a cluster without tables in both directions, and changed it back after a failure. Splits then gave each table [a count of its own](splitting.md), so a
 restore now only adds shards, also beside other tables. That cannot be undone, so the nodes first verify the backup in parallel. It reads the backup twice, but only in this case.
 
+## A test that had been weakened
+
+`OnlineBackupTest` had stopped comparing the order of log lines, supposedly because it depends on compactions. It depends only on the shard count, because a log is read shard by shard. The test now groups
+both sides by the larger count, and compares them in order. Its restore on five nodes, which had become three, is back, with a backup of 12 shards so that the count still has to change.
+
 ## Open
 
 - Measure on separate, idle machines, with a remote store and files larger than the memory. An upload reads cold files through the page cache.
-- Reuse the buffers of S3 parts, and turn off the chunked encoding.
 - The limit of 128 MB/s is the same for every node size.
 - Only the leader downloads, and its followers copy from it. Each replica could read the store itself.
 - The retained index is in no checkpoint, so a restored table must build it again.

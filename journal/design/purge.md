@@ -17,6 +17,7 @@ A purge is a [split](splitting.md) by one whose only child does not get the row.
 | What the shards get | Hashes of a value's first 128 bytes, outside the Raft log | Whole values. Decisions and votes store abbreviations |
 | Raft logs | Snapshots, until every log file starts from a checkpoint after the purge | A snapshot of every group once a minute. It needs no state, but each one adds a layer to every table |
 | The retained index | Delete it | Rewrite it. Its arrays address rows by number |
+| Row copies | Deleted two minutes after their segment | Their usual ten minutes |
 | The key | Stays | Redact it too. The change feed must name the row that its readers have to delete |
 
 A sealed log's first frame has the previous checkpoint, which can hold a resolution or a prepared write. So it is not enough that the current checkpoint follows the purge.

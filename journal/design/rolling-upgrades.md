@@ -34,9 +34,38 @@ Three nodes, 1 million rows, 500 writes/s and 500 reads/s through the Java clien
 The first guess was that the shutdown causes the delays. They come with the start: the stale-disk guard resumes each replica in a new term, which deposes its leader.
 That election took 20 to 230 ms, and the client's growing probe intervals nearly doubled it.
 
+An earlier try, in which a leader with recent commits waited 5 s before it handed back, gave 220 against 325 ms in one run each, and left the leaders unsettled after a split.
+
+## Cold nodes
+
+Those runs hid the worst case. A node with over 256 MB of data starts the warm-up of its passes at the moment when it gets its leaderships back, with all code still interpreted. Two changes:
+
+- A follower says that it is starting, and gets no leadership back, until it has read 400 rows of each large table on each shard. It is not `up` before that either, so the next node waits.
+- After a restart, the warm-up of the passes waits until the node has seen no election for a while: 10 s in the first four rows below, and now 20 s.
+
+Three nodes with 2.5 million rows, one core each, 1,000 requests/s, and a machine load of 40 to 90. The slowest request of each rolling restart:
+
+| Variant | ms |
+|---|---|
+| Neither change | 1,216, 1,065 |
+| No reads before leading | 931, 342 |
+| No wait of the warm-up | 431, 377 |
+| Both | 201, 202; later 360, 358, 321 |
+| **Both, with 20 s** | 346, 301, 330 |
+| And the compiler threads at nice 10 | 257, 641, 152 |
+
+During the run of 641 ms, a probe's `fsync` on the shared disk took up to 275 ms. The lower compiler priority made a rolling restart take 49 to 67 s instead of 35 to 38 s, and its effect on a cold pass
+is [doubtful](../measurements/compilation-in-a-pass.md), so it was not adopted. One core is not enough: the compiler keeps it busy, and the median request takes 5 to 9 ms instead of about 1.
+
+`bench command --rate 500 -- fdrepair cluster restart` on three nodes with 1.5 million rows, to and from a build of the next version. No request failed, and no write was lost.
+
+| Cores | Slowest request, ms |
+|---|---|
+| Four for the nodes, the client and the command | 271 (upgrade), 218 (back), 277 (same build). Before the changes, with 2.5 million rows: 409, 526 |
+| All 32, at a load of 190 | 117 (upgrade), 92 (back), 115 (same build), 113 (upgrade) |
+
 ## Open
 
-- The goal is missed in four of the seven runs with fast probes, by 4 to 32 requests each. In the run of 389 ms, a leadership returned to a node that was still starting its
-  other replicas. A leader with recent commits that waits 5 s after its election before it hands back gave 220 ms against 325 ms, in one run each. That is within the noise,
-  and it left the leaders unsettled after a split, so it was not adopted.
+- The goal of 250 ms holds where a starting process does not take the others' cores, and is missed on one core per node. Separate two-core machines are not measured.
+- Each start still deposes the leaders of the node's groups once.
 - The second build differs only in its version number. No format has yet been gated by the active version.

@@ -53,9 +53,11 @@ of `--resize` and 240 of `--split` passed.
 
 That run missed a bug that `ResizeProcessTest` found: without a leader of the controller, a new client has only the founding shards, and `cluster status` failed on a replica beyond them.
 
+Later runs are in [the check of resizing](../measurements/resizing-check.md).
+
 ## Open
 
-- The rewrite is not throttled, and nothing checks the disk space beforehand.
+- The rate limit of 16 MB/s per core, and its effect on the requests, are not measured. It covers only segments.
 - A new group starts only with all of its initial replicas. If one of their nodes dies just then, the split waits for it, or for `declare-lost`.
 - Paged reads of logs, decisions and changes do not continue across the commit.
 - An aborted split leaves empty tables on the new groups until it is repeated.
