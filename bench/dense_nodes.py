@@ -126,7 +126,7 @@ def build_command(options: argparse.Namespace, bench_options: list[str]) -> list
         f"bench {job} --json --sql --seed {options.seed}"
         f" --rows {round(options.rows_per_core * core_share)}"
         f" --read-rate {round(options.reads_per_core * core_share)}"
-        f" --write-rate {round(WRITES_PER_CORE_SECOND * core_share)}"
+        f" --write-rate {round(options.writes_per_core * core_share)}"
     )
     print(command, file=sys.stderr)
     return [str(options.launcher), *command.split(), *bench_options]
@@ -154,6 +154,7 @@ def main() -> None:
     parser.add_argument("--rows-per-core", type=int, default=ROWS_PER_CORE)
     parser.add_argument("--mebibytes-per-core", type=int, default=MEBIBYTES_PER_CORE)
     parser.add_argument("--reads-per-core", type=int, default=READS_PER_CORE_SECOND)
+    parser.add_argument("--writes-per-core", type=int, default=WRITES_PER_CORE_SECOND)
     parser.add_argument("--heap-share", type=float, default=HEAP_SHARE)
     parser.add_argument("--write-time", default="10m")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))

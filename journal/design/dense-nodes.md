@@ -1,6 +1,6 @@
 # A night on a dense node
 
-[docs/sizing.md](../../docs/operators/sizing.md) has the setting and the figures. The night takes 510 s against a goal of 240, and its read p99 is 114 to 366 ms
+[row-copies.md](row-copies.md) later overturned the conclusion on point reads. [docs/sizing.md](../../docs/operators/sizing.md) has the setting and the figures. The night takes 510 s against a goal of 240, and its read p99 is 114 to 366 ms
 against 25. The benchmark does not complete yet. No run had three replicas or several cores, and `703d3f02` was not run.
 
 ## One node instead of three

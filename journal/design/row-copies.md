@@ -1,6 +1,6 @@
 # Row copies
 
-The setting is that of [dense-nodes.md](dense-nodes.md), which has the whole night. Figures are from single runs on one core of a machine with a load
+The setting is that of [dense-nodes.md](dense-nodes.md), and [dense-night.md](../measurements/dense-night.md) has the whole night. Figures are from single runs on one core of a machine with a load
 of 30 to 90, so the counts are more reliable than the times.
 
 ## Problem
@@ -32,7 +32,7 @@ The core is saturated long before the disk. So the number of random pages counts
 | **A local copy on the leader, while memory is short and the disk is not** | Chosen. No replicated format changes, so nothing migrates, and a wide cluster has none |
 
 A record has the codes of small dictionaries, and the compressed entries of those above 48 KiB. Inlining a column with 100,000 values in 172,000 rows costs no
-space, because its codes took 17 bits. The copy takes 196 bytes per row, beside 186 for the segment.
+space, because its codes took 17 bits. The copy takes 196 bytes per row, beside 186 for the segment. With twice the heap the segments are larger, more of their dictionaries are inlined, and it takes 229.
 
 ## Steps
 
@@ -62,7 +62,7 @@ single cell. Now a record has a CRC-32C that includes its segment and row, and t
 
 ## Costs
 
-- 196 bytes per row on one replica, which the goal of 1,200 does not have. A node with a small disk gets no copies, and the old times.
-- 1.3 to 3 µs per row to write, at background priority. Directly after a load it competes with the first pass, and took 15 minutes there.
+- 196 to 229 bytes per row on one replica, which the goal of 1,200 does not have. A node with a small disk gets no copies, and the old times.
+- 1.3 to 3 µs per row to write, at background priority. Directly after a load it competes with the first pass, and took 15 minutes there. Copying by whole words came later, and its own gain was not measured.
 - A new leader has no copies for its first minutes.
 - The warm-up has no copy, so the first night after a start compiles for 9 to 12 s.
