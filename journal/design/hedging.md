@@ -116,7 +116,7 @@ seconds; the fault's time is estimated from that one, and can miss. All took one
 | Kill at 0.8 | | | 3.8/2.0, 5.8/4.7 |
 
 The full pass shows the limit: on busy cores, the neighbors' 1.5 times the work. With the present thresholds, no standby starts in a pass of 2 s, except for a node that has just restarted.
-**They also cost a longer pass:** the one full pass with them took 13.8 s against 5.1 with a node slowed at 0.1, at a load average of 140. A full pass whose coordinator was killed took 11.8 s against 7.6.
+**They also cost a longer pass:** the one full pass with them took 13.8 s against 5.1 with a node slowed at 0.1, at a load average of 140. Only one of its workers moved: with the other alone, the node is twice as slow, which starts no standby. A full pass whose coordinator was killed took 11.8 s against 7.6.
 
 With `ReplayTest` set to 20 nodes, 24 passes under random slowdowns and losses made 108 moves without a mismatch, at `ec65d480`.
 
