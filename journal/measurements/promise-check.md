@@ -73,3 +73,28 @@ A fourth independent recorder and judge ran under two power losses, a pause, a p
 were included. The slowest acknowledged write took 10.7 s.
 
 Simulator seed 8972 fails at this commit: no scheduled pass commits within five minutes. The cause is unknown.
+
+## Five processes at `220a2d69` and `02d6793b`
+
+Shared commits, hedges, row copies, the new delta format, the cut of an SQL statement and purges were new. Recorders that were written apart from the product
+ran for 4 to 6 minutes each, with new seeds. Five nodes and the client shared four cores of an overloaded machine, so no time below is a measurement.
+A fault was a kill, SIGTERM, a pause of up to 18 s, or short pauses that made a node eight times as slow. No run found a broken promise.
+
+| Recorder | Commit | Checked |
+|---|---|---|
+| Exact model of two tables | `220a2d69` | 62 logs against their snapshots, 17 loads beside writes, 33,845 register calls for linearizability, 11,446 reads for their version. Workers moved 54 times |
+| 2 to 12 concurrent loads of overlapping keys | `220a2d69` | 449 loads, of which 290 joined another's commit; 29 undos of one of them; 5 purges; 8,185 concurrent reads; 4,489 lookups by a global index; 1,338 sums over two tables |
+| The same beside `COPY` and passes, also under full, one-way and flapping partitions | `02d6793b` | 204 loads and 5 passes between them; 12 undos; 4 purges; 57 results of hedged compactions |
+| Insurer passes with `balance=true` | `02d6793b` | 118 logs, each equal to that of a full pass with one worker per node. Workers moved 22 times |
+| `fault.HistoryMain` | `02d6793b` | All six checks, over 75,115 writes and 856 transactions of several shards |
+
+The model of concurrent loads applies them in the order of their versions. It requires that exactly the acknowledged ones are in the history, with their numbers, versions
+and counts, that every read matches a prefix that respects real time, and that the table and the change feed match the end.
+
+Tables of 30,000 rows reach no retained index, hedged compaction or row copy. All runs but the last therefore used a copy of the jars with a lower threshold for the index, and the third and fourth
+also for the other two. All nodes ran without the optimizing compiler.
+
+An earlier run reported a `reject` with five skipped cells instead of three. The model lacked the documented rule that a cell with a changed determinant is skipped, and now accepts either
+result for a row that has changed. That case was not isolated further.
+
+Not covered: disk faults, power loss, `--on-nodes`, a loading client that dies, and whether a purged value has left the files.
