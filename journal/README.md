@@ -29,10 +29,13 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A retained index that survives its process](design/durable-index.md)
 - [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
 - [The exchange between workers](design/exchange.md)
+- [Fewer barriers, and work during the waits](design/fewer-barriers.md)
 - [Why a table's files grow](design/file-growth.md)
 - [Releasing file mappings](design/file-mappings.md)
 - [Lookups that do not ask every shard](design/global-indexes.md)
 - [The false-rule guard judges shares of groups](design/guard.md)
+- [Hedging the sweep of a slow leader](design/hedged-compaction.md)
+- [Hedged workers, and replay from pulled logs](design/hedging.md)
 - [Checking histories](design/history-checker.md)
 - [The baseline of an incremental pass](design/incremental-baseline.md)
 - [Lookups by an indexed column](design/index-lookups.md)
@@ -56,6 +59,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Continuing without nodes that never return](design/permanent-loss.md)
 - [Point reads of whole rows](design/point-reads.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
+- [Purging a row](design/purge.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
 - [The model of random passes](design/random-pass-model.md)
 - [Verifying what was read](design/read-verification.md)
@@ -67,11 +71,13 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Decisions, rejects and exceptions](design/review.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [One record of row changes](design/row-changes.md)
+- [Row copies](design/row-copies.md)
 - [Suggesting rules](design/rule-discovery.md)
 - [The format of scan pages](design/scan-pages.md)
 - [Rewriting the screen](design/screen-rewrite.md)
 - [Segment encoding and build speed](design/segment-encoding.md)
 - [Exact sequence numbers and timestamps](design/sequence-values.md)
+- [One commit for concurrent loads](design/shared-commit.md)
 - [The cluster simulator](design/simulator.md)
 - [Splitting shards](design/splitting.md)
 - [Queries in an embedded engine](design/sql-engine.md)
@@ -85,6 +91,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Lookups without rounds, stolen tasks, and replay](design/tasks.md)
 - [Timelines and start numbers](design/timelines-and-start-numbers.md)
 - [Tombstones for conditional loads](design/tombstones.md)
+- [A trace of rounds and steps](design/tracing.md)
 - [Two entities stay two, and one dependent does not overturn its key](design/two-entities.md)
 - [Versions of messages and files](design/versions.md)
 - [Slow and lost machines](design/work-balancing.md)
@@ -99,25 +106,32 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The cost of the fixes after 06095eaa](measurements/cost-of-fixes.md)
 - [CPU and memory of the count](measurements/count-speed.md)
 - [The CPU time of a dirty row](measurements/cpu-per-dirty-row.md)
+- [The dense night, with row copies](measurements/dense-night.md)
 - [The speed figures of 0.2.0](measurements/figures-0.2.0.md)
 - [Fuzzing the exchange messages](measurements/fuzzing.md)
 - [Finding allocations outside the budget](measurements/heap-limits.md)
+- [Hedging on separate machines](measurements/hedging-on-machines.md)
 - [The cost of inference](measurements/inference-cost.md)
 - [The rounds of the inference](measurements/inference-rounds.md)
 - [Removing work from the nightly inference](measurements/inference-work.md)
+- [The load and the merge on two cores, and on 24 machines](measurements/merge-on-two-cores.md)
 - [The night on one machine, beside the last release](measurements/night-on-one-machine.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
+- [The CPU time of a pass on real nodes](measurements/pass-cpu-on-real-nodes.md)
 - [Checking the promises on separate machines](measurements/promise-check.md)
+- [Quality after the fixes of markers and transcodings](measurements/quality-after-marker-fixes.md)
 - [Quality after the eight fixes of wrong repairs](measurements/quality-after-pass-fixes.md)
 - [Evidence for repair quality](measurements/quality-evidence.md)
 - [A held-out timeline, written without the engine](measurements/rental-timeline.md)
 - [The night on 64 machines, with replay and one sweep](measurements/replay-on-64-machines.md)
 - [The CPU cost and the latency of a few requests](measurements/request-cost.md)
+- [Checking growth and shrinkage](measurements/resizing-check.md)
 - [The runs on separate machines](measurements/scale-runs.md)
 - [Bytes shipped by the screen](measurements/screen-bytes.md)
 - [Method profiles in the start-up cache](measurements/startup-cache-profiles.md)
 - [Start-up time](measurements/startup.md)
 - [The controller at 1,000 nodes](measurements/thousand-nodes.md)
+- [Where the time goes on 400 machines](measurements/time-on-400-machines.md)
 - [The cost of `verify`](measurements/verify.md)
 
 ## Bugs
@@ -272,6 +286,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A value of over 512 bytes hid a repeated load](bugs/long-value-hides-repeated-load.md)
 - [One group whose distinct values exceed the heap ended a node](bugs/long-variants-end-node.md)
 - [A pass aborted if a long value won a large group](bugs/long-winner-aborts-pass.md)
+- [An index lookup became a scan after a change of leader or a compaction](bugs/lookup-declines-after-split.md)
 - [A lossy copy replaced a long original](bugs/lossy-copy-of-long-value.md)
 - [One malformed line disables the check for literal quotes](bugs/malformed-line-disables-quote-check.md)
 - [Many wide tables ended nodes](bugs/many-tables.md)
@@ -376,6 +391,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Reordering the lines of a rules file turned the schedule off](bugs/reordered-rules-disable-schedule.md)
 - [A repeated CSV header became a row without a notice](bugs/repeated-header.md)
 - [`replace-node` without `--address` moved a node back to a retired address](bugs/replace-node-reverts-address.md)
+- [A replay differed from its logs on 24 machines](bugs/replay-differs-on-large-clusters.md)
 - [After an upgrade, the controller claimed a snapshot that the shards had released](bugs/replay-revives-snapshot.md)
 - [A request was parsed before its objects were charged](bugs/request-parsed-before-charged.md)
 - [A restart directly after `replace-node --address` left the cluster down](bugs/restart-after-replace-node.md)

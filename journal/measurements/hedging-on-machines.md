@@ -31,3 +31,41 @@ That inflates the figures with hedging and with the cut.
 ## Question for 64 machines
 
 With the replay's fixes and a limit on the standbys, is hedging harmless without a fault? And how have the merge and the nightly pass changed since the 56 s and 42 s of the last run at this size?
+
+## Result on 64 machines
+
+One run of `02d6793b` with seed 63014, whose checks passed. It cost 47 core-hours. The hosts took 10% of the CPU time, and the idle write p99 was 64 ms. No earlier version ran on these machines.
+
+| Seconds | `e39ed568`, on other machines | `02d6793b` |
+|---|--:|--:|
+| Load | 238 | 183 |
+| First pass | 85 | 121 |
+| Merge | 56 | 43 |
+| **Nightly pass** | **42** | **43** |
+| Night | 102 | 91 |
+
+The nightly pass's limit is 2.3 s, counted as [on 400 machines](time-on-400-machines.md): 0.9 s of CPU, 1.0 s for 96 MB, and 0.3 s for 83 barriers. The columns are as there.
+
+| Phase | Rounds | Half, s | 90%, s | Last, s | With the transfer, s | Computing | Compiler and collector | Sending | Requests | Disk | Stolen | Waiting |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Open | 2 | 0.1 | 0.6 | 3.1 | 3.1 | 14% | 7% | 11% | 4% | 2% | 10% | 51% |
+| Difference | 2 | 0.6 | 1.2 | 1.6 | 1.7 | 45% | 6% | 9% | 3% | 0% | 9% | 27% |
+| Count | 6 | 1.8 | 3.4 | 6.8 | 8.0 | 30% | 7% | 15% | 3% | 0% | 12% | 32% |
+| Inference | 67 | 9.5 | 13.5 | 22.3 | 24.3 | 17% | 6% | 16% | 3% | 1% | 10% | 46% |
+| Stage | 5 | 0.2 | 0.5 | 1.3 | 1.6 | 25% | 9% | 12% | 3% | 1% | 8% | 43% |
+| Recheck | 1 | 1.1 | 1.5 | 2.8 | 2.9 | 30% | 8% | 21% | 5% | 1% | 10% | 26% |
+| **All rounds** | **83** | **13.3** | **20.7** | **37.9** | **41.6** | **22%** | **7%** | **16%** | **3%** | **1%** | **10%** | **41%** |
+
+The last machines' threads did not run for 15.9 s, needed 5.7 s more CPU time, and started 4.7 s late. One machine caused 7.7 s of the tail.
+
+- **Hedging showed no gain, and no collapse.** Dry runs without requests took 28.4 and 34.2 s with it, and 27.5 s without. A pass started at most eight standbys.
+- **The slowest machine could not be hedged.** All four replays of its workers differed in their first two rounds, and no other replay did. Its default heap was 3,605 MB and its
+  neighbor's 3,604 MB. We suspect the memory budget, which derives from the heap, but did not test that. The budget should be part of the worker's plan.
+- **Direct lookups wait for the slowest machine too.** In the first pass, the mean worker waited 14.7 s for them, and in the nightly pass 3.5 s. With rounds, at 400 machines, it was 0.2 s.
+- **A second dry run without hedging used the full plan, and took 87 s.** It began 0.2 s after two slow nodes had started to hand over their leaders. The cause was not isolated.
+- In the merge, half of the machines had read their feeds after 8 s, 90% after 14 s, and the last after 20 s. The commit ended at 28 s, and the sweep at 34, 38 and 46 s.
+
+## What stands in the way
+
+The median machine's own 13 s already exceed the goal of 12 s, and the [CPU profile is flat](pass-cpu-on-real-nodes.md). The tail adds 17 s here and 55 s on 400 machines. Moving a whole worker
+cannot remove it: most stalls last a second or two, on a different machine each time, and an adopter has 1.5 times the work.
