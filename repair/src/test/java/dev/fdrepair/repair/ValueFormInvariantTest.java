@@ -165,13 +165,12 @@ class ValueFormInvariantTest {
   @CsvSource({
     "street, UNK",
     "street, Invalid Date",
-    "street, Keine Angabe",
     "street, 1970-01-01T00:00:00Z",
     "phone, 1970-01-01",
     "phone, 1/1/1970",
     "zip, 01.01.1970 00:00"
   })
-  void newestValueOfAnotherTypeLoses(String column, String marker) {
+  void newestPlaceholderOfAProgramLoses(String column, String marker) {
     String expected = getColumn(column).apply(7);
     for (RepairOptions options : POLICIES) {
       VersionedTable table = createTable(column, PREFER_LATEST);
@@ -186,18 +185,31 @@ class ValueFormInvariantTest {
 
   @ParameterizedTest
   @CsvSource({
-    // The replaced values, the groups that already agree on the newest value, the breaches.
-    "Keine Angabe, 12, 0, 1",
-    "Newtown, 3, 0, 0",
-    "Newtown, 12, 4, 0"
+    // The column, the newest text, the groups in which it is the newest, their different older
+    // values, the groups that already agree on it, and the breaches.
+    "city, Keine Angabe, 12, 12, 0, 1",
+    "city, Newtown, 12, 3, 0, 0",
+    "city, Newtown, 12, 12, 4, 0",
+    "street, Keine Angabe, 2, 2, 0, 1",
+    "street, sin datos de calle, 2, 2, 0, 1",
+    "street, Keine Angabe, 12, 12, 40, 1",
+    "street, Broadway, 1, 1, 0, 0",
+    "street, Broadway, 3, 1, 0, 0",
+    "street, Broadway, 3, 3, 4, 0",
+    "house, Rose Cottage, 3, 3, 0, 0"
   })
   void newTextThatWouldReplaceUnrelatedValuesStopsThePass(
-      String newest, int replacedValueCount, int agreeingGroupCount, int expectedCount) {
+      String column,
+      String newest,
+      int groupCount,
+      int replacedValueCount,
+      int agreeingGroupCount,
+      int expectedCount) {
     for (RepairPolicy policy : RepairPolicy.values()) {
-      VersionedTable table = createTable("city", PREFER_LATEST);
-      IntStream.range(0, 12)
-          .forEach(
-              group -> addHistory(table, createCity(group % replacedValueCount), 3, newest, 1));
+      VersionedTable table = createTable(column, PREFER_LATEST);
+      for (int group = 0; group < groupCount; group++) {
+        addHistory(table, getColumn(column).apply(1 + group % replacedValueCount), 3, newest, 1);
+      }
       IntStream.range(0, agreeingGroupCount).forEach(_ -> addGroup(table, newest, 4, "", 0));
       var options = new RepairOptions(policy, 0.1, 1);
 
@@ -205,7 +217,27 @@ class ValueFormInvariantTest {
           .allSatisfy(result ->
               assertThat(result.limitBreaches())
                   .hasSize(expectedCount)
-                  .allMatch(message -> message.contains("12 keys") && message.contains(newest)));
+                  .allMatch(message -> message.contains(groupCount + " keys") && message.contains(newest)));
+    }
+  }
+
+  /** The tables of a pair differ only in letters, so only a dictionary would show the marker. */
+  @ParameterizedTest
+  @CsvSource({"city, Santa Monica, Keine Angabe, 7", "street, Broadway, Onbekend, 1"})
+  void rareMarkerWinsLikeTheNameThatHasItsForm(
+      String column, String name, String marker, int groupCount) {
+    for (String newest : List.of(name, marker)) {
+      for (RepairPolicy policy : RepairPolicy.values()) {
+        VersionedTable table = createTable(column, PREFER_LATEST);
+        List<Integer> rows = new ArrayList<>();
+        for (int group = 0; group < groupCount; group++) {
+          rows.addAll(addHistory(table, getColumn(column).apply(group), 3, newest, 1));
+        }
+
+        table.runPass(new RepairOptions(policy, 0.1, 1));
+
+        assertThat(listLabels(table, rows)).containsOnly(newest);
+      }
     }
   }
 

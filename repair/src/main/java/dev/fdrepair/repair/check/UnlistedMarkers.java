@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.check;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Booleans;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -32,9 +33,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Stops a pass in which {@code prefer latest} would replace many different values with one text
- * that has few rows outside those conflicts. A marker in any language behaves so. So does a real
- * value that many unrelated keys adopt at once, so only the user can decide.
+ * Stops a pass in which {@code prefer latest} would replace different values with one text that has
+ * two of the three signs of a marker: it replaces many values, it has few rows outside those
+ * conflicts, and it lacks its column's usual digit. A real value that unrelated keys adopt at once
+ * can have them too, so only the user can decide.
  */
 public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange exchange) {
   private static final int MIN_REPLACED_VALUE_COUNT = 8;
@@ -71,7 +73,7 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
               .toList());
     }
 
-    boolean replacesUnrelatedValues() {
+    boolean replacesManyValues() {
       return replacedHashes.size()
           >= Math.clamp(groupCount / 2, MIN_REPLACED_VALUE_COUNT, MAX_REPLACED_VALUE_COUNT);
     }
@@ -104,7 +106,7 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
         counter.lookUpGroups(spreads.stream().map(this::createKey).toList());
     List<Value> messages =
         IntStream.range(0, spreads.size())
-            .filter(index -> totals.get(index).rowCount() <= 2 * spreads.get(index).rowCount())
+            .filter(index -> isSuspect(spreads.get(index), totals.get(index).rowCount()))
             .mapToObj(index -> describeSpread(spreads.get(index)))
             .sorted()
             .limit(1)
@@ -136,9 +138,19 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
             GroupIds.encodeGroup(spread.ruleIndex(), List.of(spread.value())), spread, Spread::add);
       }
       return SUM.reduceAtOwners(exchange, spreadsByValue).values().stream()
-          .filter(Spread::replacesUnrelatedValues)
+          .filter(spread -> isSuspect(spread, spread.rowCount()))
           .toList();
     }
+  }
+
+  /** Whether the value of {@code spread}, which {@code totalRowCount} rows have, may be a marker. */
+  private boolean isSuspect(Spread spread, long totalRowCount) {
+    return spread.replacedHashes().size() > 1
+        && Booleans.countTrue(
+                spread.replacesManyValues(),
+                totalRowCount <= 2 * spread.rowCount(),
+                table.getDomain(getRule(spread).dependent()).lacksUsualDigit(spread.value()))
+            >= 2;
   }
 
   /** Many keys do take one price or date at once, so a value with a digit is no candidate. */

@@ -32,6 +32,7 @@ public final class NullMarkers {
           "none",
           "null",
           "undefined",
+          "unk",
           "unknown",
           "missing",
           "blank",
@@ -44,6 +45,7 @@ public final class NullMarkers {
           "notapplicable",
           "notprovided",
           "notspecified",
+          "invaliddate",
           "objectobject");
 
   private static final IntSet AMBIGUOUS_WORD_HASHES =

@@ -3,7 +3,6 @@ package dev.fdrepair.repair.table;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.similarity.ValueFeature;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.Set;
@@ -85,10 +84,8 @@ public final class ValueDomain {
   /** Whether at most one value is a date, and nearly all are none. */
   private final boolean hasNoDates;
 
-  /**
-   * The number of words that nearly all values reach, if only stray ones lack a digit, or else 0.
-   */
-  private final int minWordCount;
+  /** Whether nearly all values have a digit, and only stray ones lack it. */
+  private final boolean requiresDigit;
 
   /** Whether the values have one format, and are too long or too padded to be amounts. */
   private final boolean isCode;
@@ -100,7 +97,7 @@ public final class ValueDomain {
     hasWords = false;
     hasLabelLength = false;
     hasNoDates = false;
-    minWordCount = 0;
+    requiresDigit = false;
     isCode = false;
     type = Type.UNKNOWN;
     categories = Set.of();
@@ -119,7 +116,6 @@ public final class ValueDomain {
     int untaggedCount = 0;
     int shortCount = 0;
     int dateCount = 0;
-    var wordCounts = new IntArrayList(values.size());
     boolean hasLeadingZero = false;
     for (Value value : values) {
       if (NullMarkers.resemblesMarker(value)) {
@@ -137,9 +133,6 @@ public final class ValueDomain {
       hasLeadingZero |=
           valueDigitCount == value.getLength() && valueDigitCount > 1 && beginsWith(value, '0');
       dateCount += isDate(value) ? 1 : 0;
-      if (valueDigitCount > 0) {
-        wordCounts.add(countWords(value));
-      }
       formats.add(hashFormat(value));
     }
     int count = formats.size();
@@ -153,11 +146,7 @@ public final class ValueDomain {
     hasLabelLength = isNearlyAll(shortCount, count);
     hasWords = isStray(numberCount, count);
     hasNoDates = isStray(dateCount, count) && isNearlyAll(count - dateCount, count);
-    wordCounts.sort(null);
-    minWordCount =
-        hasDigits && isStray(count - valuesWithDigitCount, count)
-            ? wordCounts.getInt((int) ((1 - MIN_CONFORMING_SHARE) * wordCounts.size()))
-            : 0;
+    requiresDigit = hasDigits && isStray(count - valuesWithDigitCount, count);
     type =
         digitCount > 2 * letterCount && hasDigits
             ? Type.NUMERIC
@@ -203,15 +192,14 @@ public final class ValueDomain {
             && !categories.contains(value));
   }
 
-  /**
-   * Whether {@code value} is of another type than the column's values, so that it is no newer
-   * version of one: a date among phone numbers, or a text with neither the digit nor the number of
-   * words that nearly all streets have.
-   */
-  boolean hasOtherType(Value value) {
-    return ((hasNoDates && isDate(value))
-            || (minWordCount > 1 && countDigits(value) == 0 && countWords(value) < minWordCount))
-        && !categories.contains(value);
+  /** Whether {@code value} is a date among other values, such as phone numbers. */
+  boolean isStrayDate(Value value) {
+    return hasNoDates && isDate(value) && !categories.contains(value);
+  }
+
+  /** Whether {@code value} lacks the digit that nearly all values have, as streets do. */
+  public boolean lacksUsualDigit(Value value) {
+    return requiresDigit && countDigits(value) == 0 && !categories.contains(value);
   }
 
   /** Whether {@code value} has the length and shape that nearly all values have. */
@@ -247,16 +235,6 @@ public final class ValueDomain {
             || bytes[1] == '.'
             || bytes[2] == '.')
         && matches(DATE, value);
-  }
-
-  private static int countWords(Value value) {
-    int count = 0;
-    byte previous = ' ';
-    for (byte character : value.getBytes()) {
-      count += previous == ' ' && character != ' ' ? 1 : 0;
-      previous = character;
-    }
-    return count;
   }
 
   private static boolean isNearlyAll(int count, int totalCount) {

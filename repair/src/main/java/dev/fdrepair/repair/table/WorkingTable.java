@@ -388,7 +388,7 @@ public final class WorkingTable {
 
   /**
    * Returns the {@link Recency} of the cell's snapshot value. A client's edit to NULL has one, but
-   * {@code prefer latest} never selects a missing value or one of another type, and no directive an
+   * {@code prefer latest} never selects a missing value or a stray date, and no directive an
    * ignored one.
    */
   public long getRecency(int row, int column) {
@@ -415,7 +415,7 @@ public final class WorkingTable {
       case PreferLatest(_, int timestampColumn) ->
           value == null
                   || NullMarkers.isMissingValue(this, preference.column(), value)
-                  || getDomain(preference.column()).hasOtherType(value)
+                  || getDomain(preference.column()).isStrayDate(value)
               ? Recency.NONE
               : getLatestRecency(timestampColumn, snapshot.getValue(row, timestampColumn));
     };
