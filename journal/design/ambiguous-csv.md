@@ -59,8 +59,34 @@ In a smaller file, spaces after the delimiters no longer excuse a quote that can
 Requiring four records for any difference of the delimiters was tried first. It refused `Al,"12 Main St⏎Springfield, IL"` as a small feed or a `COPY` of one row, which every
 release has loaded, and which is far more common than a padded row that ends with a stray quote.
 
-**Limit.** `A,"Deluxe⏎B, Monitor"` has the form of that address, and no rule separates them. The seven others have mixed keys as well as padding. No file of 16 or more rows
-lost any. Two adjacent rows also merge if one is malformed.
+## What no rule separates
+
+The remaining losses were sorted by the writer of the file. Half came from writers that align their columns, which a rule can see: the lines have fields of equal widths.
+Half of the others had tabs or semicolons, which prose seldom has. Both now end the exception for small files. An opening quote also became part of a first field's type, because
+the lines of a cell lack the quote that R and PowerShell put before every key.
+
+A third fuzzer, on a seed that was not used for tuning, wrote 8,000 valid files with 15 kinds of multi-line cell, and 16,000 with two literal quotes and seven kinds of padding.
+Three in four have under 16 rows, and four in seven have two or three columns.
+
+| Rule | Valid files refused | Files with lost rows |
+|---|--:|--:|
+| `703d3f02` | 5 | 4,372 |
+| `89c09be8` | 100 | 61 |
+| With the widths and the opening quote | 81 | 27 |
+| **The same, and a single record excuses only commas** | 81 | 13 |
+| With the opening quote; a single record excuses nothing | 103 | 0 |
+
+The last rule is the simplest, but it refuses a small feed with one `12 Main St⏎Springfield, IL 62701`, which has been reported as [a bug](../bugs/multiline-addresses-refused.md) before. Its zero is
+also the fuzzer's: the same two rows among 16 others pass every rule that loads addresses. The 13 files have two to four rows, and a space after just the commas between the stray quotes.
+The 81 have cells such as `Called⏎Paid $1,200`, and all but one have two or three columns.
+
+**Limit.** These files differ only in letters. Python's `csv` writes the first for one row, and the second has two rows with literal quotes:
+
+    name,text                 name,text
+    Al,"Hauptplatz            Bo,"Television
+    Graz, Austria"            Anna, Monitor"
+
+A rule without a dictionary loads both or refuses both. `InputFilesTest.readsIrregularlyPaddedRowsLikeTheAddressThatHasTheirForm` pins the choice. Two adjacent rows also merge if one is malformed.
 
 `COPY` assigns fields by position. Two labels that are no column's name could be swapped, so a table with rows then needs a column list. An empty table has no cell to
 overwrite, and its first `COPY` behaves as in PostgreSQL. `COPY TO` streams, so it cannot mark its header.

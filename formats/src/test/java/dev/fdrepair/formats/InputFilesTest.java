@@ -204,6 +204,11 @@ class InputFilesTest {
         "id,text\n1,\"Deluxe\n2, Monitor 27\"\n",
         "sku,text\nA,\"Deluxe\nB, Monitor 27\"\n",
         "sku,qty,text\nA,1000,\"Deluxe\nB,   2,Pipe 1/2\"\nC,2000,Chair\n",
+        "sku,text\nA,\"Monitor\nB,   Lamp\"\n",
+        "sku\ttext\nA\t\"Radio\nB\t Monitor\"\n",
+        "name,price\n\"Monitor,  1.72\n  Stand\",245.13\n",
+        "sku,text,qty\r\nAl,\"Monitor,  75\r\nBo,   Lamp\",1200\r\n",
+        "id,name\nBo,\"d\nCy,e\"\n\"Al\",\"a, b\"\n",
         "id,qty\n\"1, 553\n2\",1246\n",
         "sku,text\nA,\"Deluxe\nB, Monitor 27\"\nC, Chair\n",
         "id,name,note\n1,\"Deluxe,\n2,Monitor 27\",x\n",
@@ -370,6 +375,31 @@ class InputFilesTest {
       })
   void readsTextWhoseLinesHaveTheFieldCountOfARow(String row) throws IOException {
     assertThat(readRows(writeFile("items.csv", "id,text\n" + row + "\n"))).hasSize(2);
+  }
+
+  /** The files differ only in letters, so only a dictionary would show that the second has two rows. */
+  @ParameterizedTest
+  @CsvSource({"Al, Hauptplatz, Graz, Austria", "Bo, Television, Anna, Monitor"})
+  void readsIrregularlyPaddedRowsLikeTheAddressThatHasTheirForm(
+      String key, String street, String city, String country) throws IOException {
+    String cell = street + "\n" + city + ", " + country;
+    Path file = writeFile("items.csv", "name,text\n" + key + ",\"" + cell + "\"\n");
+
+    assertThat(readRows(file)).containsExactly(createRow("name", "text"), createRow(key, cell));
+    assertThat(readRows(new InputFiles(List.of(file), CsvOptions.DEFAULT.withOption(CsvOptions.QUOTE, CsvOptions.NO_QUOTE))))
+        .hasSize(3);
+  }
+
+  @Test
+  void readsLinesWithoutTheQuotesThatEveryRecordStartsWith() throws IOException {
+    String row = "\"Al\",\"Called\nPaid $1,200\"\n";
+    Path file = writeFile("items.csv", "\"name\",\"note\"\n" + row + row);
+
+    for (CsvOptions options : List.of(CsvOptions.DEFAULT, ESCAPED)) {
+      assertThat(readRows(new InputFiles(List.of(file), options)))
+          .hasSize(3)
+          .endsWith(createRow("Al", "Called\nPaid $1,200"));
+    }
   }
 
   @ParameterizedTest

@@ -29,12 +29,16 @@ public final class LiteralQuoteDetector {
   /** A quote after a longer number, such as a postal code, is no inch mark. */
   private static final int MAX_SIZE_DIGIT_COUNT = 3;
 
+  private static final long LAYOUT_MULTIPLIER = 1_000_003;
+
   // The type of a first field is a combination of these bits. A set of types has the bit 1 << type.
   private static final int HAS_DIGIT = 1;
   private static final int HAS_LETTER = 2;
 
   /** Only codes and numbers have a fixed format, so this bit counts only beside a digit. */
   private static final int HAS_SYMBOL = 4;
+
+  private static final int IS_QUOTED = 8;
 
   private static final int NUMBER_TYPES = (1 << HAS_DIGIT) | (1 << (HAS_DIGIT | HAS_SYMBOL));
 
@@ -49,12 +53,14 @@ public final class LiteralQuoteDetector {
    * @param firstFieldTypes those of the lines that start between quotes
    * @param delimiterStyles those of the delimiters between quotes
    * @param hasInchMark whether a quote after the first line follows a small number
+   * @param isAligned whether the fields of all those lines are as long as those of the first line
    */
   private record Candidate(
       int firstFieldTypes,
       int delimiterStyles,
       int rowCount,
       boolean hasInchMark,
+      boolean isAligned,
       boolean isFirstFieldMultiline) {}
 
   private enum Delimiter {
@@ -82,12 +88,17 @@ public final class LiteralQuoteDetector {
   private boolean hasQuotedSeparator;
   private boolean isFirstFieldMultiline;
   private boolean hasInchMark;
+  private boolean isAligned;
+  private long firstLineLayout;
 
   /** The digits that directly precede the next character. */
   private int digitCount;
 
   /** The kind of the previous character, if it is a delimiter. */
   private Delimiter previousDelimiter = Delimiter.NONE;
+
+  /** A hash of the lengths of the line's fields, to which each character adds 1. */
+  private long lineLayout;
 
   private int lineFieldCount;
   private int lineFirstFieldType;
@@ -138,6 +149,7 @@ public final class LiteralQuoteDetector {
     for (int index = offset; index < offset + relevantLength; index++) {
       addCharacter(buffer[index]);
     }
+    lineLayout += length - relevantLength;
     if (isQuoted) {
       addQuote();
     }
@@ -148,7 +160,12 @@ public final class LiteralQuoteDetector {
     addDelimiterStyle(BEFORE_TEXT);
     digitCount = 0;
     previousDelimiter = lineFieldCount == 0 ? Delimiter.NONE : Delimiter.UNQUOTED;
+    startLineField();
+  }
+
+  private void startLineField() {
     lineFieldCount++;
+    lineLayout *= LAYOUT_MULTIPLIER;
   }
 
   /** Adds a character that is not escaped. A delimiter or line break is between quotes. */
@@ -165,14 +182,16 @@ public final class LiteralQuoteDetector {
     if (character == delimiter) {
       hasQuotedSeparator = true;
       previousDelimiter = Delimiter.QUOTED;
-      lineFieldCount++;
+      startLineField();
       return;
     }
+    lineLayout++;
     isLineBlank = isLineBlank && CharMatcher.whitespace().matches(character);
     if (lineFieldCount == 1) {
       lineQuoteRunCount += character == '"' && !followsQuote ? 1 : 0;
       followsQuote = character == '"';
-      lineFirstFieldType |= classifyCharacter(character);
+      lineFirstFieldType |=
+          followsQuote && lineLayout == 1 ? IS_QUOTED : classifyCharacter(character);
     }
   }
 
@@ -205,6 +224,7 @@ public final class LiteralQuoteDetector {
               quotedDelimiterStyles,
               rowCount,
               hasInchMark,
+              isAligned,
               isFirstFieldMultiline),
           line);
     }
@@ -249,10 +269,14 @@ public final class LiteralQuoteDetector {
     if (hasOtherFirstFields && hasOtherDelimiters) {
       return requiredCount > 2;
     }
+    boolean resemblesProse =
+        !candidate.hasInchMark()
+            && !candidate.isAligned()
+            && (delimiter == ',' || quotedRecordCount > 1);
     boolean isConfirmed =
         hasOtherFirstFields
             ? recordCount >= MIN_RECORD_COUNT || quotedRecordCount > 1
-            : hasOtherDelimiters && (recordCount >= MIN_RECORD_COUNT || !candidate.hasInchMark());
+            : hasOtherDelimiters && (recordCount >= MIN_RECORD_COUNT || resemblesProse);
     return requiredCount > 1 || !isConfirmed;
   }
 
@@ -276,7 +300,10 @@ public final class LiteralQuoteDetector {
     if (lineCount == 0) {
       recordFirstFieldType = lineFirstFieldType;
       isFirstFieldMultiline = unquotedDelimiterStyles == 0;
+      firstLineLayout = lineLayout;
+      isAligned = true;
     } else if (isRow) {
+      isAligned &= lineLayout == firstLineLayout;
       quotedFirstFieldTypes |= 1 << lineFirstFieldType;
     }
     lineCount += isLineBlank ? 0 : 1;
@@ -284,6 +311,7 @@ public final class LiteralQuoteDetector {
       rowCount++;
       quotedDelimiterStyles |= lineDelimiterStyles;
     }
+    lineLayout = 0;
     lineFieldCount = 1;
     lineFirstFieldType = 0;
     lineQuoteRunCount = 0;
