@@ -35,7 +35,7 @@ The four public tables were not run.
 
 | Symptom | Rule |
 |---|---|
-| `UNK`, `Invalid Date` and `Keine Angabe` overwrote streets | A text has no time if it lacks both the digit and the word count of the other values. `One Market Plaza` has the words. A newer `Broadway` alone loses, which is the price. A first version made such a text a missing value, so that a majority of `Broadway` lost without any directive, as did `Rose Cottage` in a column with 7% of house names |
+| `UNK`, `Invalid Date` and `Keine Angabe` overwrote streets | A text had no time if it lacked both the digit and the word count of the other values, until the last section withdrew that. A first version made such a text a missing value, so that a majority of `Broadway` lost without any directive, as did `Rose Cottage` in a column with 7% of house names |
 | `1970-01-01` overwrote a phone | A date has no time in a column that has none |
 | `Mßlaga` overwrote `Málaga` | A sharp s after a consonant is misplaced. That alone would leave `Espańa`, `Mõrz` and `Dvoøák`, whose direction no rule shows. So time does not decide between two transcodings: the newer one needs more rows |
 | Copies won under `merge` | The class's aggregate already has its three heaviest values. The pairs are compared after the reduction, which therefore stays associative |
@@ -44,3 +44,26 @@ The four public tables were not run.
 The last one is an abort and not a repair, because a new warehouse that products from many others move to has the same statistics. Three conditions keep ordinary changes
 out: no digit (a sale price, a renewal date), about one replaced value per group (a new manager replaces a few), and few rows outside the conflicts (a city that people move to has residents).
 A phrase in under eight groups of a text column has neither a form nor a frequency that shows it, and still wins. Tables without `prefer latest` run no further round.
+
+## The form of a text selects no winner
+
+The word count made a newer `Broadway` lose, against the directive, and missed `Keine Angabe` among streets of two words such as `Hauptstraße 5`. It is deleted. A missing digit
+is now a third sign in `UnlistedMarkers`, and any two of the three abort the pass. Among streets, two replaced values therefore suffice, and a marker that is already common in the
+table is caught too. `UNK` and `Invalid Date` joined the listed words.
+
+| Option | Why not |
+|---|---|
+| Abort for a single text without a digit | A table with a few house names would abort every night |
+| Let a repeated text lose, and a single one win | The count has selected each group's newest value before the repetition is known. It would also revert two people's move to one house in silence |
+| Abort from two replaced values in every column | In a simulation of Zipf-distributed cities in which 2% of the keys move, 4%, 23% and 70% of the nights abort at 2,000, 20,000 and 200,000 keys |
+| Abort from three | None of those 440 nights aborts. But a new manager who takes over three colleagues' accounts would, and that table has always been repaired |
+
+**Limit.** In each line, the two tables differ only in the letters of one value, which no other row has. The newer value is right in the first, and a marker in the second:
+
+| Older values | Newer value | Or |
+|---|---|---|
+| Up to seven different cities | `Santa Monica` | `Keine Angabe` |
+| One numbered street | `Broadway` | `Onbekend` |
+
+The same holds for a marker among cities that has most of its rows in groups without a conflict, as a city has its residents. A rule without a dictionary treats both alike, so the user's directive
+decides. `ValueFormInvariantTest.rareMarkerWinsLikeTheNameThatHasItsForm` pins that.

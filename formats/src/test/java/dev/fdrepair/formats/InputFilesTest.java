@@ -377,7 +377,9 @@ class InputFilesTest {
     assertThat(readRows(writeFile("items.csv", "id,text\n" + row + "\n"))).hasSize(2);
   }
 
-  /** The files differ only in letters, so only a dictionary would show that the second has two rows. */
+  /**
+   * The files differ only in letters, so only a dictionary would show that the second has two rows.
+   */
   @ParameterizedTest
   @CsvSource({"Al, Hauptplatz, Graz, Austria", "Bo, Television, Anna, Monitor"})
   void readsIrregularlyPaddedRowsLikeTheAddressThatHasTheirForm(
@@ -386,7 +388,11 @@ class InputFilesTest {
     Path file = writeFile("items.csv", "name,text\n" + key + ",\"" + cell + "\"\n");
 
     assertThat(readRows(file)).containsExactly(createRow("name", "text"), createRow(key, cell));
-    assertThat(readRows(new InputFiles(List.of(file), CsvOptions.DEFAULT.withOption(CsvOptions.QUOTE, CsvOptions.NO_QUOTE))))
+    assertThat(
+            readRows(
+                new InputFiles(
+                    List.of(file),
+                    CsvOptions.DEFAULT.withOption(CsvOptions.QUOTE, CsvOptions.NO_QUOTE))))
         .hasSize(3);
   }
 

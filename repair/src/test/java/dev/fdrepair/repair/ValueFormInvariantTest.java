@@ -217,7 +217,8 @@ class ValueFormInvariantTest {
           .allSatisfy(result ->
               assertThat(result.limitBreaches())
                   .hasSize(expectedCount)
-                  .allMatch(message -> message.contains(groupCount + " keys") && message.contains(newest)));
+                  .allMatch(message ->
+                      message.contains(groupCount + " keys") && message.contains(newest)));
     }
   }
 

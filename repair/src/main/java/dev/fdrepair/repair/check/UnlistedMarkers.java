@@ -143,7 +143,9 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
     }
   }
 
-  /** Whether the value of {@code spread}, which {@code totalRowCount} rows have, may be a marker. */
+  /**
+   * Whether the value of {@code spread}, which {@code totalRowCount} rows have, may be a marker.
+   */
   private boolean isSuspect(Spread spread, long totalRowCount) {
     return spread.replacedHashes().size() > 1
         && Booleans.countTrue(
