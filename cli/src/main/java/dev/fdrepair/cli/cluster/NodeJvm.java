@@ -142,6 +142,8 @@ public final class NodeJvm {
     options.add("-XX:MarkSweepDeadRatio=0");
     // A collection would otherwise write to a mapped statistics file, and stall on a busy disk.
     options.add("-XX:+PerfDisableSharedMem");
+    // Loading classes beyond this threshold, as a first backup does, causes a full collection.
+    options.add("-XX:MetaspaceSize=1g");
     if (heapBytes < MIN_G1_HEAP_BYTES) {
       Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
       // The live objects must fit the old generation, which by default is no larger than the
