@@ -35,7 +35,7 @@ record DirectoryStore(Path root) implements ObjectStore {
     createDirectory(directory);
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
     try {
-      writeFile(temporaryFile, content);
+      writeFile(temporaryFile, new YieldingStream(content));
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       syncDirectory(directory);
     } finally {

@@ -69,7 +69,7 @@ final class S3Store implements ObjectStore {
   public void putObject(String key, InputStream content) throws IOException {
     byte[] buffer = Objects.requireNonNullElseGet(idleBuffers.poll(), () -> new byte[PART_BYTES]);
     try {
-      uploadObject(key, buffer, content);
+      uploadObject(key, buffer, new YieldingStream(content));
     } finally {
       idleBuffers.add(buffer);
     }
@@ -231,7 +231,7 @@ final class S3Store implements ObjectStore {
 
   private static RequestBody createBody(byte[] buffer, int length) {
     return RequestBody.fromContentProvider(
-        () -> new ByteArrayInputStream(buffer, 0, length), length, "application/octet-stream");
+        () -> new YieldingStream(new ByteArrayInputStream(buffer, 0, length)), length, "application/octet-stream");
   }
 
   private static S3Client createClient(S3Options options) {
