@@ -231,7 +231,9 @@ final class S3Store implements ObjectStore {
 
   private static RequestBody createBody(byte[] buffer, int length) {
     return RequestBody.fromContentProvider(
-        () -> new YieldingStream(new ByteArrayInputStream(buffer, 0, length)), length, "application/octet-stream");
+        () -> new YieldingStream(new ByteArrayInputStream(buffer, 0, length)),
+        length,
+        "application/octet-stream");
   }
 
   private static S3Client createClient(S3Options options) {

@@ -28,7 +28,9 @@ class NodeJvmTest {
 
   @Test
   void loadingClassesCausesNoFullCollection() throws IOException, InterruptedException {
-    var options = new NodeOptions(OptionalLong.of(4L << 30), false, List.of("-Xlog:gc", "-XX:TieredStopAtLevel=1"));
+    var options =
+        new NodeOptions(
+            OptionalLong.of(4L << 30), false, List.of("-Xlog:gc", "-XX:TieredStopAtLevel=1"));
     List<String> command = new ArrayList<>(NodeJvm.buildCommand(options, 1, List.of()));
     command.set(command.size() - 1, ClassLoading.class.getName());
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
@@ -46,15 +48,20 @@ class NodeJvmTest {
     private ClassLoading() {}
 
     public static void main(String[] arguments) throws IllegalAccessException {
-      byte[] classFile = ClassFile.of().build(
-          ClassDesc.of(ClassLoading.class.getPackageName(), "Generated"),
-          builder -> {
-            for (int field = 0; field < 4_096; field++) {
-              builder.withField("field" + field, ConstantDescs.CD_int, 0);
-            }
-          });
-      MemoryPoolMXBean metaspace = ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getName().equals("Metaspace")).findFirst().orElseThrow();
+      byte[] classFile =
+          ClassFile.of()
+              .build(
+                  ClassDesc.of(ClassLoading.class.getPackageName(), "Generated"),
+                  builder -> {
+                    for (int field = 0; field < 4_096; field++) {
+                      builder.withField("field" + field, ConstantDescs.CD_int, 0);
+                    }
+                  });
+      MemoryPoolMXBean metaspace =
+          ManagementFactory.getMemoryPoolMXBeans().stream()
+              .filter(pool -> pool.getName().equals("Metaspace"))
+              .findFirst()
+              .orElseThrow();
       while (metaspace.getUsage().getUsed() < 64 << 20) {
         MethodHandles.lookup().defineHiddenClass(classFile, false, ClassOption.STRONG);
       }

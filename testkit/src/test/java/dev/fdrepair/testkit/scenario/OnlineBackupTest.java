@@ -126,7 +126,7 @@ class OnlineBackupTest {
       restoreBackup(copy, LATEST);
       restartNodes(copy);
 
-      assertThat(continueHistory(copy, shardCount)).isEqualTo(expectedResults);
+      assertThat(continueHistory(copy, 1)).isEqualTo(expectedResults);
     }
   }
 
@@ -142,7 +142,7 @@ class OnlineBackupTest {
       createHistory(split);
       split.splitShards(18);
       createBackup(split);
-      List<Object> results = continueHistory(split, 18);
+      List<Object> results = continueHistory(split, 1);
       // The split is a table version, which the descriptor and the dry run show.
       assertThat(results.subList(5, results.size()))
           .isEqualTo(expectedResults.subList(5, results.size()));
@@ -152,7 +152,7 @@ class OnlineBackupTest {
 
     try (var copy = new ClusterFixture(2, 3)) {
       restoreBackup(copy, LATEST);
-      assertThat(continueHistory(copy, 18)).isEqualTo(expectedResults);
+      assertThat(continueHistory(copy, 1)).isEqualTo(expectedResults);
     }
   }
 
@@ -441,7 +441,8 @@ class OnlineBackupTest {
     "4, 2, membership.saveShardMap",
     "4, 3, membership.saveShardMap",
     "6, 5, membership.saveShardMap",
-    "4, 2, backup.transferShard"
+    "4, 2, backup.transferShard",
+    "4, 5, backup.transferShard"
   })
   void changeOfTheShardCountSurvivesARestartOfTheControllerLeader(
       int originalNodeCount, int nodeCount, String faultMethod) {
@@ -468,6 +469,9 @@ class OnlineBackupTest {
       assertThat(hasRestarted).isTrue();
       copy.cluster.awaitReady();
       assertThat(readRows(copy, TABLE)).isEqualTo(expectedRows);
+      assertThat(copy.client.openTable(TABLE).getShardCount()).isEqualTo(2 * originalNodeCount);
+      assertThat(copy.admin.getClusterStatus().getShardCount())
+          .isEqualTo(2 * Math.max(originalNodeCount, nodeCount));
     }
   }
 
@@ -621,7 +625,8 @@ class OnlineBackupTest {
 
   /**
    * Returns the results of operations that depend on every part of the table's state. A log is read
-   * shard by shard, so its lines are grouped as a split into {@code shardCount} shards would.
+   * shard by shard, so its lines are grouped as a split into {@code shardCount} shards would. A
+   * count of 1 keeps their order.
    */
   private static List<Object> continueHistory(ClusterFixture fixture, int shardCount) {
     Table table = fixture.client.openTable(TABLE);
