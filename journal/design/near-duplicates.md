@@ -43,6 +43,9 @@ duplicates. A match starts a full scan, so a refusal never depends on the order 
 - Epoch milliseconds and `b'A7'` were left open as further spellings. Each is one reading: a number is a distance from 1970 in any of five units, and an identifier
   before quotes or parentheses is a literal. Two literals are compared whole, since `a(1)` is not `b(1)`.
 
+- A third tester had every feed of new keys in Arabic-Indic digits refused, because folding dropped those digits as punctuation. It now converts them. "Padding has no chance collisions" was wrong too:
+  a hexadecimal counter has both `a1` and `a01`. And a serial number with a time of day, `46023.03403`, duplicated its table.
+
 ## Keys of one format
 
 The scan ran under the table's lock, for each of 30 feeds. But two different keys of one strict format never fold alike: a prefix and a number

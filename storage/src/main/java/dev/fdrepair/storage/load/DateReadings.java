@@ -48,6 +48,9 @@ final class DateReadings {
 
   private static final int MAX_WORD_COUNT = 5;
 
+  /** A spreadsheet's days since its epoch. A shorter fraction can be a line number. */
+  private static final Pattern SPREADSHEET_TIME = Pattern.compile("\\d{5}[.,]\\d{4,}");
+
   private static final Pattern UNIX_TIME = Pattern.compile("-?[1-9]\\d{2,18}(\\.\\d{1,9})?");
   private static final List<ChronoUnit> UNIX_TIME_UNITS =
       List.of(
@@ -73,7 +76,18 @@ final class DateReadings {
    * is UTC.
    */
   static Set<String> readDates(String text) {
-    return Sets.union(readCalendarDates(text), readUnixTimes(text));
+    return Sets.union(
+        SPREADSHEET_TIME.matcher(text).matches()
+            ? readSpreadsheetTime(text)
+            : readCalendarDates(text),
+        readUnixTimes(text));
+  }
+
+  private static Set<String> readSpreadsheetTime(String text) {
+    double days = Double.parseDouble(text.replace(',', '.'));
+    long seconds = Math.round(days * Duration.ofDays(1).toSeconds());
+    return Set.of(
+        SPREADSHEET_EPOCH.atStartOfDay().plusSeconds(seconds).toInstant(ZoneOffset.UTC).toString());
   }
 
   /** Reads a number as a distance from 1970 in each unit, and as the midnight of any time zone. */

@@ -26,15 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A key cell without the differences that an export or a spreadsheet introduces: letter case,
- * Unicode form, spaces, punctuation, leading zeros, the notation of a number or a date, and a
- * literal's type. Immutable.
+ * Unicode form, the script of digits, spaces, punctuation, leading zeros, the notation of a number
+ * or a date, and a literal's type. Immutable.
  */
 final class FoldedCell {
-  private static final Pattern TOKEN = Pattern.compile("\\d+|[\\p{L}\\p{M}\\p{So}]+|[+#-]+$");
+  private static final Pattern TOKEN =
+      Pattern.compile("\\d+|[\\p{L}\\p{M}\\p{Nl}\\p{No}\\p{So}]+|[+#-]+$");
   private static final Pattern NUMBER =
       Pattern.compile(
           "[+-]?(\\d{1,40}|\\d{1,3}(,\\d{3}){1,12})(\\.\\d{0,40}(e[+-]?\\d{1,3})?|e[+-]\\d{1,3})?");
   private static final Pattern LEADING_ZEROS = Pattern.compile("(?<![\\d.])0+(?=\\d)");
+  private static final Pattern LEADING_ZEROS_OF_WORD =
+      Pattern.compile("(?<![\\d.\\p{L}])0+(?=\\d)");
+  private static final Pattern NON_ASCII_DIGIT = Pattern.compile("[\\p{Nd}&&[^0-9]]");
 
   /** A value as a programming language prints it, such as b'A7', Decimal('7') or np.int64(7). */
   private static final Pattern LITERAL =
@@ -228,9 +232,14 @@ final class FoldedCell {
             && listLastDigits().equals(stored.listLastDigits()));
   }
 
-  /** Whether the cells differ at most in surrounding spaces and leading zeros. */
-  boolean differsOnlyInPadding(FoldedCell other) {
-    return removePadding().equals(other.removePadding());
+  /**
+   * Whether the cells differ at most in surrounding spaces and leading zeros.
+   *
+   * @param areLettersDigits whether a zero after a letter is significant, as in hexadecimal a01
+   */
+  boolean differsOnlyInPadding(FoldedCell other, boolean areLettersDigits) {
+    Pattern zeros = areLettersDigits ? LEADING_ZEROS_OF_WORD : LEADING_ZEROS;
+    return removePadding(zeros).equals(other.removePadding(zeros));
   }
 
   /**
@@ -253,8 +262,8 @@ final class FoldedCell {
     return DIGIT.collapseFrom(text, '0');
   }
 
-  private String removePadding() {
-    return LEADING_ZEROS.matcher(CharMatcher.whitespace().trimFrom(original)).replaceAll("");
+  private String removePadding(Pattern zeros) {
+    return zeros.matcher(CharMatcher.whitespace().trimFrom(original)).replaceAll("");
   }
 
   /** Removes the century from a year. */
@@ -280,6 +289,9 @@ final class FoldedCell {
   }
 
   private static String normalizeText(String cell) {
-    return Normalizer.normalize(cell, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT).strip();
+    String text = Normalizer.normalize(cell, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT).strip();
+    return NON_ASCII_DIGIT
+        .matcher(text)
+        .replaceAll(digit -> Integer.toString(Character.digit(digit.group().codePointAt(0), 10)));
   }
 }

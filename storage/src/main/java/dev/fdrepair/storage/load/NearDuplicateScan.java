@@ -241,7 +241,7 @@ public final class NearDuplicateScan {
     samples.andNot(samplesWithKeyMatch);
     for (int sample = samples.nextSetBit(0); sample >= 0; sample = samples.nextSetBit(sample + 1)) {
       if (canEqual(sample, cells) && loadedRows.findRow(key) == null) {
-        boolean isPadding = allCellsMatch(sample, cells, FoldedCell::differsOnlyInPadding);
+        boolean isPadding = differsOnlyInPadding(sample, cells);
         samplesWithKeyMatch.set(sample);
         matchesBySampleAndColumn.put(
             sample, KEY_COLUMN, new Match(sample, KEY_COLUMN, 1, key.values(), isPadding));
@@ -290,6 +290,12 @@ public final class NearDuplicateScan {
   private boolean canEqual(int sample, List<FoldedCell> storedCells) {
     return IntStream.range(0, storedCells.size())
         .allMatch(index -> keyColumns.get(index).canEqual(sample, storedCells.get(index)));
+  }
+
+  private boolean differsOnlyInPadding(int sample, List<FoldedCell> storedCells) {
+    return IntStream.range(0, storedCells.size())
+        .allMatch(
+            index -> keyColumns.get(index).differsOnlyInPadding(sample, storedCells.get(index)));
   }
 
   private boolean allCellsMatch(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the sampled rows whose cell in one key column can equal a stored cell. Immutable. */
 final class SampledKeyColumn {
   private static final Pattern COUNTER = Pattern.compile("([A-Za-z_-]*)\\d+");
+  private static final Pattern LETTER_AFTER_DIGIT = Pattern.compile("\\d[A-Za-z]");
 
   /** The text before the digits, if all cells are that text and one group of digits. */
   private final byte @Nullable [] counterPrefix;
@@ -34,6 +35,9 @@ final class SampledKeyColumn {
   private final boolean hasDateInWords;
   private final boolean hasFixedFractionLength;
 
+  /** Whether the cells may be numbers in a base above 10. */
+  private final boolean areLettersDigits;
+
   SampledKeyColumn(List<String> texts) {
     cells = texts.stream().map(FoldedCell::new).toList();
     for (int sample = 0; sample < cells.size(); sample++) {
@@ -46,6 +50,7 @@ final class SampledKeyColumn {
       cell.findRounding().ifPresent(roundings::add);
     }
     counterPrefix = findCounterPrefix(texts);
+    areLettersDigits = texts.stream().anyMatch(LETTER_AFTER_DIGIT.asPredicate());
     hasFixedFractionLength =
         cells.stream().mapToInt(FoldedCell::getFractionLength).distinct().count() == 1;
     List<FoldedCell> contents = Lists.transform(cells, FoldedCell::getContent);
@@ -96,6 +101,10 @@ final class SampledKeyColumn {
   boolean canEqual(int sample, FoldedCell stored) {
     FoldedCell cell = cells.get(sample);
     return cell.canEqual(stored) && (hasFixedFractionLength || !cell.extendsFraction(stored));
+  }
+
+  boolean differsOnlyInPadding(int sample, FoldedCell stored) {
+    return cells.get(sample).differsOnlyInPadding(stored, areLettersDigits);
   }
 
   /** Returns false, without an allocation, for most cells that have no candidate. */

@@ -48,6 +48,7 @@ class NearDuplicateTest {
             "ÉCOLE>école",
             "caf\u00e9>cafe\u0301",
             "１２３>123",
+            "123>١٢٣",
             "007>7",
             "7>'007",
             "8>8.0",
@@ -76,6 +77,8 @@ class NearDuplicateTest {
             "2026-01-31>20260131",
             "2026-01-31>46053",
             "46053>2026-01-31",
+            "2026-01-01 00:49:00>46023.03403",
+            "46023,0340277778>2026-01-01T00:49:00",
             "2024-01-01>1704067200000",
             "1704067200000>2024-01-01",
             "2024-01-01>19723",
@@ -129,6 +132,10 @@ class NearDuplicateTest {
             "7.12>7.1",
             "-122.419416>-122.41943",
             "10>100",
+            "٣>٢٠٠",
+            "पत्र-१>पत्र-२",
+            "二>二〇",
+            "10001,1>10001,11",
             "1-23>12-3",
             "10.1.11.2>10.11.1.2",
             "A+>A-",
@@ -231,6 +238,18 @@ class NearDuplicateTest {
     assertThatThrownBy(() -> loadRows(request, rows)).hasMessageContaining("1 of 46");
     rows.set(45, List.of("KEY1", "x"));
     assertThat(loadRows(request, rows).notices()).singleElement().asString().contains("'KEY1'");
+  }
+
+  @Test
+  void zeroAfterALetterIsPaddingOnlyIfLettersAreNoDigits() {
+    LoadRequest request = createTable(createRows(0, 0xa00, "%x", "x"));
+
+    loadRows(request, createRows(0xa00, 0xb00, "%x", "x"));
+
+    assertThat(countRows(request.table())).isEqualTo(0xb00);
+    List<List<String>> rows = new ArrayList<>(createRows(0, 50, "key%d", "x"));
+    rows.add(List.of("b01", "x"));
+    assertThatThrownBy(() -> loadRows(request, rows)).hasMessageContaining("1 of 51");
   }
 
   @Test
