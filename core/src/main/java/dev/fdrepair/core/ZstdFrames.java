@@ -1,9 +1,12 @@
 package dev.fdrepair.core;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import com.google.common.base.Suppliers;
+import io.airlift.compress.MalformedInputException;
 import io.airlift.compress.zstd.ZstdDecompressor;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +25,14 @@ public final class ZstdFrames {
     return IS_LOADED.get();
   }
 
+  /** Returns a frame of the first {@code length} bytes. It needs {@link #hasNativeLibrary}. */
+  public static byte[] compressBytes(byte[] bytes, int length) {
+    byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(length))];
+    long frameLength =
+        Zstd.compressByteArray(frame, 0, frame.length, bytes, 0, length, COMPRESSION_LEVEL);
+    return Arrays.copyOf(frame, Math.toIntExact(frameLength));
+  }
+
   public static int getDecompressedLength(byte[] frame) {
     return Math.toIntExact(ZstdDecompressor.getDecompressedSize(frame, 0, frame.length));
   }
@@ -34,6 +45,21 @@ public final class ZstdFrames {
     byte[] content = new byte[length];
     new ZstdDecompressor().decompress(frame, 0, frame.length, content, 0, length);
     return content;
+  }
+
+  /**
+   * Fills the first {@code length} bytes of {@code target}, or returns false if {@code frame} has
+   * any other content.
+   */
+  public static boolean tryDecompressFrame(byte[] frame, byte[] target, int length) {
+    try {
+      return length
+          == (hasNativeLibrary()
+              ? Zstd.decompressByteArray(target, 0, length, frame, 0, frame.length)
+              : new ZstdDecompressor().decompress(frame, 0, frame.length, target, 0, length));
+    } catch (ZstdException | MalformedInputException _) {
+      return false;
+    }
   }
 
   private static boolean tryLoadLibrary() {

@@ -124,13 +124,16 @@ public final class Node implements AutoCloseable {
             options.config().getNodeCount());
     this.options = options;
     this.startNanos = environment.scheduler().getNanoTime();
+    // Between the nodes of one machine, compression costs more time than it saves.
+    boolean compressesTransfers =
+        options.config().getNode(options.getNodeId()).address().requiresTls();
     var exchanges =
         new ExchangeService(
             environment.scheduler(),
             environment.memory(),
             transport,
             dispatcher,
-            options.config().getNode(options.getNodeId()).address().requiresTls());
+            compressesTransfers);
     this.workers = new WorkerService(options.getNodeId(), environment, transport, exchanges);
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.clocks =
@@ -154,6 +157,7 @@ public final class Node implements AutoCloseable {
             shardMapView);
     this.drain =
         new NodeDrain(environment.scheduler(), controllerClient::getShardMap, options.getNodeId());
+    raft.setFileCompression(compressesTransfers);
     raft.setDrainDetector(drain::isDraining);
     raft.setSlowdownDetector(workers.getSlowdown()::isSlow);
     this.start = new NodeStart(environment, raft);
@@ -170,7 +174,13 @@ public final class Node implements AutoCloseable {
             options.dataDirectory().resolve("row-copies"),
             options.pageCacheBytes());
     this.loads =
-        new LoadService(environment, transport, options.getNodeId(), controllerClient, shards);
+        new LoadService(
+            environment,
+            transport,
+            options.getNodeId(),
+            controllerClient,
+            shards,
+            compressesTransfers);
   }
 
   /**
@@ -263,6 +273,7 @@ public final class Node implements AutoCloseable {
             .setStartNanos(startNanos)
             .setDataDirectory(options.dataDirectory().toString())
             .setConnectionCount(transport.getConnectionCount())
+            .setHasLargeCompaction(shards.hasLargeCompaction())
             .addAllReplicas(replicas);
     credentialsReporter.accept(status);
     versions.describeVersions(status);

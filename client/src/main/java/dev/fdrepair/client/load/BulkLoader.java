@@ -45,8 +45,6 @@ public final class BulkLoader {
   /** How long a load waits for a lock under which nothing commits. A long pass can hold it. */
   private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(15);
 
-  private static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(30);
-
   /** The failures of a load that the commit of other loads may have excluded. */
   private static final Set<ErrorCode> EXCLUSION_CODES =
       Set.of(ErrorCode.ABORTED, ErrorCode.FENCED, ErrorCode.UNAVAILABLE);
@@ -330,7 +328,8 @@ public final class BulkLoader {
             .setUpload(UploadId.newBuilder().setId(lease.getId()))
             .setTableId(table.getTableId())
             .setTableVersion(table.getVersion());
-    long deadlineNanos = calls.scheduler().getNanoTime() + MAX_COMPACTION_WAIT.toNanos();
+    long deadlineNanos =
+        calls.scheduler().getNanoTime() + LoadMethods.MAX_COMPACTION_WAIT.toNanos();
     List<CompletableFuture<BoolValue>> responses = new ArrayList<>();
     for (int shard = 0; shard < controller.getShardMap().getShardCount(table); shard++) {
       AwaitCompactionRequest shardRequest = request.setShard(shard).build();

@@ -23,7 +23,13 @@ record ClientInput(NodeCalls calls, RowSource source) implements LoadInput {
   @Override
   public SentRows sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
-    var sender = new PartSender(calls, new BlockBatcher(calls, () -> false), plan, nodeByShard);
+    var sender =
+        new PartSender(
+            calls,
+            new BlockBatcher(calls, () -> false),
+            plan,
+            nodeByShard,
+            /* compressesFor= */ _ -> false);
     long[] rowCounts =
         sender.sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
     var _ = calls.scheduler().await(sender.getCompletion());

@@ -79,6 +79,9 @@ public final class LoadMethods {
   /** How long a load that has committed waits for a shard that does not answer. */
   public static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(4);
 
+  /** How long a committed load waits for its compaction in all. */
+  public static final Duration MAX_COMPACTION_WAIT = Duration.ofSeconds(30);
+
   /** A node discards an upload that its client has not renewed for this long. */
   public static final Duration UPLOAD_LEASE_DURATION = Duration.ofSeconds(20);
 

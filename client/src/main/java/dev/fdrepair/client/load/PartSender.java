@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartSender {
   private static final int BUFFER_BYTES = 32 << 20;
-  private static final int MAX_BLOCK_BYTES = 256 << 10;
+
   private static final int MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
 
   private static final int PROGRESS_ROW_COUNT = 4096;
@@ -44,15 +45,26 @@ public final class PartSender {
   private final BadRowCollector badRows;
   private final RowPartitioner partitioner;
   private final Map<Integer, Integer> nodeByShard;
+  private final IntPredicate compressesFor;
   private final int blockBytes;
   private final ConcurrentSkipListMap<Integer, RuntimeException> failuresBySplit =
       new ConcurrentSkipListMap<>();
   private final Queue<CompletableFuture<Empty>> batchedBlocks = new ConcurrentLinkedQueue<>();
   private volatile boolean isCancelled;
 
-  /** {@code nodeByShard} has the shards to load, and the node that takes each one's rows. */
+  /**
+   * Creates the sender of one part.
+   *
+   * @param nodeByShard the shards to load, and the node that takes each one's rows
+   * @param compressesFor accepts the nodes whose blocks are compressed
+   */
   public PartSender(
-      NodeCalls calls, BlockBatcher batcher, LoadPlan plan, Map<Integer, Integer> nodeByShard) {
+      NodeCalls calls,
+      BlockBatcher batcher,
+      LoadPlan plan,
+      Map<Integer, Integer> nodeByShard,
+      IntPredicate compressesFor) {
+    this.compressesFor = compressesFor;
     int shardCount = plan.getShardCount();
     this.batcher = batcher;
     this.calls = calls;
@@ -60,7 +72,7 @@ public final class PartSender {
     this.badRows = new BadRowCollector(plan.getMaxBadRowCount());
     this.partitioner = new RowPartitioner(plan, shardCount);
     this.nodeByShard = new ConcurrentHashMap<>(nodeByShard);
-    this.blockBytes = Math.min(MAX_BLOCK_BYTES, BUFFER_BYTES / shardCount);
+    this.blockBytes = Math.min(RowBlock.MAX_ORDINARY_BYTES, BUFFER_BYTES / shardCount);
   }
 
   /**
@@ -233,8 +245,7 @@ public final class PartSender {
         if (block != null && nodeId != null) {
           var acknowledgement = new CompletableFuture<Empty>();
           blocks.add(
-              new BlockBatcher.Block(
-                  nodeId, createRequest(shard, block.trimBuffer()), acknowledgement));
+              new BlockBatcher.Block(nodeId, createRequest(shard, nodeId, block), acknowledgement));
           batchedBlocks.add(skipShardOnFailure(shard, acknowledgement));
           openBlocks[shard] = null;
         }
@@ -249,7 +260,7 @@ public final class PartSender {
       if (block == null || nodeId == null) {
         return;
       }
-      AppendBlockRequest request = createRequest(shard, block);
+      AppendBlockRequest request = createRequest(shard, nodeId, block);
       CompletableFuture<Empty> acknowledgement =
           calls.callNode(nodeId, LoadMethods.APPEND_BLOCK, request, NodeCalls.SHARD_RETRY_TIMEOUT);
       sentBlocks.add(
@@ -259,12 +270,11 @@ public final class PartSender {
       awaitAcknowledgements(MAX_UNACKNOWLEDGED_BYTES);
     }
 
-    private AppendBlockRequest createRequest(int shard, RowBlock block) {
-      return AppendBlockRequest.newBuilder()
+    private AppendBlockRequest createRequest(int shard, int nodeId, RowBlock block) {
+      return block
+          .createRequest(compressesFor.test(nodeId))
           .setId(plan.getId())
           .setShard(shard)
-          .setBlockId(block.getBlockId())
-          .setRows(block.toByteString())
           .build();
     }
 

@@ -2,16 +2,27 @@ package dev.fdrepair.client.load;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.ZstdFrames;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Rows for one shard in the block format of this package. Not thread-safe. */
 public final class RowBlock {
+  /** Only a block of one row is larger. That is never compressed. */
+  static final int MAX_ORDINARY_BYTES = 256 << 10;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final int SHORT_CELL_BYTES = 3 * Long.BYTES;
+  private static final int SPARE_CAPACITY_DIVISOR = 8;
   private static final int MAX_TAG_BYTES = 10;
   private static final int MAX_LENGTH_BYTES = 5;
   private static final long GROWTH_FACTOR = 4;
@@ -36,12 +47,33 @@ public final class RowBlock {
     return plan.getSettings().getDeleteConditionsCount() > 0;
   }
 
+  /** Returns the size of the rows of {@code request} once they are decompressed. */
+  public static int getDecodedSize(AppendBlockRequest request) {
+    int size = request.getUncompressedSize();
+    if (size < 0 || size > MAX_ORDINARY_BYTES) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected an uncompressed_size of at most %d, but got %d"
+              .formatted(MAX_ORDINARY_BYTES, size));
+    }
+    return size > 0 ? size : request.getRows().size();
+  }
+
   /**
-   * Passes each row in the first {@code size} bytes of {@code block} to {@code sink}, with its
-   * source tag as its position.
+   * Passes each row of {@code request} to {@code sink}, with its source tag as its position.
+   *
+   * @param buffer has at least {@link #getDecodedSize} bytes
    */
-  public static void decodeRows(byte[] block, int size, int columnCount, RowSink sink) {
-    CodedInputStream input = CodedInputStream.newInstance(block, 0, size);
+  public static void decodeRows(
+      AppendBlockRequest request, byte[] buffer, int columnCount, RowSink sink) {
+    int size = getDecodedSize(request);
+    if (request.getUncompressedSize() == 0) {
+      request.getRows().copyTo(buffer, 0);
+    } else if (!ZstdFrames.tryDecompressFrame(request.getRows().toByteArray(), buffer, size)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "a row block is no zstd frame of " + size + " bytes");
+    }
+    CodedInputStream input = CodedInputStream.newInstance(buffer, 0, size);
     int[] offsets = new int[columnCount];
     int[] lengths = new int[columnCount];
     try {
@@ -55,7 +87,7 @@ public final class RowBlock {
             input.skipRawBytes(length);
           }
         }
-        sink.addRow(block, offsets, lengths, sourceTag);
+        sink.addRow(buffer, offsets, lengths, sourceTag);
       }
     } catch (IOException failure) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, "malformed row block", failure);
@@ -67,10 +99,6 @@ public final class RowBlock {
     return MAX_TAG_BYTES + MAX_LENGTH_BYTES * columnCount + cellBytes;
   }
 
-  long getBlockId() {
-    return blockId;
-  }
-
   int getFreeBytes() {
     return capacity - size;
   }
@@ -80,28 +108,54 @@ public final class RowBlock {
     if (bytes.length - size < maxSize) {
       bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, GROWTH_FACTOR * (size + maxSize)));
     }
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes, size, maxSize);
-    try {
-      output.writeUInt64NoTag(sourceTag);
-      for (int cell = 0; cell < lengths.length; cell++) {
-        output.writeUInt32NoTag(lengths[cell] + 1);
-        if (lengths[cell] > 0) {
-          output.writeRawBytes(buffer, offsets[cell], lengths[cell]);
+    int end = writeVarint(sourceTag, size);
+    for (int cell = 0; cell < lengths.length; cell++) {
+      int length = lengths[cell];
+      int offset = offsets[cell];
+      if (length >= 0
+          && length <= SHORT_CELL_BYTES
+          && offset <= buffer.length - SHORT_CELL_BYTES
+          && end < bytes.length - SHORT_CELL_BYTES) {
+        // Copying too much is harmless, and needs no branch that depends on the length.
+        bytes[end++] = (byte) (length + 1);
+        for (int i = 0; i < SHORT_CELL_BYTES; i += Long.BYTES) {
+          WORDS.set(bytes, end + i, (long) WORDS.get(buffer, offset + i));
         }
+        end += length;
+        continue;
       }
-    } catch (IOException failure) {
-      throw new IllegalStateException("the row does not fit in the block", failure);
+      end = writeVarint(Integer.toUnsignedLong(length + 1), end);
+      if (length > 0) {
+        System.arraycopy(buffer, offset, bytes, end, length);
+        end += length;
+      }
     }
-    size += output.getTotalBytesWritten();
+    size = end;
   }
 
-  /** Frees the spare capacity of a complete block, and returns the block. */
-  RowBlock trimBuffer() {
-    bytes = Arrays.copyOf(bytes, size);
-    return this;
+  /** Returns the offset after the varint. */
+  private int writeVarint(long value, int start) {
+    int offset = start;
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      bytes[offset++] = (byte) (rest | 0x80);
+    }
+    bytes[offset] = (byte) rest;
+    return offset + 1;
   }
 
-  ByteString toByteString() {
-    return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+  /** Returns a request with the block's id and rows, which retains little spare capacity. */
+  AppendBlockRequest.Builder createRequest(boolean compresses) {
+    AppendBlockRequest.Builder request = AppendBlockRequest.newBuilder().setBlockId(blockId);
+    if (compresses && size <= MAX_ORDINARY_BYTES && ZstdFrames.hasNativeLibrary()) {
+      return request
+          .setUncompressedSize(size)
+          .setRows(UnsafeByteOperations.unsafeWrap(ZstdFrames.compressBytes(bytes, size)));
+    }
+    boolean isNearlyFull = bytes.length - size <= size / SPARE_CAPACITY_DIVISOR;
+    return request.setRows(
+        isNearlyFull
+            ? UnsafeByteOperations.unsafeWrap(bytes, 0, size)
+            : ByteString.copyFrom(bytes, 0, size));
   }
 }

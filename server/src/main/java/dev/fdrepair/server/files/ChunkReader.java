@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
+import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.server.files.proto.Chunk;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -27,6 +28,9 @@ import java.util.zip.CRC32C;
  * callers never wait for the disk.
  */
 final class ChunkReader {
+  /** Most larger files are full segments and their indexes, which zstd hardly shrinks. */
+  private static final long MAX_COMPRESSED_FILE_BYTES = 24 << 20;
+
   private final FileContext context;
   private final Consumer<String> verifier;
   private final Consumer<String> missingFileListener;
@@ -45,10 +49,10 @@ final class ChunkReader {
     this.urgentReadExecutor = context.scheduler().createSerialExecutor("read-urgent-chunks");
   }
 
-  CompletableFuture<Chunk> readChunk(String name, long offset) {
+  CompletableFuture<Chunk> readChunk(String name, long offset, boolean acceptsCompression) {
     return openFile(name)
         .thenApplyAsync(
-            checksums -> readVerifiedChunk(name, offset, checksums),
+            checksums -> readVerifiedChunk(name, offset, checksums, acceptsCompression),
             FileMethods.isUrgent(name) ? urgentReadExecutor : readExecutor)
         .whenComplete((_, failure) -> {
           if (failure != null) {
@@ -101,7 +105,8 @@ final class ChunkReader {
   }
 
   /** Copies the bytes, so that page faults block this executor and not a network thread. */
-  private Chunk readVerifiedChunk(String name, long offset, int[] checksums) {
+  private Chunk readVerifiedChunk(
+      String name, long offset, int[] checksums, boolean acceptsCompression) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment content = context.disk().mapFile(context.resolveName(name), arena);
       long fileSize = content.byteSize();
@@ -119,9 +124,16 @@ final class ChunkReader {
             ErrorCode.CORRUPT_DATA,
             "%s has changed at offset %d on node %d".formatted(name, offset, context.localNode()));
       }
+      boolean isCompressed =
+          acceptsCompression
+              && fileSize <= MAX_COMPRESSED_FILE_BYTES
+              && ZstdFrames.hasNativeLibrary();
       return Chunk.newBuilder()
           .setFileSize(fileSize)
-          .setData(UnsafeByteOperations.unsafeWrap(data))
+          .setIsCompressed(isCompressed)
+          .setData(
+              UnsafeByteOperations.unsafeWrap(
+                  isCompressed ? ZstdFrames.compressBytes(data, data.length) : data))
           .build();
     }
   }

@@ -48,7 +48,14 @@ public final class DirectoryTransfer {
       int localNode,
       Path rootDirectory,
       Consumer<Path> verifier) {
-    root = new FileContext(environment, transport, localNode, NO_GROUP, rootDirectory);
+    root =
+        new FileContext(
+            environment,
+            transport,
+            localNode,
+            NO_GROUP,
+            rootDirectory,
+            /* acceptsCompression= */ false);
     readersByDirectory =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -72,7 +79,7 @@ public final class DirectoryTransfer {
         request ->
             readersByDirectory
                 .getUnchecked(root.resolveName(request.getDirectoryName()))
-                .readChunk(request.getFileName(), request.getOffset()));
+                .readChunk(request.getFileName(), request.getOffset(), root.acceptsCompression()));
   }
 
   public CompletableFuture<DirectoryListing> listFiles(int sourceNode, String directoryName) {
@@ -125,6 +132,11 @@ public final class DirectoryTransfer {
 
   private FileContext createContext(Path directory) {
     return new FileContext(
-        root.environment(), root.transport(), root.localNode(), NO_GROUP, directory);
+        root.environment(),
+        root.transport(),
+        root.localNode(),
+        NO_GROUP,
+        directory,
+        root.acceptsCompression());
   }
 }

@@ -3,12 +3,14 @@ package dev.fdrepair.server.files;
 import static dev.fdrepair.server.files.FileMethods.CHUNK_BYTES;
 
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.server.files.proto.Chunk;
 import dev.fdrepair.server.files.proto.ChunkRequest;
 import dev.fdrepair.storage.file.FileKind;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -45,7 +47,11 @@ record Download(
       int sourceGroup,
       int sourceNode,
       CompletableFuture<Chunk> abortSignal) {
-    var request = ChunkRequest.newBuilder().setGroup(sourceGroup).setName(name);
+    var request =
+        ChunkRequest.newBuilder()
+            .setGroup(sourceGroup)
+            .setName(name)
+            .setAcceptsCompression(context.acceptsCompression());
     Method<ChunkRequest, Chunk> method = FileMethods.getReadMethod(name);
     Source source =
         (offset, timeout) ->
@@ -63,7 +69,7 @@ record Download(
     String randomName = HexFormat.of().toHexDigits(context.environment().random().nextLong());
     Path partialFile = context.directory().resolve(randomName + PARTIAL_SUFFIX);
     try (Disk.OutputFile output = disk.createFile(partialFile)) {
-      output.append(firstChunk.getData().asReadOnlyByteBuffer());
+      output.append(decodeChunk(firstChunk));
       copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
       output.sync();
       new FilePublisher(context).publishFile(partialFile, name);
@@ -81,7 +87,7 @@ record Download(
         requests.add(requestTimedChunk(requestOffset, window));
         requestOffset += CHUNK_BYTES;
       }
-      output.append(awaitChunk(requests.remove(), offset).getData().asReadOnlyByteBuffer());
+      output.append(decodeChunk(awaitChunk(requests.remove(), offset)));
       if (offset % SYNC_INTERVAL_BYTES == 0) {
         // Other writers share the free space.
         checkFreeSpace(Math.max(0, fileSize - offset - CHUNK_BYTES));
@@ -90,6 +96,12 @@ record Download(
         context.disk().evictFile(file);
       }
     }
+  }
+
+  private static ByteBuffer decodeChunk(Chunk chunk) {
+    return chunk.getIsCompressed()
+        ? ByteBuffer.wrap(ZstdFrames.decompressFrame(chunk.getData().toByteArray()))
+        : chunk.getData().asReadOnlyByteBuffer();
   }
 
   private CompletableFuture<Chunk> requestTimedChunk(long offset, TransferWindow window) {

@@ -11,9 +11,18 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** What the parts of one {@link FileStore} share. */
+/**
+ * What the parts of one {@link FileStore} share.
+ *
+ * @param acceptsCompression whether its downloads accept compressed chunks
+ */
 record FileContext(
-    Environment environment, Transport transport, int localNode, int group, Path directory) {
+    Environment environment,
+    Transport transport,
+    int localNode,
+    int group,
+    Path directory,
+    boolean acceptsCompression) {
   private static final Pattern VALID_NAME = Pattern.compile("[\\w-][\\w.-]{0,199}");
 
   static boolean isValidName(String name) {

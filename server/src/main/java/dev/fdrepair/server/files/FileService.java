@@ -25,6 +25,7 @@ public final class FileService {
   private final int localNode;
   private final FileDeleter deleter;
   private final Map<Integer, FileStore> storesByGroup = new ConcurrentHashMap<>();
+  private volatile boolean acceptsCompression;
 
   public FileService(Environment environment, Transport transport, int localNode) {
     this.environment = environment;
@@ -40,10 +41,17 @@ public final class FileService {
     dispatcher.register(FileMethods.RELEASE, this::handleRelease);
   }
 
+  /** Sets whether the stores that are created from now on download compressed chunks. */
+  public void setCompression(boolean isEnabled) {
+    acceptsCompression = isEnabled;
+  }
+
   /** Creates the store of {@code group} without accessing the disk. */
   public FileStore createStore(int group, Path directory, FileOwner owner) {
     return new FileStore(
-        new FileContext(environment, transport, localNode, group, directory), owner, deleter);
+        new FileContext(environment, transport, localNode, group, directory, acceptsCompression),
+        owner,
+        deleter);
   }
 
   /** Lets other nodes use {@code store}. */
@@ -56,7 +64,7 @@ public final class FileService {
   }
 
   private CompletableFuture<Chunk> handleReadChunk(ChunkRequest request) {
-    return getStore(request.getGroup()).readChunk(request.getName(), request.getOffset());
+    return getStore(request.getGroup()).readChunk(request);
   }
 
   private CompletableFuture<FetchProgress> handleFetch(FileList request) {

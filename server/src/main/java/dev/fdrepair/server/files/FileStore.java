@@ -4,6 +4,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.files.proto.Chunk;
+import dev.fdrepair.server.files.proto.ChunkRequest;
 import dev.fdrepair.server.files.proto.FileList;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -162,9 +163,10 @@ public final class FileStore implements ReplicatedFiles {
     return context.group();
   }
 
-  CompletableFuture<Chunk> readChunk(String name, long offset) {
-    garbageCollector.renewLease(name);
-    return chunkReader.readChunk(name, offset);
+  CompletableFuture<Chunk> readChunk(ChunkRequest request) {
+    garbageCollector.renewLease(request.getName());
+    return chunkReader.readChunk(
+        request.getName(), request.getOffset(), request.getAcceptsCompression());
   }
 
   /** Like {@link #release}, for this replica only. */

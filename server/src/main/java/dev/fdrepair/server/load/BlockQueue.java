@@ -1,6 +1,5 @@
 package dev.fdrepair.server.load;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
@@ -36,7 +35,7 @@ final class BlockQueue {
   private final long poolBytes;
   private final int cellCount;
   private final LongSet blockIds = new LongOpenHashSet();
-  private final List<ByteString> heldBlocks = new ArrayList<>();
+  private final List<AppendBlockRequest> heldBlocks = new ArrayList<>();
   private boolean isHolding = true;
 
   BlockQueue(MemoryBudget budget, LoadPlan plan, LoadWorkers workers) {
@@ -51,27 +50,27 @@ final class BlockQueue {
     if (blockIds.contains(request.getBlockId())) {
       return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }
-    ByteString block = request.getRows();
+    int blockBytes = RowBlock.getDecodedSize(request);
     if (isHolding
-        && memory.getReservedBytes() + block.size() <= poolBytes / HOLDING_POOL_DIVISOR
+        && memory.getReservedBytes() + blockBytes <= poolBytes / HOLDING_POOL_DIVISOR
         && !memory.isPoolNearlyFull()
-        && memory.tryReserveBytes(block.size())) {
+        && memory.tryReserveBytes(blockBytes)) {
       blockIds.add(request.getBlockId());
-      heldBlocks.add(block);
+      heldBlocks.add(request);
       return CompletableFuture.completedFuture(Empty.getDefaultInstance());
     }
     submitHeldBlocks();
     long queuedBytes = memory.getReservedBytes();
     if (queuedBytes == 0) {
       // Writers that fill the pool release it only when they have received all of their rows.
-      memory.forceReserveBytes(block.size());
+      memory.forceReserveBytes(blockBytes);
     } else if (queuedBytes > poolBytes / QUEUE_POOL_DIVISOR
-        || !memory.tryReserveBytes(block.size())) {
+        || !memory.tryReserveBytes(blockBytes)) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the load queue of shard " + request.getShard() + " is full");
     }
     blockIds.add(request.getBlockId());
-    return submitBlocks(List.of(block));
+    return submitBlocks(List.of(request));
   }
 
   synchronized boolean hasHeldBlocks() {
@@ -87,8 +86,8 @@ final class BlockQueue {
     }
   }
 
-  private CompletableFuture<Empty> submitBlocks(List<ByteString> blocks) {
-    long byteCount = blocks.stream().mapToLong(ByteString::size).sum();
+  private CompletableFuture<Empty> submitBlocks(List<AppendBlockRequest> blocks) {
+    long byteCount = blocks.stream().mapToLong(RowBlock::getDecodedSize).sum();
     var start = new CompletableFuture<Empty>();
     boolean isSubmitted =
         workers.trySubmitTask(sink -> {
@@ -106,14 +105,13 @@ final class BlockQueue {
     return start;
   }
 
-  private void decodeBlocks(List<ByteString> blocks, long byteCount, ShardRowSink sink) {
-    byte[] buffer = new byte[blocks.stream().mapToInt(ByteString::size).max().orElse(0)];
+  private void decodeBlocks(List<AppendBlockRequest> blocks, long byteCount, ShardRowSink sink) {
+    byte[] buffer = new byte[blocks.stream().mapToInt(RowBlock::getDecodedSize).max().orElse(0)];
     long decodedBytes = 0;
     boolean isSampled = blocks.size() == 1;
-    for (ByteString block : blocks) {
-      block.copyTo(buffer, 0);
-      RowBlock.decodeRows(buffer, block.size(), cellCount, sink);
-      decodedBytes += block.size();
+    for (AppendBlockRequest block : blocks) {
+      RowBlock.decodeRows(block, buffer, cellCount, sink);
+      decodedBytes += RowBlock.getDecodedSize(block);
       if (!isSampled && decodedBytes > byteCount / SAMPLE_DIVISOR) {
         isSampled = true;
         sink.expectGrowth((double) byteCount / decodedBytes);

@@ -117,7 +117,13 @@ final class LoadAttempt {
     Map<Integer, Integer> nodeByShard = new HashMap<>();
     Streams.forEachPair(
         request.getShardsList().stream(), request.getNodeIdsList().stream(), nodeByShard::put);
-    var sender = new PartSender(context.calls(), context.batcher(), request.getPlan(), nodeByShard);
+    var sender =
+        new PartSender(
+            context.calls(),
+            context.batcher(),
+            request.getPlan(),
+            nodeByShard,
+            nodeId -> context.compressesRows() && nodeId != context.nodeId());
     Callable<SendPartResponse> task =
         context.createSourceTask(
             request.getSource(),

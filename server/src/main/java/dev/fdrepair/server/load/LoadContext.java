@@ -33,7 +33,8 @@ record LoadContext(
     AtomicInteger workerCount,
     TaskQueue sourceQueue,
     TaskQueue shardQueue,
-    BlockBatcher batcher) {
+    BlockBatcher batcher,
+    boolean compressesRows) {
   Scheduler getScheduler() {
     return calls.scheduler();
   }

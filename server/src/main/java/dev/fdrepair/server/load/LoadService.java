@@ -59,7 +59,8 @@ public final class LoadService {
       Transport transport,
       int nodeId,
       ControllerClient controller,
-      ShardHost shards) {
+      ShardHost shards,
+      boolean compressesRows) {
     var calls = new NodeCalls(environment.scheduler(), transport);
     var sourceQueue = new TaskQueue(environment.scheduler());
     context =
@@ -72,7 +73,8 @@ public final class LoadService {
             new AtomicInteger(),
             sourceQueue,
             new TaskQueue(environment.scheduler()),
-            new BlockBatcher(calls, sourceQueue::hasWaiters));
+            new BlockBatcher(calls, sourceQueue::hasWaiters),
+            compressesRows);
   }
 
   /** Whether some shard of this node is taking the rows of a load. */

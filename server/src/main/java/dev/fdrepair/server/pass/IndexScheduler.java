@@ -3,6 +3,7 @@ package dev.fdrepair.server.pass;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus.State;
@@ -86,6 +87,9 @@ public final class IndexScheduler {
     volatile RetainedIndexStatus status = RetainedIndexStatus.getDefaultInstance();
     long dueNanos;
 
+    /** Until this time, the compaction of the last operation postpones the check. */
+    long compactionDeadlineNanos;
+
     /** The time before which no job follows a failed one, whatever the table's operations. */
     long retryNanos;
 
@@ -102,6 +106,7 @@ public final class IndexScheduler {
     OptionalLong incompleteNanos = OptionalLong.empty();
 
     TableState(long nowNanos) {
+      compactionDeadlineNanos = nowNanos;
       retryNanos = nowNanos;
       updateNanos = nowNanos;
     }
@@ -154,7 +159,7 @@ public final class IndexScheduler {
         TableState state =
             statesByTable.computeIfAbsent(
                 table.getTable().getTableId(), _ -> new TableState(getNanoTime()));
-        if (advanceState(table, state)) {
+        if (advanceState(leadership, table, state)) {
           updateIndex(leadership, table, state);
           break;
         }
@@ -182,12 +187,18 @@ public final class IndexScheduler {
   }
 
   /** Returns whether the index of {@code table} is due for a check. */
-  private boolean advanceState(TableRecord table, TableState state) {
+  private boolean advanceState(Leadership leadership, TableRecord table, TableState state) {
     if (table.getLockOperationId() != 0 || !table.getTable().equals(state.table)) {
       state.setState(State.PENDING);
       state.table = table.getTable();
-      // A load returns only after its compaction.
       state.dueNanos = getNanoTime() + QUIET_TIME.plus(LoadMethods.COMPACTION_TIMEOUT).toNanos();
+      state.compactionDeadlineNanos = getNanoTime() + LoadMethods.MAX_COMPACTION_WAIT.toNanos();
+    } else if (getNanoTime() - state.compactionDeadlineNanos < 0
+        && leadership.getLiveness().getStatuses().stream()
+            .anyMatch(NodeStatus::getHasLargeCompaction)) {
+      // A load returns only after its compaction. A check would join the sweep of a slow node,
+      // which a hedge then cannot end, and so delay the pass that follows.
+      state.dueNanos = Math.max(state.dueNanos, getNanoTime() + QUIET_TIME.toNanos());
     }
     return getNanoTime() - state.dueNanos >= 0 && getNanoTime() - state.retryNanos >= 0;
   }

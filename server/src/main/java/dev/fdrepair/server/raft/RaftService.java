@@ -148,6 +148,11 @@ public final class RaftService {
     diskHangDetector = detector;
   }
 
+  /** Sets whether the replicas that start from now on download compressed files. */
+  public void setFileCompression(boolean isEnabled) {
+    fileService.setCompression(isEnabled);
+  }
+
   /** Like {@link #setDiskHangDetector}, for a node whose disk works. */
   public void setDrainDetector(BooleanSupplier detector) {
     drainDetector = detector;

@@ -51,6 +51,7 @@ final class CompactionHedger {
   private final Collection<ShardReplica> replicas;
   private final IntFunction<ShardReplica> replicasByShard;
   private volatile boolean isHedging;
+  private volatile boolean hasLargeCompaction;
 
   private record Candidate(ShardReplica replica, TableStore store, HedgeOffer offer) {}
 
@@ -78,17 +79,29 @@ final class CompactionHedger {
     return isHedging;
   }
 
+  /** Whether the last poll has found a large compaction open on a replica. It takes no lock. */
+  boolean hasLargeCompaction() {
+    return hasLargeCompaction;
+  }
+
   private void schedulePoll() {
     scheduler.schedule(
         POLL_INTERVAL,
         () ->
             Futures.onCompletion(
-                CompletableFuture.completedFuture(true)
-                    .thenCompose(_ -> offerHedges(listCandidates().iterator())),
+                CompletableFuture.completedFuture(true).thenCompose(_ -> pollReplicas()),
                 (_, _) -> {
                   isHedging = false;
                   schedulePoll();
                 }));
+  }
+
+  private CompletableFuture<?> pollReplicas() {
+    hasLargeCompaction =
+        replicas.stream()
+            .flatMap(replica -> replica.listStores().stream())
+            .anyMatch(store -> store.getCompactionStep().findLargeCompaction() != 0);
+    return offerHedges(listCandidates().iterator());
   }
 
   private List<Candidate> listCandidates() {

@@ -196,6 +196,11 @@ public final class ShardHost {
         .thenApply(values -> values.stream().reduce(0L, Math::max));
   }
 
+  /** See {@link CompactionHedger#hasLargeCompaction}. */
+  public boolean hasLargeCompaction() {
+    return hedger.hasLargeCompaction();
+  }
+
   /** Returns the tables of all local replicas. */
   public List<TableStore> listStores() {
     return replicasByShard.values().stream()

@@ -8,6 +8,7 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -53,6 +54,34 @@ class HedgedCompactionTest {
     Pass undo = fixture.awaitPass(fixture.passes.startLoadUndo(TABLE, 2, "", false));
     assertThat(undo.getState()).as(undo.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
     assertRows("old");
+  }
+
+  @Test
+  void indexCheckWaitsForTheCompactionOfALoad() {
+    loadValue("old");
+    fixture.admin.setRules(TABLE, "id -> value");
+    fixture.awaitRetainedIndex();
+    List<MemoryAccount> accounts =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(node ->
+                fixture
+                    .cluster
+                    .getProcess(node)
+                    .getEnvironment()
+                    .memory()
+                    .openAccount(MemoryPool.COMPACTION))
+            .toList();
+    accounts.forEach(memory -> memory.reserveBytes(memory.getAvailableBytes()));
+    fixture.simulation.schedule(
+        Duration.ofSeconds(20), () -> accounts.forEach(MemoryAccount::close));
+    List<String> methods = new ArrayList<>();
+    fixture.simulation.getNetwork().setRequestListener(methods::add);
+
+    loadValue("new");
+
+    assertThat(methods).doesNotContain("job.start");
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    assertThat(methods).contains("job.start");
   }
 
   private void loadValue(String value) {
