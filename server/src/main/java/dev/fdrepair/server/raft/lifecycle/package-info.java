@@ -1,2 +1,5 @@
-/** Starts, stops and maintains the replicas of a node, and serves their requests. */
+/**
+ * Assembles the Raft packages. Starts, stops and maintains the replicas of a node, and serves their
+ * requests.
+ */
 package dev.fdrepair.server.raft.lifecycle;
