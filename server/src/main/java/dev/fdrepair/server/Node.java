@@ -403,7 +403,7 @@ public final class Node implements AutoCloseable {
             shards,
             options.jobMemoryBytes(),
             scratchSpace,
-            new WorkBalancer(shards, controllerClient::getShardMap, workers.getSlowdown()));
+            new WorkBalancer(shards, controllerClient::getShardMap, workers.getSlowdown(), environment.scheduler()));
     new ConnectionKeepAlive(
             scheduler,
             transport,

@@ -1,5 +1,7 @@
 package dev.fdrepair.core.env;
 
+import java.util.function.Supplier;
+import java.util.OptionalDouble;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -61,6 +63,14 @@ public interface Scheduler extends AutoCloseable {
   /** Returns the CPU time of all background tasks and executors so far, or 0 if unknown. */
   default long getBackgroundCpuNanos() {
     return 0;
+  }
+
+  /**
+   * Starts to measure the share of the cores that background tasks can get, between 0.1 and 1. The
+   * supplier has the mean of the last 30 seconds, or nothing if that is unknown.
+   */
+  default Supplier<OptionalDouble> monitorAvailableCpu() {
+    return OptionalDouble::empty;
   }
 
   /** Marks the start of a long computation. Only a simulated slow process takes time for it. */

@@ -1,5 +1,8 @@
 package dev.fdrepair.core.env;
 
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.OptionalDouble;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
@@ -119,6 +122,13 @@ final class ThreadScheduler implements Scheduler {
   @Override
   public long getBackgroundCpuNanos() {
     return backgroundCpu.getCpuNanos();
+  }
+
+  @Override
+  public Supplier<OptionalDouble> monitorAvailableCpu() {
+    var availability = new CpuAvailability(Path.of("/proc"));
+    schedule(CpuAvailability.SAMPLE_INTERVAL, () -> availability.startSampling(this));
+    return availability::getShare;
   }
 
   static int computeParallelism(int coreCount, long heapBytes) {

@@ -21,15 +21,17 @@ import java.util.stream.Stream;
  * candidate, unless that host would delay the job. Immutable.
  */
 public final class PartPlacement {
-  /** Another host may have to read a part from its disk, so a move must gain this factor. */
-  private static final double MIN_MOVE_GAIN = 1.25;
+  /** A part takes so much longer on another host, which has to read its files from the disk. */
+  private static final double MOVED_PART_COST = 1.2;
 
   private final PartSurvey survey;
   private final List<PartDescriptor> parts;
   private final List<List<Integer>> candidatesByPart;
   private final double[] speeds;
   private final List<Integer> hostsByPart = new ArrayList<>();
-  private final int[] shardCountsByHost;
+  
+  /** The sum of {@link #estimateCost} over each host's parts. */
+  private final double[] costsByHost;
 
   PartPlacement(
       PartSurvey survey, List<PartDescriptor> parts, List<List<Integer>> candidatesByPart) {
@@ -37,12 +39,20 @@ public final class PartPlacement {
     this.parts = parts;
     this.candidatesByPart = List.copyOf(candidatesByPart);
     speeds = survey.estimateSpeeds();
-    shardCountsByHost = new int[speeds.length];
+    costsByHost = new double[speeds.length];
     for (PartDescriptor part : parts) {
       hostsByPart.add(this.candidatesByPart.get(part.getNumber()).getFirst());
-      shardCountsByHost[hostsByPart.getLast()] += part.getShardsCount();
+      costsByHost[hostsByPart.getLast()] += part.getShardsCount();
     }
-    while (tryMoveFromSlowestHost()) {}
+    // The speeds are estimates, so any host may turn out to be the slowest one.
+    List<Integer> slowestHostsFirst =
+        IntStream.range(0, speeds.length)
+            .boxed()
+            .sorted(Comparator.comparingDouble(host -> -estimateTime(host, 0)))
+            .toList();
+    for (int host : slowestHostsFirst) {
+      while (tryMovePart(host)) {}
+    }
   }
 
   public PartDescriptor getPart(int number) {
@@ -87,29 +97,36 @@ public final class PartPlacement {
     return survey;
   }
 
-  private boolean tryMoveFromSlowestHost() {
-    int source =
-        IntStream.range(0, speeds.length)
-            .boxed()
-            .max(Comparator.comparingDouble(host -> estimateTime(host, 0)))
-            .orElseThrow();
+  /** Moves the part that ends earliest on another host, if that is earlier than on this one. */
+  private boolean tryMovePart(int source) {
+    PartDescriptor bestPart = null;
+    int bestTarget = source;
+    double bestTime = estimateTime(source, 0);
     for (PartDescriptor part : listParts(source)) {
-      int shardCount = part.getShardsCount();
-      int target =
-          candidatesByPart.get(part.getNumber()).stream()
-              .min(Comparator.comparingDouble(host -> estimateTime(host, shardCount)))
-              .orElseThrow();
-      if (MIN_MOVE_GAIN * estimateTime(target, shardCount) < estimateTime(source, 0)) {
-        hostsByPart.set(part.getNumber(), target);
-        shardCountsByHost[source] -= shardCount;
-        shardCountsByHost[target] += shardCount;
-        return true;
+      for (int target : candidatesByPart.get(part.getNumber())) {
+        double time = estimateTime(target, estimateCost(part, target));
+        if (time < bestTime) {
+          bestPart = part;
+          bestTarget = target;
+          bestTime = time;
+        }
       }
     }
-    return false;
+    if (bestPart == null) {
+      return false;
+    }
+    hostsByPart.set(bestPart.getNumber(), bestTarget);
+    costsByHost[source] -= estimateCost(bestPart, source);
+    costsByHost[bestTarget] += estimateCost(bestPart, bestTarget);
+    return true;
   }
 
-  private double estimateTime(int host, int addedShardCount) {
-    return (shardCountsByHost[host] + addedShardCount) / speeds[host];
+  private double estimateCost(PartDescriptor part, int host) {
+    boolean isMoved = host != candidatesByPart.get(part.getNumber()).getFirst();
+    return part.getShardsCount() * (isMoved ? MOVED_PART_COST : 1);
+  }
+
+  private double estimateTime(int host, double addedCost) {
+    return (costsByHost[host] + addedCost) / speeds[host];
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.balance;
 
+import com.google.common.math.Quantiles;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -66,6 +67,11 @@ public final class PartSurvey {
             .stream()
             .sorted(Comparator.comparingInt(PartDescriptor::getNumber))
             .toList();
+  }
+
+  public PartSurvey withoutCpuShares() {
+    return new PartSurvey(
+        reports.stream().map(report -> report.toBuilder().clearAvailableCpuShare().build()).toList());
   }
 
   /** Returns CURRENT if the job can use the index, whatever has changed since its build. */
@@ -171,16 +177,26 @@ public final class PartSurvey {
     return reports.stream().anyMatch(Report::getIsLarge);
   }
 
-  /** Small differences do not last, so all but the slow and the cold hosts have the speed 1. */
+  /** Returns the speed of each host, relative to the median one. */
   double[] estimateSpeeds() {
     boolean areMostWarm =
         2 * reports.stream().filter(Report::getHasRunLargePass).count() > reports.size();
+    double[] shares =
+        reports.stream()
+            .mapToDouble(Report::getAvailableCpuShare)
+            .filter(share -> share > 0)
+            .toArray();
+    double medianShare = shares.length == 0 ? 1 : Quantiles.median().compute(shares);
     return reports.stream()
         .mapToDouble(report -> {
           if (areMostWarm && report.getIsWarmingUp() && !report.getHasRunLargePass()) {
             return COLD_SPEED;
           }
-          return 1.0 / Math.max(1, report.getSlowdownFactor());
+          double share = report.getAvailableCpuShare();
+          double speed = share > 0 ? share / medianShare : 1;
+          return report.getSlowdownFactor() > 1
+              ? Math.min(speed, 1.0 / report.getSlowdownFactor())
+              : speed;
         })
         .toArray();
   }

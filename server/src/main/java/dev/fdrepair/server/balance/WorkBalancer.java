@@ -1,5 +1,7 @@
 package dev.fdrepair.server.balance;
 
+import dev.fdrepair.core.env.Scheduler;
+import java.util.OptionalDouble;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.UnsafeByteOperations;
@@ -21,13 +23,15 @@ public final class WorkBalancer {
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
   private final Slowdown slowdown;
+  private final Supplier<OptionalDouble> availableCpuShare;
   private volatile boolean hasRunLargePass;
 
-  public WorkBalancer(ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown) {
+  public WorkBalancer(ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown, Scheduler scheduler) {
 
     this.host = host;
     this.shardMaps = shardMaps;
     this.slowdown = slowdown;
+    availableCpuShare = scheduler.monitorAvailableCpu();
   }
 
   /**
@@ -43,7 +47,7 @@ public final class WorkBalancer {
             .addAllCopies(copies)
             .setSlowdownFactor((float) slowdown.getFactor());
     if (isLarge && exchange.getWorkerCount() > 1) {
-      report.setIsLarge(true);
+      report.setIsLarge(true).setAvailableCpuShare((float) availableCpuShare.get().orElse(0));
       report.setHasRunLargePass(hasRunLargePass).setIsWarmingUp(slowdown.isWarmingUp());
     }
     int node = exchange.getNodeId(exchange.getWorkerIndex());

@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.sim;
 
+import java.util.function.Supplier;
+import java.util.OptionalDouble;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import io.micrometer.core.instrument.Timer;
@@ -43,6 +45,7 @@ public final class SimulatedScheduler implements Scheduler {
   private final Map<String, Duration> durationsByTaskName = new HashMap<>();
   private Duration taskDuration = Duration.ZERO;
   private Runnable yieldListener = () -> {};
+  private OptionalDouble availableCpuShare = OptionalDouble.empty();
   private boolean isPaused;
   private boolean areSerialExecutorsBlocked;
   private boolean isClosed;
@@ -79,6 +82,16 @@ public final class SimulatedScheduler implements Scheduler {
   /** Makes each later background task with {@code name} take {@code duration}. */
   public void setBackgroundTaskDuration(String name, Duration duration) {
     durationsByTaskName.put(name, duration);
+  }
+
+  /** Sets the result of {@link #monitorAvailableCpu}, and delays nothing. */
+  public void setAvailableCpuShare(double share) {
+    availableCpuShare = OptionalDouble.of(share);
+  }
+
+  @Override
+  public Supplier<OptionalDouble> monitorAvailableCpu() {
+    return () -> availableCpuShare;
   }
 
   /** Calls {@code listener} in each later {@link #yieldTask}. */

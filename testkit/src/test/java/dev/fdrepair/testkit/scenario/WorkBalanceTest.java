@@ -95,6 +95,26 @@ class WorkBalanceTest {
     }
   }
 
+  /** A part moves if its neighbor needs less time for 3.2 parts than the node for its own. */
+  @ParameterizedTest
+  @CsvSource({"0.8, 0.6, 6", "0.8, 0.2, 5", "0.2, 0.2, 6"})
+  void partsLeaveANodeWhoseCoresAreBusy(double otherShare, double share, int workerCount) {
+    fixture.awaitRetainedIndex();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      fixture
+          .cluster
+          .getProcess(node)
+          .getScheduler()
+          .setAvailableCpuShare(node == SLOW_NODE ? share : otherShare);
+    }
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(workerCount);
+    assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
   @Test
   void indexIsNotRebuiltForANodeThatHasBecomeSlow() {
     fixture.awaitRetainedIndex();
