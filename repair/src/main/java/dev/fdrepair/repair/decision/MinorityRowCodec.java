@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import java.util.Optional;
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.RuleSet;
@@ -31,13 +32,12 @@ final class MinorityRowCodec {
   /** A row's history, objects and search, besides the bytes of values. */
   private static final long OBJECT_BYTES_PER_ROW = 6000;
 
-  /** A value is in the message and in the row. Few cells have their column's maximum length. */
+  /** A value is in the message and in the row. */
   private static final long VALUE_COPY_COUNT = 2;
 
   private final EngineContext context;
   private final RowCodec rowCodec;
   private final List<SummaryFormat> summaryFormats;
-  private final Supplier<Long> maxRowBytes;
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record ReceivedGroup(
@@ -53,27 +53,24 @@ final class MinorityRowCodec {
         context.counter().getDeterminants().stream()
             .map(determinant -> new SummaryFormat(determinant.grouping()))
             .toList();
-    maxRowBytes =
-        Suppliers.memoize(() -> rowCodec.estimateMaxRowBytes(context.getTable().getSnapshot()));
   }
 
-  /** Bounds the heap of the positions {@code [start, end)} on another worker. */
-  long estimateBytes(MinorityCells cells, int start, int end) {
-    long valueBytes = maxRowBytes.get() * (end - start);
-    for (int entry = cells.getFirstEntry(start); entry < cells.getFirstEntry(end); entry++) {
-      if (entry == cells.getFirstEntry(start) || !cells.continuesGroup(entry)) {
-        valueBytes += cells.getGroup(entry).countSummaryBytes();
-      }
-    }
-    return OBJECT_BYTES_PER_ROW * (end - start) + VALUE_COPY_COUNT * valueBytes;
+  /** Returns the heap that {@code rowCount} rows take on another worker. */
+  static long estimateBytes(int rowCount, long inputBytes) {
+    return OBJECT_BYTES_PER_ROW * rowCount + VALUE_COPY_COUNT * inputBytes;
   }
 
-  byte[] encodeRows(MinorityCells cells, int start, int end) {
+  /** Encodes the positions {@code [start, end)}, unless they take over {@code maxHeapBytes}. */
+  Optional<ByteSlice> encodeRows(MinorityCells cells, int start, int end, long maxHeapBytes) {
+    long maxBytes = (maxHeapBytes - estimateBytes(end - start, 0)) / VALUE_COPY_COUNT;
     var writer = new MessageWriter();
-    rowCodec.writeRows(
+    if (!rowCodec.tryWriteRows(
         context.getTable().getSnapshot(),
         IntStream.range(start, end).map(cells::getRow).toArray(),
-        writer);
+        writer,
+        maxBytes)) {
+      return Optional.empty();
+    }
     for (int position = start; position < end; position++) {
       int firstEntry = cells.getFirstEntry(position);
       for (int entry = firstEntry; entry < cells.getFirstEntry(position + 1); entry++) {
@@ -82,10 +79,13 @@ final class MinorityRowCodec {
           writeKey(group.determinant(), group.key(), writer);
           group.summary().writeTo(writer);
           writer.writeVarint(position - start);
+          if (writer.getSize() > maxBytes) {
+            return Optional.empty();
+          }
         }
       }
     }
-    return writer.toByteArray();
+    return Optional.of(writer.asSlice());
   }
 
   /** Returns the cells of a table of only those rows, which reserve from {@code memory}. */

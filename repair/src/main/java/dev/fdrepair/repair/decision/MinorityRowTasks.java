@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import java.util.Optional;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.exchange.RoundTrace;
@@ -37,8 +38,9 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
   private final IdentityHashMap<RowEvaluation, MinorityRowBatch> stolenBatchesBySearch =
       new IdentityHashMap<>();
 
-  /** The tasks that have run before {@link #runTasks}. */
+  // The tasks that have run before runTasks, and their time.
   private int finishedTaskCount;
+  private long finishedTaskNanos;
 
   private record StolenBatch(
       TaskQueue.StolenTask task,
@@ -73,8 +75,10 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
       return false;
     }
     context.exchange().throwIfCancelled();
+    long startNanos = context.scheduler().getNanoTime();
     context.scheduler().yieldTask();
     runTask(finishedTaskCount++);
+    finishedTaskNanos += context.scheduler().getNanoTime() - startNanos;
     return true;
   }
 
@@ -97,6 +101,7 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
             context.exchange(),
             context.scheduler(),
             finishedTaskCount,
+            finishedTaskNanos,
             waitingByTask.size(),
             victimCount,
             this);
@@ -126,13 +131,12 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
   }
 
   @Override
-  public long estimateBytes(int task) {
-    return codec.estimateBytes(cells, getStart(task), getStart(task + 1));
-  }
-
-  @Override
-  public byte[] encodeInput(int task) {
-    return codec.encodeRows(cells, getStart(task), getStart(task + 1));
+  public Optional<TaskQueue.Input> encodeInput(int task, long maxBytes) {
+    int rowCount = getStart(task + 1) - getStart(task);
+    return codec
+        .encodeRows(cells, getStart(task), getStart(task + 1), maxBytes)
+        .map(message ->
+            new TaskQueue.Input(MinorityRowCodec.estimateBytes(rowCount, message.getLength()), message));
   }
 
   @Override
@@ -154,8 +158,8 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
 
   private StolenBatch startStolenTask(TaskQueue.StolenTask task) {
     MemoryAccount memory = context.memory().openChild();
-    memory.reserveBytes(task.byteCount());
-    MinorityCells stolenCells = codec.decodeRows(task.input(), memory);
+    memory.reserveBytes(task.input().byteCount());
+    MinorityCells stolenCells = codec.decodeRows(task.input().message(), memory);
     int rowCount = stolenCells.getRowCount();
     countRows(rowCount);
     var batch = new MinorityRowBatch(context, model, stolenCells, 0, rowCount);

@@ -42,24 +42,15 @@ public final class RowCodec {
     Arrays.setAll(positions, column -> Ints.indexOf(columns, column));
   }
 
-  /** Returns an upper bound of the bytes of the encoded cells of one row of {@code snapshot}. */
-  public long estimateMaxRowBytes(Snapshot snapshot) {
-    return IntStream.range(0, snapshot.getBatchCount())
-        .mapToObj(snapshot::getBatch)
-        .mapToLong(batch ->
-            Arrays.stream(columns)
-                .mapToLong(column -> Integer.BYTES + batch.getColumn(column).getMaxCellBytes())
-                .sum())
-        .max()
-        .orElse(0);
-  }
-
-  /** Appends the ascending {@code rows}. */
-  public void writeRows(Snapshot snapshot, int[] rows, MessageWriter writer) {
+  /** Appends the ascending {@code rows}, or returns false once {@code writer} exceeds the limit. */
+  public boolean tryWriteRows(Snapshot snapshot, int[] rows, MessageWriter writer, long maxBytes) {
     writer.writeVarint(rows.length);
     for (var cursor = new RowCursor(snapshot, columnSet, rows); cursor.advanceRow(); ) {
       for (int column : columns) {
         cursor.writeValue(column, writer);
+        if (writer.getSize() > maxBytes) {
+          return false;
+        }
       }
     }
     for (RowHistory history : snapshot.getHistories(rows)) {
@@ -70,7 +61,11 @@ public final class RowCodec {
             writer.writeVarint(cell.getKey());
             writeCell(cell.getValue(), positions[cell.getKey()] >= 0, writer);
           });
+      if (writer.getSize() > maxBytes) {
+        return false;
+      }
     }
+    return true;
   }
 
   /** Returns a batch that serves only single cells and histories. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.task;
 
+import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Scheduler;
@@ -41,6 +42,9 @@ public final class TaskQueue {
 
   private static final int MAX_STOLEN_TASK_COUNT = 8;
 
+  /** The tasks of a response divide its bytes equally, and each gets at least these. */
+  private static final long EXPECTED_TASK_BYTES = 3 << 20;
+
   /**
    * The tasks' inputs are at most half as large, and so fit into one message. A replay must repeat
    * a request, so only a lack of memory may make it ask for less.
@@ -53,25 +57,28 @@ public final class TaskQueue {
   public interface Tasks {
     void runTask(int task);
 
-    /** Returns an upper bound of the heap that the task takes, and of twice its input's size. */
-    long estimateBytes(int task);
-
-    /** Returns everything that another worker needs to run the task. */
-    byte[] encodeInput(int task);
+    /** Returns nothing if the task would take over {@code maxBytes} on another worker. */
+    Optional<Input> encodeInput(int task, long maxBytes);
 
     /** Receives the result of a stolen task, at least once. */
     void addResult(int task, ByteSlice result);
   }
 
-  /** A task of the worker {@code victim}, which takes up to {@code byteCount} bytes. */
-  public record StolenTask(int victim, int task, long byteCount, ByteSlice input) {}
+  /**
+   * Everything that another worker needs to run a task.
+   *
+   * @param byteCount the heap that the task takes there; at least twice the size of the message
+   */
+  public record Input(long byteCount, ByteSlice message) {}
+
+  /** A task of the worker {@code victim}. */
+  public record StolenTask(int victim, int task, Input input) {}
 
   private record Response(int requestNumber, ByteSlice message) {}
 
   private final Exchange exchange;
   private final Scheduler scheduler;
   private final Tasks tasks;
-  private final int finishedTaskCount;
   private final int taskCount;
   private final long startNanos;
 
@@ -100,12 +107,14 @@ public final class TaskQueue {
    * Every worker creates its queue in the same interval, and offers its tasks from then on.
    *
    * @param finishedTaskCount the tasks that this worker has run before
+   * @param finishedTaskNanos the time that those have taken
    * @param maxVictimCount the workers on other nodes that each worker asks; equal on all workers
    */
   public TaskQueue(
       Exchange exchange,
       Scheduler scheduler,
       int finishedTaskCount,
+      long finishedTaskNanos,
       int taskCount,
       int maxVictimCount,
       Tasks tasks) {
@@ -113,8 +122,7 @@ public final class TaskQueue {
     this.scheduler = scheduler;
     this.tasks = tasks;
     this.taskCount = taskCount;
-    startNanos = scheduler.getNanoTime();
-    this.finishedTaskCount = finishedTaskCount;
+    startNanos = scheduler.getNanoTime() - finishedTaskNanos;
     firstTask = finishedTaskCount;
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
@@ -167,7 +175,7 @@ public final class TaskQueue {
           }
           for (var reader = new MessageReader(response); reader.hasRemaining(); ) {
             stolenTasks.add(
-                new StolenTask(victim, reader.readInt(), reader.readVarint(), reader.readSlice()));
+                new StolenTask(victim, reader.readInt(), new Input(reader.readVarint(), reader.readSlice())));
           }
         });
     return stolenTasks;
@@ -214,9 +222,9 @@ public final class TaskQueue {
     }
   }
 
-  /** {@code taskSelector} takes tasks of at most the given bytes, and returns those of each. */
+  /** {@code taskSelector} takes tasks of at most the given bytes, and returns their inputs. */
   private byte[] answerRequest(
-      byte[] request, LongFunction<SortedMap<Integer, Long>> taskSelector) {
+      byte[] request, LongFunction<SortedMap<Integer, Input>> taskSelector) {
     var reader = new MessageReader(request);
     if (!reader.readBoolean()) {
       while (reader.hasRemaining()) {
@@ -237,18 +245,15 @@ public final class TaskQueue {
     return response.message.array();
   }
 
-  private byte[] giveTasks(Supplier<SortedMap<Integer, Long>> taskSelector) {
+  private byte[] giveTasks(Supplier<SortedMap<Integer, Input>> taskSelector) {
     var end = new CompletableFuture<Boolean>();
     encoding = end;
     try {
-      SortedMap<Integer, Long> bytesByTask = taskSelector.get();
-      Iterator<byte[]> inputs =
-          scheduler.mapInParallel(List.copyOf(bytesByTask.keySet()), tasks::encodeInput).iterator();
       var writer = new MessageWriter();
-      bytesByTask.forEach((task, byteCount) -> {
+      taskSelector.get().forEach((task, input) -> {
         writer.writeVarint(task);
-        writer.writeVarint(byteCount);
-        writer.writeByteString(inputs.next());
+        writer.writeVarint(input.byteCount);
+        writer.writeByteString(input.message);
       });
       return writer.toByteArray();
     } finally {
@@ -265,42 +270,59 @@ public final class TaskQueue {
   }
 
   /** Takes the tasks that a lost run of this worker has given away in {@code response}. */
-  private synchronized SortedMap<Integer, Long> retakeTasks(byte[] response) {
-    SortedMap<Integer, Long> bytesByTask = new TreeMap<>();
+  private SortedMap<Integer, Input> retakeTasks(byte[] response) {
+    SortedMap<Integer, Input> inputsByTask = new TreeMap<>();
     for (var reader = new MessageReader(response); reader.hasRemaining(); ) {
-      bytesByTask.put(reader.readInt(), reader.readVarint());
-      var _ = reader.readSlice();
-      taskLimit = Math.min(taskLimit, bytesByTask.firstKey());
+      int task = reader.readInt();
+      var original = new Input(reader.readVarint(), reader.readSlice());
+      tasks.encodeInput(task, original.byteCount).ifPresent(input -> inputsByTask.put(task, input));
+      synchronized (this) {
+        taskLimit = Math.min(taskLimit, task);
+      }
     }
-    return bytesByTask;
+    return inputsByTask;
   }
 
   /** Whether this worker lags an idle one by more than the workers of equal nodes usually do. */
   private synchronized boolean isBehind() {
     int remainingCount = countRemainingTasks();
-    long nanosPerTask =
-        (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask - finishedTaskCount);
+    long nanosPerTask = (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask);
     return taskLimit < taskCount
         || 2 * remainingCount >= taskCount
         || remainingCount * nanosPerTask >= MIN_REMAINING_TIME.toNanos();
   }
 
-  /** Takes an equal share for each thief and this worker, as far as it fits in {@code maxBytes}. */
-  private synchronized SortedMap<Integer, Long> takeLastTasks(long maxBytes) {
+  /** Returns an equal share for each thief and this worker, from the last task backwards. */
+  private synchronized List<Integer> listOfferedTasks(long maxBytes) {
     int remainingCount = countRemainingTasks();
-    int count =
-        remainingCount < MIN_REMAINING_TASK_COUNT || !isBehind()
-            ? 0
-            : Math.clamp(remainingCount / (victimCount + 1), 1, MAX_STOLEN_TASK_COUNT);
-    SortedMap<Integer, Long> bytesByTask = new TreeMap<>();
-    for (long freeBytes = maxBytes; bytesByTask.size() < count; ) {
-      long byteCount = tasks.estimateBytes(taskLimit - 1);
-      freeBytes -= byteCount;
-      if (freeBytes < 0) {
-        break;
-      }
-      bytesByTask.put(--taskLimit, byteCount);
+    if (remainingCount < MIN_REMAINING_TASK_COUNT || !isBehind()) {
+      return List.of();
     }
-    return bytesByTask;
+    int maxCount = Math.clamp(maxBytes / EXPECTED_TASK_BYTES, 1, MAX_STOLEN_TASK_COUNT);
+    int lastTask = taskLimit - 1;
+    return IntStream.range(0, Math.clamp(remainingCount / (victimCount + 1), 1, maxCount))
+        .mapToObj(index -> lastTask - index)
+        .toList();
+  }
+
+  /**
+   * Takes the offered tasks that fit in {@code maxBytes}. Only its encoding shows a task's size,
+   * because the storage's bounds on the lengths of cells are a hundred times too high.
+   */
+  private SortedMap<Integer, Input> takeLastTasks(long maxBytes) {
+    List<Integer> offeredTasks = listOfferedTasks(maxBytes);
+    List<Optional<Input>> inputs =
+        scheduler.mapInParallel(
+            offeredTasks, task -> tasks.encodeInput(task, maxBytes / offeredTasks.size()));
+    SortedMap<Integer, Input> inputsByTask = new TreeMap<>();
+    synchronized (this) {
+      for (Optional<Input> input : inputs) {
+        if (input.isEmpty() || taskLimit == firstTask) {
+          break;
+        }
+        inputsByTask.put(--taskLimit, input.get());
+      }
+    }
+    return inputsByTask;
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.scenario;
 
+import java.util.SplittableRandom;
+import java.util.HexFormat;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,13 +37,7 @@ class TaskStealingTest {
   @Test
   void stolenTasksGiveTheLogOfOneNode() {
     Outcome expected = runNight(1, _ -> {});
-    Consumer<ClusterFixture> slowdown =
-        fixture ->
-            fixture
-                .cluster
-                .getProcess(SLOW_NODE)
-                .getScheduler()
-                .setTaskDuration(SLOW_TASK_DURATION);
+    Consumer<ClusterFixture> slowdown = TaskStealingTest::slowDownNode;
 
     Outcome slow = runNight(NODE_COUNT, slowdown);
     Outcome lossy =
@@ -54,6 +50,34 @@ class TaskStealingTest {
     assertThat(slow.pass.getSeconds()).isLessThan(4.0 * SLOW_TASK_DURATION.toSeconds());
     assertThat(lossy.log).isEqualTo(expected.log);
     assertThat(lossy.requestCount).isGreaterThan(slow.requestCount);
+  }
+
+  @Test
+  void longCellInAnotherRowPreventsNoSteal() {
+    Outcome outcome =
+        runNight(
+            NODE_COUNT,
+            fixture -> {
+              fixture.loadRows(
+                  COLUMNS,
+                  IntStream.range(0, 30)
+                      .mapToObj(row ->
+                          List.of("long" + row, "L" + row, "L" + row, createLongValue(row), ""))
+                      .toList());
+              slowDownNode(fixture);
+            });
+
+    assertThat(outcome.pass.getSeconds()).isLessThan(4.0 * SLOW_TASK_DURATION.toSeconds());
+  }
+
+  private static String createLongValue(long seed) {
+    byte[] bytes = new byte[30_000];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private static void slowDownNode(ClusterFixture fixture) {
+    fixture.cluster.getProcess(SLOW_NODE).getScheduler().setTaskDuration(SLOW_TASK_DURATION);
   }
 
   private static Outcome runNight(int nodeCount, Consumer<ClusterFixture> faults) {
