@@ -403,7 +403,11 @@ public final class Node implements AutoCloseable {
             shards,
             options.jobMemoryBytes(),
             scratchSpace,
-            new WorkBalancer(shards, controllerClient::getShardMap, workers.getSlowdown(), environment.scheduler()));
+            new WorkBalancer(
+                shards,
+                controllerClient::getShardMap,
+                workers.getSlowdown(),
+                environment.scheduler()));
     new ConnectionKeepAlive(
             scheduler,
             transport,

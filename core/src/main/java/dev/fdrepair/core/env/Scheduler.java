@@ -1,13 +1,14 @@
 package dev.fdrepair.core.env;
 
-import java.util.function.Supplier;
-import java.util.OptionalDouble;
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,18 @@ public interface Scheduler extends AutoCloseable {
   /** Starts a task whose result nobody awaits. Its failure is logged. */
   default void startDetachedTask(String name, Runnable task) {
     Futures.logFailure(name, startTask(name, Executors.callable(task)));
+  }
+
+  /**
+   * Calls {@code step} at the priority of client requests, while the calling task waits. It is for
+   * short computations between waits, each of which a busy core would otherwise delay. Its parallel
+   * loops still use background tasks.
+   */
+  default <T> T callInForeground(String name, Supplier<T> step) {
+    CompletableFuture<T> result = startTask(name, step::get);
+    await(result.handle((_, thrown) -> Optional.ofNullable(thrown)))
+        .ifPresent(Throwables::throwIfUnchecked);
+    return await(result);
   }
 
   /** Blocks the calling task for {@code duration}. */

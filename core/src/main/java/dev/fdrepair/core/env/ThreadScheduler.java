@@ -1,12 +1,11 @@
 package dev.fdrepair.core.env;
 
-import java.nio.file.Path;
-import java.util.function.Supplier;
-import java.util.OptionalDouble;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -7,7 +7,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Requests between single workers, which wait for no other worker. A request belongs to the
- * <em>interval</em> between two rounds in which it is sent. Its receiver answers it on a background
+ * <em>interval</em> between two rounds in which it is sent. Its receiver answers it on another
  * task, also while it computes or already waits in the round that ends the interval. That round
  * ends only once every sender has entered it, so it is the only barrier.
  *

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -118,10 +119,13 @@ public final class RequestServer {
   private void startTask(Service service) {
     if (!taskEnds.containsKey(service) && findRequest(service) >= 0) {
       taskEnds.put(service, new CompletableFuture<>());
+      Callable<Object> task = Executors.callable(() -> answerRequests(service));
+      // An answer to a lookup is short, and all callers wait for the slowest one.
       Futures.logFailure(
           "serving requests",
-          scheduler.startBackgroundTask(
-              "serve-requests", Executors.callable(() -> answerRequests(service))));
+          service == Service.LOOKUPS
+              ? scheduler.startTask("serve-requests", task)
+              : scheduler.startBackgroundTask("serve-requests", task));
     }
   }
 

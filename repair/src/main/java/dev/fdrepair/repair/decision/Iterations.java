@@ -4,6 +4,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.table.DecisionList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,8 @@ final class Iterations {
   private final Supplier<DecisionModel> model;
   private final ProtectedDetachLimit detachLimit;
   private DecisionList withheldDecisions;
+  private Optional<IterationPhase> next = Optional.empty();
+  private int iterationIndex;
 
   /** The first count completes {@code model}. */
   Iterations(
@@ -35,28 +38,66 @@ final class Iterations {
    */
   List<Decision> runPhases(GroupKeySet groupsToLoad) {
     var references = ReferenceViolations.scanSnapshot(context);
-    Optional<IterationPhase> next = Optional.of(new VotingPhase(context, this, groupsToLoad));
-    for (int index = 0; next.isPresent(); index++) {
-      IterationPhase phase = next.get();
-      context.timer().startPhase("count" + index);
-      Violations violations = phase.findViolations();
-      context.timer().startPhase("support" + index);
-      if (violations.isTableConsistent()
-          && context.getTable().getRuleSet().referenceValues().isEmpty()) {
-        return List.of();
+    next = Optional.of(new VotingPhase(context, this, groupsToLoad));
+    while (next.isPresent()) {
+      Violations violations = countViolations();
+      if (iterationIndex > 0 && isSmall(violations)) {
+        return context
+            .scheduler()
+            .callInForeground("late-iterations", () -> runLateIterations(references, violations));
       }
-      SelectedRows rows =
-          SelectedRows.indexRows(context, references.addViolations(violations.localGroups()));
-      try (var iteration =
-          new VotingIteration(context, model.get(), index, rows, violations.selectedRowCount())) {
-        VotingIteration.Status status = iteration.shareStatus(phase.getProgress());
-        if (!status.hasViolation()) {
-          return List.of();
-        }
-        next = phase.runIteration(iteration, status, violations);
-      }
+      runIteration(references, violations);
     }
     return withheldDecisions;
+  }
+
+  /** Such an iteration computes for a few milliseconds in each of about ten rounds. */
+  private boolean isSmall(Violations violations) {
+    return !violations.isTableConsistent()
+        && violations.selectedRowCount()
+            <= context.parameters().get(Parameter.MAX_FOREGROUND_ROW_COUNT)
+                * context.exchange().getWorkerCount();
+  }
+
+  private List<Decision> runLateIterations(ReferenceViolations references, Violations violations) {
+    runIteration(references, violations);
+    while (next.isPresent()) {
+      runIteration(references, countViolations());
+    }
+    return withheldDecisions;
+  }
+
+  private Violations countViolations() {
+    context.timer().startPhase("count" + iterationIndex);
+    return next.orElseThrow().findViolations();
+  }
+
+  private void runIteration(ReferenceViolations references, Violations violations) {
+    context.timer().startPhase("support" + iterationIndex);
+    if (violations.isTableConsistent()
+        && context.getTable().getRuleSet().referenceValues().isEmpty()) {
+      finishWithoutConflicts();
+      return;
+    }
+    IterationPhase phase = next.orElseThrow();
+    SelectedRows rows =
+        SelectedRows.indexRows(context, references.addViolations(violations.localGroups()));
+    try (var iteration =
+        new VotingIteration(
+            context, model.get(), iterationIndex++, rows, violations.selectedRowCount())) {
+      VotingIteration.Status status = iteration.shareStatus(phase.getProgress());
+      if (status.hasViolation()) {
+        next = phase.runIteration(iteration, status, violations);
+      } else {
+        finishWithoutConflicts();
+      }
+    }
+  }
+
+  private void finishWithoutConflicts() {
+    next = Optional.empty();
+    withheldDecisions.releaseMemory();
+    withheldDecisions = new DecisionList(context.getTable());
   }
 
   /** Selects the minority rows of all violating groups, and all rows of {@code groupsToLoad}. */

@@ -1,7 +1,5 @@
 package dev.fdrepair.repair.decision;
 
-import java.util.Optional;
-import com.google.common.base.Suppliers;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.count.Determinant;
@@ -20,7 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.decision;
 
-import java.util.Optional;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.exchange.RoundTrace;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -136,7 +136,8 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
     return codec
         .encodeRows(cells, getStart(task), getStart(task + 1), maxBytes)
         .map(message ->
-            new TaskQueue.Input(MinorityRowCodec.estimateBytes(rowCount, message.getLength()), message));
+            new TaskQueue.Input(
+                MinorityRowCodec.estimateBytes(rowCount, message.getLength()), message));
   }
 
   @Override

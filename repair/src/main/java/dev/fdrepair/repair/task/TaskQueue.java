@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.task;
 
-import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Scheduler;
@@ -13,9 +12,9 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -175,7 +174,8 @@ public final class TaskQueue {
           }
           for (var reader = new MessageReader(response); reader.hasRemaining(); ) {
             stolenTasks.add(
-                new StolenTask(victim, reader.readInt(), new Input(reader.readVarint(), reader.readSlice())));
+                new StolenTask(
+                    victim, reader.readInt(), new Input(reader.readVarint(), reader.readSlice())));
           }
         });
     return stolenTasks;
@@ -250,11 +250,13 @@ public final class TaskQueue {
     encoding = end;
     try {
       var writer = new MessageWriter();
-      taskSelector.get().forEach((task, input) -> {
-        writer.writeVarint(task);
-        writer.writeVarint(input.byteCount);
-        writer.writeByteString(input.message);
-      });
+      taskSelector
+          .get()
+          .forEach((task, input) -> {
+            writer.writeVarint(task);
+            writer.writeVarint(input.byteCount);
+            writer.writeByteString(input.message);
+          });
       return writer.toByteArray();
     } finally {
       end.complete(true);

@@ -29,7 +29,7 @@ public final class PartPlacement {
   private final List<List<Integer>> candidatesByPart;
   private final double[] speeds;
   private final List<Integer> hostsByPart = new ArrayList<>();
-  
+
   /** The sum of {@link #estimateCost} over each host's parts. */
   private final double[] costsByHost;
 

@@ -1,12 +1,12 @@
 package dev.fdrepair.server.balance;
 
-import com.google.common.math.Quantiles;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.math.Quantiles;
 import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartDescriptor;
@@ -71,7 +71,9 @@ public final class PartSurvey {
 
   public PartSurvey withoutCpuShares() {
     return new PartSurvey(
-        reports.stream().map(report -> report.toBuilder().clearAvailableCpuShare().build()).toList());
+        reports.stream()
+            .map(report -> report.toBuilder().clearAvailableCpuShare().build())
+            .toList());
   }
 
   /** Returns CURRENT if the job can use the index, whatever has changed since its build. */

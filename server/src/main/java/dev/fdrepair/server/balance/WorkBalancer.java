@@ -1,11 +1,10 @@
 package dev.fdrepair.server.balance;
 
-import dev.fdrepair.core.env.Scheduler;
-import java.util.OptionalDouble;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.rpc.exchange.WorkerPlan;
@@ -15,6 +14,7 @@ import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartReports;
 import dev.fdrepair.server.shard.ShardHost;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.function.Supplier;
 
 /** Finds out what a job's nodes can read, and which of them are slow. Thread-safe. */
@@ -26,7 +26,8 @@ public final class WorkBalancer {
   private final Supplier<OptionalDouble> availableCpuShare;
   private volatile boolean hasRunLargePass;
 
-  public WorkBalancer(ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown, Scheduler scheduler) {
+  public WorkBalancer(
+      ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown, Scheduler scheduler) {
 
     this.host = host;
     this.shardMaps = shardMaps;

@@ -21,6 +21,7 @@ import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.exchange.LogicalWorker;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.rpc.exchange.WorkerPlan;
 import dev.fdrepair.rpc.exchange.WorkerPlan.LogLimits;
 import dev.fdrepair.server.balance.PartPlacement;
 import dev.fdrepair.server.balance.PartSurvey;
@@ -227,18 +228,20 @@ public final class LocalSnapshots {
     ScratchDirectory.Space logSpace = scratchDirectory.openOptionalSpace();
     LogLimits logLimits = isReplayable ? new LogLimits(logBytes, logSpace) : LogLimits.NONE;
     try {
-      byte[] result =
-          hosts.runLogicalWorkers(
-              balancer.planWorkers(job, placement, logLimits, partJob.hedges),
-              exchange -> {
-                try {
-                  return readUnderLease(() -> worker.apply(exchange)).toByteArray();
-                } catch (RuntimeException failure) {
-                  timedParts.remove(exchange.getWorkerIndex());
-                  throw failure;
-                }
-              },
-              partJob::combineResults);
+      WorkerPlan plan = balancer.planWorkers(job, placement, logLimits, partJob.hedges);
+      Function<LogicalWorker, byte[]> function =
+          exchange -> {
+            try {
+              return readUnderLease(() -> worker.apply(exchange)).toByteArray();
+            } catch (RuntimeException failure) {
+              timedParts.remove(exchange.getWorkerIndex());
+              throw failure;
+            }
+          };
+      Supplier<byte[]> rounds =
+          () -> hosts.runLogicalWorkers(plan, function, partJob::combineResults);
+      // All nodes of a large pass wait for this task in each round.
+      byte[] result = isReplayable ? scheduler.callInForeground("rounds", rounds) : rounds.get();
       return Optional.of(partJob.parseResult(result));
     } finally {
       scheduler.startDetachedTask("free-scratch", logSpace::close);

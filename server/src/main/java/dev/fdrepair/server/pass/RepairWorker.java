@@ -26,6 +26,7 @@ import dev.fdrepair.server.pass.proto.TableInput;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,9 @@ public final class RepairWorker {
               job,
               copies,
               isWorthBalancing(parameters, assignedParts, !copies.isEmpty(), job.cancellation()));
+      if (!EngineOptions.usesCpuShares(parameters.getOptions())) {
+        survey = survey.withoutCpuShares();
+      }
       Optional<PartPlacement> placement = survey.placeIndex();
       if (placement.isPresent()) {
         return repairIndexedParts(job, parameters, placement.get(), lease);
@@ -124,7 +128,13 @@ public final class RepairWorker {
               // A replay can fail, and would then end one attempt after another.
               /* hedges= */ parameters.getOperation().getAttempt() == 1
                   && EngineOptions.allowsMoves(parameters.getOptions())),
-          (part, local) -> repairShare(parameters, local, indexFinder.apply(part)));
+          (part, local) -> {
+            Supplier<PassStatistics> worker =
+                () -> repairShare(parameters, local, indexFinder.apply(part));
+            return EngineOptions.runsInForeground(parameters.getOptions())
+                ? local.context().scheduler().callInForeground("logical-worker", worker)
+                : worker.get();
+          });
     } catch (FdRepairException failure) {
       throw MemoryBudget.isJobFailure(failure)
           ? new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure)

@@ -1,7 +1,5 @@
 package dev.fdrepair.testkit.sim;
 
-import java.util.function.Supplier;
-import java.util.OptionalDouble;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import io.micrometer.core.instrument.Timer;
@@ -12,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Scheduler} of a simulated process. Every thread switch has a random delay. */

@@ -1,7 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.SplittableRandom;
-import java.util.HexFormat;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +10,9 @@ import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.core.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
