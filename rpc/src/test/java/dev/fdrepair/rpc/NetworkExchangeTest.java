@@ -13,6 +13,7 @@ import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.PeerRequests.Service;
+import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.LogicalWorker;
@@ -41,6 +42,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkExchangeTest {
+  private static final WorkerResources RESOURCES = new WorkerResources(1 << 20, 1 << 20, 1);
+
   private static final int ROUND_COUNT = 4;
 
   @TempDir Path temporaryDirectory;
@@ -101,6 +104,7 @@ class NetworkExchangeTest {
           new WorkerPlan(
               List.of(List.of(0), List.of(1, 0)),
               _ -> 1,
+              RESOURCES,
               new LogLimits(1 << 10, ScratchSpace.HEAP),
               false);
       var isLost = new AtomicBoolean();
@@ -140,7 +144,8 @@ class NetworkExchangeTest {
   }
 
   private static WorkerPlan createPlan(List<Integer> nodesByWorker) {
-    return new WorkerPlan(Lists.transform(nodesByWorker, List::of), _ -> 1, LogLimits.NONE, false);
+    return new WorkerPlan(
+        Lists.transform(nodesByWorker, List::of), _ -> 1, RESOURCES, LogLimits.NONE, false);
   }
 
   @Test

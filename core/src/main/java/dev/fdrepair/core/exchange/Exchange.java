@@ -106,6 +106,11 @@ public interface Exchange {
     return MemoryAccount.createUnlimited();
   }
 
+  /** Returns the only figures of memory and cores on which a message may depend. */
+  default WorkerResources getResources() {
+    return WorkerResources.measureMemory(getMemory());
+  }
+
   /** Combines the workers' equally long arrays element by element. */
   default long[] reduceLongs(long[] values, LongBinaryOperator operator) {
     ByteBuffer contribution = ByteBuffer.allocate(values.length * Long.BYTES);

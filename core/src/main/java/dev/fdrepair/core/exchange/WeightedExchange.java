@@ -119,4 +119,9 @@ public final class WeightedExchange implements Exchange {
   public MemoryAccount getMemory() {
     return delegate.getMemory();
   }
+
+  @Override
+  public WorkerResources getResources() {
+    return delegate.getResources();
+  }
 }

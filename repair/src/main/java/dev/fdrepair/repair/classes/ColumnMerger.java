@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.collective.GroupIds;
@@ -89,7 +90,7 @@ public final class ColumnMerger {
   private void repairClasses(List<ClassLabeler.KeyFunction> keyFunctions, CellStates states) {
     try (MemoryAccount memory = exchange.getMemory().openChild()) {
       memory.reserveBytes(BYTES_PER_ROW * rows.length);
-      int rangeCount = countRanges(keyFunctions, memory.getLimitBytes());
+      int rangeCount = countRanges(keyFunctions, exchange.getResources().limitBytes());
       labels =
           new ClassLabeler(exchange, memory, rows.length, rangeCount).computeLabels(keyFunctions);
       TimestampCheck.checkClasses(
@@ -102,8 +103,7 @@ public final class ColumnMerger {
       for (int range = 0; range < rangeCount; range++) {
         try (MemoryAccount rangeMemory = memory.openChild()) {
           int[] members = selectMembers(range, rangeCount);
-          List<int[]> valueRanges =
-              rangeCount == 1 ? List.of(members) : splitByValue(members, memory);
+          List<int[]> valueRanges = rangeCount == 1 ? List.of(members) : splitByValue(members);
           applyWinners(members, aggregateClasses(valueRanges, states, rangeMemory), states);
         }
       }
@@ -166,11 +166,12 @@ public final class ColumnMerger {
    * Divides {@code members} into hash ranges of their class and value, because the distinct values
    * of one class can exceed the memory of a range. Collective.
    */
-  private List<int[]> splitByValue(int[] members, MemoryAccount memory) {
-    long maxBytes = computeRangeBytes(memory.getLimitBytes());
+  private List<int[]> splitByValue(int[] members) {
+    WorkerResources resources = exchange.getResources();
+    long maxBytes = computeRangeBytes(resources.limitBytes());
     long rangeBytes =
         Math.clamp(
-            memory.getAvailableBytes() / VALUE_RANGE_MEMORY_DIVISOR,
+            resources.availableBytes() / VALUE_RANGE_MEMORY_DIVISOR,
             maxBytes / MAX_VALUE_RANGE_DIVISOR,
             maxBytes);
     // Each entry is a hash above a member.

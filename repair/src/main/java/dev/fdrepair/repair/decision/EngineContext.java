@@ -78,7 +78,8 @@ record EngineContext(
    * Returns the heap for the next batch. It varies with the load, so no result may depend on it.
    */
   long getBatchBytes() {
-    return Math.max(1, Math.min(memoryBudgetBytes, slabs.getFreeBytes() / 2));
+    return Math.max(
+        1, Math.min(memoryBudgetBytes, SlabPool.computeFreeBytes(exchange.getResources()) / 2));
   }
 
   /** Calls {@code action} for each index below {@code count}, on all cores. */

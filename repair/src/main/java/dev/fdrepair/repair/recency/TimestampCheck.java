@@ -258,7 +258,7 @@ public final class TimestampCheck {
   private int countRanges(GroupedRows rows) {
     long[] byteCount = new long[1];
     rows.visitRows((group, _) -> byteCount[0] += estimateGroupBytes(group));
-    long rangeBytes = Math.max(MIN_RANGE_BYTES, exchange.getMemory().getAvailableBytes() / 2);
+    long rangeBytes = Math.max(MIN_RANGE_BYTES, exchange.getResources().availableBytes() / 2);
     return (int) exchange.reduceLongs(new long[] {1 + byteCount[0] / rangeBytes}, Math::max)[0];
   }
 

@@ -193,7 +193,7 @@ public final class PassDecisions {
         Math.clamp(
             Math.min(
                     rewrites.getPool().getBudgetBytes(),
-                    exchange.getMemory().getAvailableBytes() / 2)
+                    exchange.getResources().availableBytes() / 2)
                 / BYTES_PER_DECISION,
             MIN_DECISIONS_PER_RANGE,
             MAX_DECISIONS_PER_RANGE);

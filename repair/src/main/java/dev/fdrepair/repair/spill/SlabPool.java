@@ -3,6 +3,7 @@ package dev.fdrepair.repair.spill;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -89,9 +90,9 @@ public final class SlabPool {
   }
 
   /** Returns what the job can still reserve, less the heap of what no pool reserves. */
-  public long getFreeBytes() {
-    return memory.getAvailableBytes()
-        - Math.min(memory.getLimitBytes() / HEADROOM_DIVISOR, MAX_FIXED_HEADROOM_BYTES);
+  public static long computeFreeBytes(WorkerResources resources) {
+    return resources.availableBytes()
+        - Math.min(resources.limitBytes() / HEADROOM_DIVISOR, MAX_FIXED_HEADROOM_BYTES);
   }
 
   /**

@@ -44,10 +44,7 @@ public final class TaskQueue {
   /** The tasks of a response divide its bytes equally, and each gets at least these. */
   private static final long EXPECTED_TASK_BYTES = 3 << 20;
 
-  /**
-   * The tasks' inputs are at most half as large, and so fit into one message. A replay must repeat
-   * a request, so only a lack of memory may make it ask for less.
-   */
+  /** The tasks' inputs are at most half as large, and so fit into one message. */
   private static final long MAX_STOLEN_BYTES = 96 << 20;
 
   private static final int MAX_QUEUED_RESULT_BYTES = 4 << 20;

@@ -8,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.IdleWork;
 import dev.fdrepair.core.exchange.RoundTrace;
+import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.WorkerCall;
 import java.util.ArrayList;
@@ -256,6 +257,21 @@ final class LogicalExchange implements LogicalWorker {
   @Override
   public MemoryAccount getMemory() {
     return mailbox.getMemory();
+  }
+
+  /** Has the least memory that any host had left when it entered the previous round. */
+  @Override
+  public WorkerResources getResources() {
+    WorkerResources planned = host.plan().resources();
+    if (host.log().isDropped()) {
+      return WorkerResources.measureMemory(getMemory());
+    }
+    return roundCount == 0
+        ? planned
+        : host.log()
+            .findResult(roundCount - 1)
+            .map(result -> planned.withAvailableBytes(result.getAvailableBytes()))
+            .orElseGet(() -> WorkerResources.measureMemory(getMemory()));
   }
 
   private RoundEntry enterRound(SharedRound.Input input, boolean isLast) {

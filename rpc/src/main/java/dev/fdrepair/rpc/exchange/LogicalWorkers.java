@@ -339,12 +339,7 @@ final class LogicalWorkers {
     host.state().signalChange();
     SharedRound.Result result =
         new SharedRound(exchange, placement, Lists.transform(entries, RoundEntry::input))
-            .runRound(
-                RoundTotals.newBuilder()
-                    .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())
-                    .setBusyNanos(busyNanos)
-                    .setDroppedLogCount(host.log().isDropped() ? 1 : 0)
-                    .build());
+            .runRound(describeTotals(round, entries, busyNanos));
     if (isLast) {
       return Optional.of(result.reduced());
     }
@@ -363,9 +358,23 @@ final class LogicalWorkers {
     return Optional.empty();
   }
 
+  private RoundTotals describeTotals(int round, List<RoundEntry> entries, long busyNanos) {
+    RoundTotals.Builder totals =
+        RoundTotals.newBuilder()
+            .setDigest(entries.stream().mapToLong(RoundEntry::digest).sum())
+            .setBusyNanos(busyNanos)
+            .setDroppedLogCount(host.log().isDropped() ? 1 : 0)
+            .setAvailableBytes(host.mailbox().getMemory().getAvailableBytes());
+    host.log()
+        .findResult(round)
+        .ifPresent(logged -> totals.setLoggedAvailableBytes(logged.getAvailableBytes()));
+    return totals.build();
+  }
+
   /** A new epoch repeats a round that only some hosts have completed. */
   private void logResult(int round, SharedRound.Result result) {
-    long digest = result.totals().getDigest();
+    RoundTotals totals = result.totals();
+    long digest = totals.getDigest();
     if (host.log().findResult(round).filter(old -> old.getTotalDigest() != digest).isPresent()) {
       FdRepairException mismatch =
           Replay.createMismatch("a worker sends other bytes in round " + round);
@@ -378,6 +387,10 @@ final class LogicalWorkers {
             LoggedResult.newBuilder()
                 .setReduced(UnsafeByteOperations.unsafeWrap(result.reduced()))
                 .setTotalDigest(digest)
+                .setAvailableBytes(
+                    totals.hasLoggedAvailableBytes()
+                        ? totals.getLoggedAvailableBytes()
+                        : totals.getAvailableBytes())
                 .build());
   }
 }

@@ -126,11 +126,13 @@ final class SharedRound {
   }
 
   private static RoundTotals addTotals(RoundTotals left, RoundTotals right) {
-    return RoundTotals.newBuilder()
-        .setDigest(left.getDigest() + right.getDigest())
-        .setBusyNanos(left.getBusyNanos() + right.getBusyNanos())
-        .setDroppedLogCount(left.getDroppedLogCount() + right.getDroppedLogCount())
-        .build();
+    return (left.hasLoggedAvailableBytes() ? left : right)
+        .toBuilder()
+            .setAvailableBytes(Math.min(left.getAvailableBytes(), right.getAvailableBytes()))
+            .setDigest(left.getDigest() + right.getDigest())
+            .setBusyNanos(left.getBusyNanos() + right.getBusyNanos())
+            .setDroppedLogCount(left.getDroppedLogCount() + right.getDroppedLogCount())
+            .build();
   }
 
   /** A combiner need not be commutative, so only adjacent ranges of workers are combined. */

@@ -1,20 +1,23 @@
 package dev.fdrepair.rpc.exchange;
 
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.exchange.WorkerResources;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 
 /**
- * Where the logical workers of a job can run. The first two components are equal on all nodes.
+ * Where the logical workers of a job can run. The first three components are equal on all nodes.
  *
  * @param nodesByWorker for each worker the node on which it starts, and then those that can replay
  *     it
  * @param speedsByNode the fastest nodes forward the small rounds
+ * @param resources the least of all nodes, at the start of the job
  * @param hedges whether a worker that is late gets a standby, which may replace it
  */
 public record WorkerPlan(
     List<List<Integer>> nodesByWorker,
     IntToDoubleFunction speedsByNode,
+    WorkerResources resources,
     LogLimits logLimits,
     boolean hedges) {
   /**

@@ -63,9 +63,10 @@ public final class PartPlacement {
     return parts.stream().filter(part -> hostsByPart.get(part.getNumber()) == host).toList();
   }
 
-  /** Returns the number of parts that start on the same host as {@code part}, including it. */
-  public int countSiblings(PartDescriptor part) {
-    return Collections.frequency(hostsByPart, hostsByPart.get(part.getNumber()));
+  /** The parts that start on one host divide the least memory budget of all hosts. */
+  public long computeBudgetBytes(PartDescriptor part) {
+    return survey.getMinBudgetBytes()
+        / Collections.frequency(hostsByPart, hostsByPart.get(part.getNumber()));
   }
 
   /** Returns the exchange of a logical worker, in which each owns keys by its number of shards. */
@@ -89,6 +90,7 @@ public final class PartPlacement {
                     .toList())
             .toList(),
         node -> requireNonNull(speedsByNode.get(node)),
+        survey.getMinResources(),
         logLimits,
         hedges);
   }

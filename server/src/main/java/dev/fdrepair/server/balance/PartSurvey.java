@@ -7,6 +7,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.math.Quantiles;
+import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.server.pass.proto.IndexCheck;
 import dev.fdrepair.server.pass.proto.PartCopy;
 import dev.fdrepair.server.pass.proto.PartDescriptor;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Which nodes of a job have which replicas, and which parts of a retained index. A node is
@@ -177,6 +179,22 @@ public final class PartSurvey {
   /** Whether any host has enough work for logical workers and their logs. */
   public boolean isLarge() {
     return reports.stream().anyMatch(Report::getIsLarge);
+  }
+
+  long getMinBudgetBytes() {
+    return findMinimum(Report::getBudgetBytes);
+  }
+
+  /** Any host may have to replay a worker, so all plan with the resources of the smallest. */
+  WorkerResources getMinResources() {
+    return new WorkerResources(
+        findMinimum(Report::getLimitBytes),
+        findMinimum(Report::getAvailableBytes),
+        Math.toIntExact(findMinimum(Report::getParallelism)));
+  }
+
+  private long findMinimum(ToLongFunction<Report> field) {
+    return reports.stream().mapToLong(field).min().orElseThrow();
   }
 
   /** Returns the speed of each host, relative to the median one. */

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /** Finds out what a job's nodes can read, and which of them are slow. Thread-safe. */
 public final class WorkBalancer {
-
+  private final Scheduler scheduler;
   private final ShardHost host;
   private final Supplier<ShardMap> shardMaps;
   private final Slowdown slowdown;
@@ -28,7 +28,7 @@ public final class WorkBalancer {
 
   public WorkBalancer(
       ShardHost host, Supplier<ShardMap> shardMaps, Slowdown slowdown, Scheduler scheduler) {
-
+    this.scheduler = scheduler;
     this.host = host;
     this.shardMaps = shardMaps;
     this.slowdown = slowdown;
@@ -39,13 +39,19 @@ public final class WorkBalancer {
    * Exchanges the reports from which logical workers are placed. Every worker calls it.
    *
    * @param isLarge whether this node has enough work for logical workers and their logs
+   * @param budgetBytes the heap beyond which a job spills on this node
    */
-  public PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isLarge) {
+  public PartSurvey surveyParts(
+      JobContext job, List<PartCopy> copies, boolean isLarge, long budgetBytes) {
     NetworkExchange exchange = job.exchange();
     var report =
         PartReports.Report.newBuilder()
             .addAllAssignedShards(job.shards())
             .addAllCopies(copies)
+            .setBudgetBytes(budgetBytes)
+            .setLimitBytes(exchange.getMemory().getLimitBytes())
+            .setAvailableBytes(exchange.getMemory().getAvailableBytes())
+            .setParallelism(scheduler.getParallelism())
             .setSlowdownFactor((float) slowdown.getFactor());
     if (isLarge && exchange.getWorkerCount() > 1) {
       report.setIsLarge(true).setAvailableCpuShare((float) availableCpuShare.get().orElse(0));

@@ -182,13 +182,12 @@ public final class LocalSnapshots {
 
   /** See {@link WorkBalancer#surveyParts}. */
   PartSurvey surveyParts(JobContext job, List<PartCopy> copies, boolean isLarge) {
-    return balancer.surveyParts(job, copies, isLarge);
+    return balancer.surveyParts(job, copies, isLarge, memoryBudgetBytes);
   }
 
   /**
    * Calls {@code reader} on a logical worker for each part that this node runs, and returns the
-   * combination of all nodes' results, unless it runs none. The parts with which a node starts
-   * divide its memory budget. Every worker calls it.
+   * combination of all nodes' results, unless it runs none. Every worker calls it.
    */
   <R extends MessageLite> Optional<R> readParts(
       JobContext job,
@@ -220,7 +219,7 @@ public final class LocalSnapshots {
               input,
               new WorkerShare(placement.weightKeys(exchange), shards),
               rules,
-              memoryBudgetBytes / placement.countSiblings(part),
+              placement.computeBudgetBytes(part),
               exchange::awaitPromotion,
               local -> reader.apply(part, local));
         };

@@ -46,6 +46,7 @@ public final class SimulatedScheduler implements Scheduler {
   private Duration taskDuration = Duration.ZERO;
   private Runnable yieldListener = () -> {};
   private OptionalDouble availableCpuShare = OptionalDouble.empty();
+  private int parallelism = 1;
   private boolean isPaused;
   private boolean areSerialExecutorsBlocked;
   private boolean isClosed;
@@ -72,6 +73,10 @@ public final class SimulatedScheduler implements Scheduler {
    */
   public void blockSerialExecutors() {
     areSerialExecutorsBlocked = true;
+  }
+
+  public void setParallelism(int taskCount) {
+    parallelism = taskCount;
   }
 
   /** Makes each later {@link #yieldTask} take {@code duration}. */
@@ -198,7 +203,7 @@ public final class SimulatedScheduler implements Scheduler {
 
   @Override
   public int getParallelism() {
-    return 1;
+    return parallelism;
   }
 
   @Override

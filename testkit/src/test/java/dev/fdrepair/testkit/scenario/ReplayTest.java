@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import java.util.function.IntConsumer;
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryAccount;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -129,6 +132,55 @@ class ReplayTest {
 
     fixture.simulation.getNetwork().setLossRate(0.02);
     assertOneAttempt(new Fault(0.6, () -> killNode(4)));
+  }
+
+  /** The free memory of node 1 limits its batches, and no two nodes have the same heap. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nodeIsReplayedOnOneWithAnotherHeapAndLoad(int lostNode) {
+    restartNodes(
+        node -> {
+          fixture.simulation.setHeapBytes((512L + node) << 20);
+          fixture.cluster.setJobMemoryBytes((64L + node) << 20);
+        });
+    fixture.loadDirtyTable(6000);
+    fixture.awaitRetainedIndex();
+    MemoryAccount otherJob =
+        fixture.cluster.getProcess(1).getEnvironment().memory().openAccount(MemoryPool.JOBS);
+    otherJob.reserveBytes(otherJob.getAvailableBytes() - (52 << 20));
+    runReferencePasses();
+
+    assertOneAttempt(new Fault(0.9, () -> killNode(lostNode)));
+  }
+
+  /** Each thread of a scan aggregates its own rows. */
+  @Test
+  void nodeIsReplayedOnOneWithFewerCores() {
+    restartNodes(_ -> fixture.cluster.setJobMemoryBytes(256 << 20));
+    fixture.loadRows(
+        List.of("id", "zip", "city"),
+        IntStream.range(0, 200_000)
+            .mapToObj(
+                row -> List.of("" + row, "zip" + row / 5, row % 999 == 0 ? "x" : "c" + row / 5))
+            .toList());
+    fixture.admin.setRules(TABLE, "zip -> city");
+    fixture.cluster.getProcess(2).getScheduler().setParallelism(2);
+    PassOptions.Builder options = DRY_RUN.toBuilder().setFull(true).putTuning("balance", "true");
+    expectedLog = readLog(runPass(options));
+
+    Pass pass = runPass(options, new Fault(0.9, () -> killNode(2)));
+
+    assertThat(pass.getAttemptCount()).isOne();
+    assertThat(readLog(pass)).isEqualTo(expectedLog);
+  }
+
+  private void restartNodes(IntConsumer configurer) {
+    for (int node = 0; node < NODE_COUNT; node++) {
+      configurer.accept(node);
+      killNode(node);
+      fixture.cluster.awaitReady();
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(10));
   }
 
   /** The slow node has given tasks away when it or one of its thieves is lost. */

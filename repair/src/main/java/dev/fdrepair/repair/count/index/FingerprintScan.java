@@ -77,7 +77,9 @@ final class FingerprintScan {
                 sources.getCount() / MIN_SOURCES_PER_THREAD,
                 context.options().memoryBudgetBytes() / BYTES_PER_THREAD),
             1,
-            context.scheduler().getParallelism());
+            Math.min(
+                context.scheduler().getParallelism(),
+                context.exchange().getResources().maxParallelism()));
     List<ScanOutput> outputs = new ArrayList<>();
     while (outputs.size() < specs.size()) {
       int end = outputs.size();
