@@ -97,12 +97,7 @@ public final class JobCoordinator {
     Assignment assignment = awaitAssignment(type, attempt, attempt.number());
     SortedMap<Integer, List<Integer>> shardsByNode = assignment.shardsByNode();
     if (type.kind() != JobType.Kind.LEADER) {
-      // A node that has just lost its elections may still have a part of the retained index.
-      List<NodeStatus> nodes =
-          ShardAssignment.selectBuild(
-              attempt.leadership().getLiveness().getStatuses(), assignment.build());
-      ShardAssignment.listFollowerNodes(fullNodes.removeReplicas(attempt.seriesId(), nodes))
-          .forEach(node -> shardsByNode.putIfAbsent(node, List.of()));
+      listFollowerNodes(assignment, attempt).forEach(node -> shardsByNode.put(node, List.of()));
     }
     StartJobRequest sharedRequest =
         createRequest(attempt, shardsByNode.keySet())
@@ -120,6 +115,32 @@ public final class JobCoordinator {
                 .get(index)
                 .startWorker(sharedRequest.toBuilder().addAllShards(shards.get(index)).build()));
     return awaitWorkers(type, job, attempt);
+  }
+
+  /**
+   * Returns the nodes without an assigned shard that may still have a part of the retained index.
+   * One whose last heartbeat claims a shard is either lost or has just handed it over, so it must
+   * answer a call.
+   */
+  private List<Integer> listFollowerNodes(Assignment assignment, JobAttempt attempt) {
+    NodeLiveness liveness = attempt.leadership().getLiveness();
+    List<NodeStatus> nodes =
+        ShardAssignment.selectBuild(liveness.getStatuses(), assignment.build());
+    List<CompletableFuture<NodeStatus>> statuses =
+        fullNodes.removeReplicas(attempt.seriesId(), nodes).stream()
+            .filter(node -> !assignment.shardsByNode().containsKey(node.getId()))
+            .filter(ShardAssignment::canReadShards)
+            .map(node ->
+                ShardAssignment.claimsLeadership(node)
+                    ? liveness.confirmStatus(transport, node.getId())
+                    : CompletableFuture.completedFuture(node))
+            .toList();
+    return ShardAssignment.selectBuild(
+            attempt.cancellation().awaitAll(statuses), assignment.build())
+        .stream()
+        .filter(ShardAssignment::canReadShards)
+        .map(NodeStatus::getId)
+        .toList();
   }
 
   /**

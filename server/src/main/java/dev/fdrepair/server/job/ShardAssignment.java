@@ -109,17 +109,15 @@ final class ShardAssignment {
     return shardsByNode;
   }
 
-  /**
-   * Returns the nodes that have active replicas, but have themselves reported that they lead no
-   * shard. The last report of a lost node still claims its shards.
-   */
-  static List<Integer> listFollowerNodes(List<NodeStatus> nodes) {
-    return nodes.stream()
-        .filter(node -> node.getState() == NodeStatus.State.UP && !node.getIsDraining())
-        .filter(node -> hasShardReplica(node, ReplicaStatus::getActive))
-        .filter(node -> !hasShardReplica(node, ReplicaStatus::getLeader))
-        .map(NodeStatus::getId)
-        .toList();
+  /** Whether {@code node} can take part in a job without an assigned shard. */
+  static boolean canReadShards(NodeStatus node) {
+    return node.getState() == NodeStatus.State.UP
+        && !node.getIsDraining()
+        && hasShardReplica(node, ReplicaStatus::getActive);
+  }
+
+  static boolean claimsLeadership(NodeStatus node) {
+    return hasShardReplica(node, ReplicaStatus::getLeader);
   }
 
   /**

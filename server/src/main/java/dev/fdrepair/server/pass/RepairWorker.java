@@ -87,6 +87,9 @@ public final class RepairWorker {
       if (placement.isPresent()) {
         return repairIndexedParts(job, parameters, placement.get(), lease);
       }
+      if (!copies.isEmpty() && job.exchange().getWorkerIndex() == 0) {
+        LOGGER.info("A pass cannot use the retained index, which is {}", survey.getIndexState());
+      }
       if (survey.isLarge()) {
         return repairParts(job, parameters, survey.placeNewParts(input.getSeed()), _ -> null);
       }

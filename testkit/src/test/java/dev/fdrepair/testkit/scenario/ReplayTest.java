@@ -1,8 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.function.IntConsumer;
-import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.memory.MemoryAccount;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +11,8 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.registry.Workloads;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -138,11 +138,10 @@ class ReplayTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void nodeIsReplayedOnOneWithAnotherHeapAndLoad(int lostNode) {
-    restartNodes(
-        node -> {
-          fixture.simulation.setHeapBytes((512L + node) << 20);
-          fixture.cluster.setJobMemoryBytes((64L + node) << 20);
-        });
+    restartNodes(node -> {
+      fixture.simulation.setHeapBytes((512L + node) << 20);
+      fixture.cluster.setJobMemoryBytes((64L + node) << 20);
+    });
     fixture.loadDirtyTable(6000);
     fixture.awaitRetainedIndex();
     MemoryAccount otherJob =
@@ -160,8 +159,7 @@ class ReplayTest {
     fixture.loadRows(
         List.of("id", "zip", "city"),
         IntStream.range(0, 200_000)
-            .mapToObj(
-                row -> List.of("" + row, "zip" + row / 5, row % 999 == 0 ? "x" : "c" + row / 5))
+            .mapToObj(row -> List.of("" + row, "zip" + row % 66_000, row % 999 == 0 ? "x" : "c"))
             .toList());
     fixture.admin.setRules(TABLE, "zip -> city");
     fixture.cluster.getProcess(2).getScheduler().setParallelism(2);

@@ -11,6 +11,7 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,6 +126,30 @@ class WorkBalanceTest {
     Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
     assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
+    assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
+  /**
+   * The node has the only copies of its parts, and stalls between the handover and its heartbeat.
+   */
+  @Test
+  void passThatStartsWhileASlowNodeHandsOverItsLeadersUsesTheIndex() {
+    delayRequests(Map.of("directories.listFiles", 600_000));
+    while (fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount() == 0) {
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
+    setSpeed(SLOW_NODE, 0.25);
+    fixture.simulation.runUntil(
+        () -> isFollowerOnly(fixture.cluster.getNode(SLOW_NODE).getStatus()),
+        Duration.ofSeconds(5));
+    SimulatedScheduler scheduler = fixture.cluster.getProcess(SLOW_NODE).getScheduler();
+    scheduler.pause();
+    fixture.simulation.schedule(Duration.ofSeconds(1), scheduler::resume);
+    fixture.simulation.runFor(Duration.ofMillis(400));
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
   }
 
