@@ -147,7 +147,8 @@ final class MinorityRowTasks implements TaskQueue.Tasks {
 
   /** Adds the stolen searches that need lookups to {@code waiting}. Returns whether it stole. */
   private boolean stealTasks(TaskQueue queue, List<RowEvaluation> waiting) {
-    long heldBytes = stolenBatches.stream().mapToLong(stolen -> stolen.task.byteCount()).sum();
+    long heldBytes =
+        stolenBatches.stream().mapToLong(stolen -> stolen.task.input().byteCount()).sum();
     List<TaskQueue.StolenTask> tasks = queue.stealTasks((context.getBatchBytes() - heldBytes) / 2);
     for (StolenBatch stolen : context.scheduler().mapInParallel(tasks, this::startStolenTask)) {
       stolenBatches.add(stolen);
