@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows that different threads can read shard by shard. */
 public record ShardedRows(List<String> columnNames, int shardCount, ShardReader reader) {
-  public static ShardedRows ofView(Table table, TableView view) {
-    return ofScan(table, view, Scan.ALL);
-  }
-
   static ShardedRows ofScan(Table table, TableView view, Scan scan) {
     List<String> columnNames =
         scan.columns().isEmpty() ? table.getSchema().columnNames() : scan.columns();

@@ -4,13 +4,11 @@ import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The host of each logical worker. A host is a worker index of a {@link NetworkExchange}. */
+/** The logical workers of each host. A host is a worker index of a {@link NetworkExchange}. */
 final class WorkerPlacement {
-  private final List<Integer> hostsByWorker;
   private final List<ImmutableIntArray> workersByHost;
 
   WorkerPlacement(List<Integer> hostsByWorker, int hostCount) {
-    this.hostsByWorker = List.copyOf(hostsByWorker);
     List<ImmutableIntArray.Builder> builders =
         IntStream.range(0, hostCount).mapToObj(_ -> ImmutableIntArray.builder()).toList();
     for (int worker = 0; worker < hostsByWorker.size(); worker++) {
@@ -19,16 +17,8 @@ final class WorkerPlacement {
     workersByHost = builders.stream().map(ImmutableIntArray.Builder::build).toList();
   }
 
-  int getWorkerCount() {
-    return hostsByWorker.size();
-  }
-
   int getHostCount() {
     return workersByHost.size();
-  }
-
-  int getHost(int worker) {
-    return hostsByWorker.get(worker);
   }
 
   /** Returns the logical workers of {@code host}, ascending. */

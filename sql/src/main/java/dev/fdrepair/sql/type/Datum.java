@@ -11,10 +11,6 @@ import org.jspecify.annotations.Nullable;
 public record Datum(@Nullable String text, SqlType type) {
   public static final Datum NULL = new Datum(null, SqlType.UNKNOWN);
 
-  public static Datum ofText(@Nullable String text) {
-    return new Datum(text, SqlType.TEXT);
-  }
-
   public static Datum ofBoolean(boolean flag) {
     return new Datum(SqlType.formatBoolean(flag), SqlType.BOOLEAN);
   }

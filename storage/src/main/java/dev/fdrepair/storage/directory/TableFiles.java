@@ -133,10 +133,6 @@ public final class TableFiles {
     return reclaimer.openLease();
   }
 
-  public long getRowHashSeed() {
-    return rowHashSeed;
-  }
-
   /** Reads a whole storage file and throws a {@code CorruptFileException} if it is damaged. */
   public static void verifyFile(Disk disk, Path file) {
     FramedFile.verifyChecksums(disk, file);

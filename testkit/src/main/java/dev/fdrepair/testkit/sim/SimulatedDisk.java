@@ -132,11 +132,6 @@ public final class SimulatedDisk {
     return mappingScopes.stream().filter(MemorySegment.Scope::isAlive).count();
   }
 
-  /** Returns how often a file has been mapped, including the mappings that are closed. */
-  public int getTotalMappingCount() {
-    return mappingScopes.size();
-  }
-
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getLength).sum();
   }

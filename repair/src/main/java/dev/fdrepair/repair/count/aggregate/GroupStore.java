@@ -139,10 +139,6 @@ final class GroupStore {
     return records.getInt(variant, NEXT_VARIANT);
   }
 
-  int countVariants(int group) {
-    return records.getInt(getRecord(group), VARIANT_COUNT);
-  }
-
   ByteSlice getValues(int variant) {
     return records.getString(variant, valuesField);
   }

@@ -2,8 +2,8 @@ package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.model.RuleIndex;
-import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.ScatteredCells;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -59,7 +59,7 @@ public record Sources(
             : TableSample.selectRows(
                 table, sample.getTableRowCount(), SAMPLE_SIZE_FACTOR * sample.getSize());
     for (Sources candidate : candidates) {
-      for (Value value : CellBatch.readValues(table, rows, candidate.column)) {
+      for (Value value : ScatteredCells.readValues(table, rows, candidate.column)) {
         counts.addSampledRow(
             candidate.column, Long.numberOfTrailingZeros(candidate.getMask(value)));
       }
