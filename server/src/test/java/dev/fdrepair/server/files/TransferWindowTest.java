@@ -1,5 +1,6 @@
 package dev.fdrepair.server.files;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -26,6 +27,28 @@ class TransferWindowTest {
     }
 
     assertThat(window.getChunkCount()).isBetween(minCount, maxCount);
+  }
+
+  @Test
+  void growsBetweenMachinesThatStall() {
+    var window = new TransferWindow();
+    var random = new SplittableRandom(1);
+    for (int chunk = 0; chunk < 200; chunk++) {
+      window.recordLatency(Duration.ofMillis(3 + random.nextInt(30)).toNanos());
+    }
+
+    assertThat(window.getChunkCount()).isGreaterThan(TransferWindow.MAX_CHUNK_COUNT / 2);
+  }
+
+  @Test
+  void staysSmallOnASlowLinkAfterOneLongPause() {
+    var window = new TransferWindow();
+    for (int chunk = 0; chunk < 100; chunk++) {
+      long pauseMillis = chunk == 50 ? 2000 : 0;
+      window.recordLatency(Duration.ofMillis(pauseMillis + 5L * window.getChunkCount()).toNanos());
+
+      assertThat(window.getChunkCount()).isLessThanOrEqualTo(4);
+    }
   }
 
   @Test
