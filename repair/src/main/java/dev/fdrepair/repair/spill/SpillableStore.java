@@ -182,10 +182,6 @@ public final class SpillableStore {
       return bytes;
     }
 
-    public void copyInts(int[] target, int targetStart) {
-      slab.ints.get(offset / Integer.BYTES, target, targetStart, length);
-    }
-
     /** Copies {@code count} longs from the index {@code start} to {@code target}. */
     public void copyLongs(int start, int count, long[] target, int targetStart) {
       slab.longs.get(offset / Long.BYTES + start, target, targetStart, count);

@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,28 @@ class ArrayFileTest {
     assertThat(storedInts).isEqualTo(ints);
     assertThat(reader.readLongs()).isEqualTo(longs);
     assertThat(reader.readInt()).isEqualTo(-7);
+  }
+
+  @Test
+  void packedArraysOfAnyWidthAreReadBack() {
+    var store =
+        new SpillableStore(
+            new SlabPool(1 << 20, MemoryAccount.createUnlimited(), ScratchSpace.HEAP));
+    for (int bitWidth = 1; bitWidth <= Long.SIZE; bitWidth++) {
+      for (int length : new int[] {0, 1, 63, 64, 65}) {
+        int shift = Long.SIZE - bitWidth;
+        long[] values = new SplittableRandom(length).longs(length).map(v -> v >>> shift).toArray();
+        long[] buffer = Arrays.copyOf(values, length + 1);
+        byte[] file = writeFile(PackedArray.storeLongs(buffer, length, buffer, store)::writeTo);
+
+        var packed =
+            PackedArray.readFrom(new VerifiedContent(MemorySegment.ofArray(file)).openReader());
+
+        assertThat(IntStream.range(0, packed.getLength()).mapToLong(packed::getLong).toArray())
+            .isEqualTo(values);
+        assertThat(file.length).isLessThanOrEqualTo(length * bitWidth / Byte.SIZE + 6 * Long.BYTES);
+      }
+    }
   }
 
   @Test

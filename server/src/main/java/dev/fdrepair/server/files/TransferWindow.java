@@ -6,8 +6,8 @@ import java.time.Duration;
 /**
  * The number of chunks that one download keeps in flight. It grows while the chunks arrive about as
  * fast as the fastest one did, and shrinks once they queue, because client requests wait in the
- * same queues of the network. A machine that stalls delays chunks too, and those requests with them,
- * so the tolerated delay grows with the stalls. Thread-safe.
+ * same queues of the network. A machine that stalls delays chunks too, and those requests with
+ * them, so the tolerated delay grows with the stalls. Thread-safe.
  */
 final class TransferWindow {
   /** 2 MiB sustain 1 GB/s at a round trip of 2 ms. */

@@ -5,6 +5,7 @@ import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
 import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.ArrayWriter;
+import dev.fdrepair.repair.spill.PackedArray;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -21,8 +22,8 @@ final class HeldPartition {
   private final CountContext context;
   private final IndexSpec spec;
   private final IndexLayout layout;
-  private StoredArray sources = StoredArray.EMPTY;
-  private StoredArray entryStarts = StoredArray.EMPTY;
+  private PackedArray sources = PackedArray.EMPTY;
+  private PackedArray entryStarts = PackedArray.EMPTY;
   private long uniformChecksum;
 
   // The remaining fields are needed only during the rounds.
@@ -44,15 +45,15 @@ final class HeldPartition {
 
   /** Writes what remains after the rounds. */
   void writeTo(ArrayWriter writer) {
-    writer.writeStoredArray(sources, Integer.BYTES);
-    writer.writeStoredArray(entryStarts, Integer.BYTES);
+    sources.writeTo(writer);
+    entryStarts.writeTo(writer);
     writer.writeNumber(uniformChecksum);
   }
 
   /** Restores the result of the rounds. */
   void readFrom(ArrayReader reader) {
-    sources = reader.readStoredArray(Integer.BYTES);
-    entryStarts = reader.readStoredArray(Integer.BYTES);
+    sources = PackedArray.readFrom(reader);
+    entryStarts = PackedArray.readFrom(reader);
     uniformChecksum = reader.readNumber();
   }
 
@@ -64,8 +65,8 @@ final class HeldPartition {
     RecordSorter sorter = buffers.sorter;
     output.loadPartition(layout, partition, sorter);
     sorter.groupRecords(Integer.SIZE - layout.prefixBits(), layout.prefixBits());
-    sources = store.storeInts(sorter.getPayloads(), sorter.getRecordCount());
-    entryStarts = store.storeInts(sorter.getRunStarts(), sorter.getRunCount() + 1);
+    sources = buffers.packInts(sorter.getPayloads(), sorter.getRecordCount(), store);
+    entryStarts = buffers.packInts(sorter.getRunStarts(), sorter.getRunCount() + 1, store);
     long[] values = buffers.getLongs(sorter.getRecordCount());
     for (int measure = 0; measure < spec.aggregateFormat().getWidth(); measure++) {
       output.gatherMeasures(measure, sorter.getPayloads(), sorter.getRecordCount(), values);
@@ -168,23 +169,19 @@ final class HeldPartition {
 
   /** Like {@link #getRealSource}, for a result of {@link #getFirstSourceIndex}. */
   int findRealSource(int firstSourceIndex) {
-    int index = firstSourceIndex;
-    while (sources.getInt(index) >= spec.sources().getCount()) {
-      index++;
+    for (int index = firstSourceIndex; ; index++) {
+      int source = sources.getInt(index);
+      if (source < spec.sources().getCount()) {
+        return source;
+      }
     }
-    return sources.getInt(index);
   }
 
   /** Returns {@link #getRealSource} of every entry, in an array of {@code buffers}. */
   int[] loadRealSources(PartitionBuffers buffers) {
-    int firstSourceIndex = entryStarts.getLength();
-    int[] values = buffers.getInts(firstSourceIndex + sources.getLength());
-    entryStarts.copyInts(values, 0);
-    sources.copyInts(values, firstSourceIndex);
-    int realCount = spec.sources().getCount();
-    for (int entry = 0; entry < firstSourceIndex - 1; entry++) {
-      int source = values[firstSourceIndex + values[entry]];
-      values[entry] = source < realCount ? source : getRealSource(entry);
+    int[] values = buffers.getInts(entryStarts.getLength());
+    for (int entry = 0; entry < entryStarts.getLength() - 1; entry++) {
+      values[entry] = getRealSource(entry);
     }
     return values;
   }

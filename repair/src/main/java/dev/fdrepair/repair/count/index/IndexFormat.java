@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * of another version is rebuilt.
  */
 public final class IndexFormat {
-  public static final int VERSION = 8;
+  public static final int VERSION = 9;
 
   private static final int NO_CLOSURE = -1;
 

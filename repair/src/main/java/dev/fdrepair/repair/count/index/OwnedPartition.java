@@ -9,8 +9,8 @@ import dev.fdrepair.repair.count.codec.BitWriter;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.spill.ArrayReader;
 import dev.fdrepair.repair.spill.ArrayWriter;
+import dev.fdrepair.repair.spill.PackedArray;
 import dev.fdrepair.repair.spill.SpillableStore;
-import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Ranges;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -38,15 +38,15 @@ final class OwnedPartition {
   private final int[] holderOffsets;
 
   /** Links the entries of each variant in a ring. */
-  private StoredArray nextEntries = StoredArray.EMPTY;
+  private PackedArray nextEntries = PackedArray.EMPTY;
 
   // By variant. A deduplication does not keep them.
-  private StoredArray prefixes = StoredArray.EMPTY;
+  private PackedArray prefixes = PackedArray.EMPTY;
   private double variantsPerPrefix;
-  private StoredArray representatives = StoredArray.EMPTY;
-  private final StoredArray[] measures;
+  private PackedArray representatives = PackedArray.EMPTY;
+  private final PackedArray[] measures;
 
-  private StoredArray candidates = StoredArray.EMPTY;
+  private PackedArray candidates = PackedArray.EMPTY;
 
   private boolean needsFingerprints;
 
@@ -59,20 +59,20 @@ final class OwnedPartition {
     prefixCount = layout.countPrefixes(context, context.getWorkerIndex());
     firstEntriesByHolder = new int[context.getWorkerCount() + 1];
     holderOffsets = new int[context.getWorkerCount()];
-    measures = new StoredArray[spec.aggregateFormat().getWidth()];
-    Arrays.fill(measures, StoredArray.EMPTY);
+    measures = new PackedArray[spec.aggregateFormat().getWidth()];
+    Arrays.fill(measures, PackedArray.EMPTY);
   }
 
   /** Writes what remains after the rounds. */
   void writeTo(ArrayWriter writer) {
     writer.writeInts(firstEntriesByHolder);
     writer.writeInts(holderOffsets);
-    writer.writeStoredArray(nextEntries, Integer.BYTES);
-    writer.writeStoredArray(prefixes, Integer.BYTES);
-    writer.writeStoredArray(representatives, Integer.BYTES);
-    writer.writeStoredArray(candidates, Integer.BYTES);
-    for (StoredArray values : measures) {
-      writer.writeStoredArray(values, Long.BYTES);
+    nextEntries.writeTo(writer);
+    prefixes.writeTo(writer);
+    representatives.writeTo(writer);
+    candidates.writeTo(writer);
+    for (PackedArray values : measures) {
+      values.writeTo(writer);
     }
   }
 
@@ -80,11 +80,11 @@ final class OwnedPartition {
   void readFrom(ArrayReader reader) {
     System.arraycopy(reader.readInts(), 0, firstEntriesByHolder, 0, firstEntriesByHolder.length);
     System.arraycopy(reader.readInts(), 0, holderOffsets, 0, holderOffsets.length);
-    nextEntries = reader.readStoredArray(Integer.BYTES);
-    prefixes = reader.readStoredArray(Integer.BYTES);
-    representatives = reader.readStoredArray(Integer.BYTES);
-    candidates = reader.readStoredArray(Integer.BYTES);
-    Arrays.setAll(measures, _ -> reader.readStoredArray(Long.BYTES));
+    nextEntries = PackedArray.readFrom(reader);
+    prefixes = PackedArray.readFrom(reader);
+    representatives = PackedArray.readFrom(reader);
+    candidates = PackedArray.readFrom(reader);
+    Arrays.setAll(measures, _ -> PackedArray.readFrom(reader));
     variantsPerPrefix = (double) getVariantCount() / prefixCount;
   }
 
@@ -113,7 +113,7 @@ final class OwnedPartition {
     }
     int[] indexes = buffers.getInts(entryCount);
     linkEntries(sorter, indexes);
-    nextEntries = store.storeInts(indexes, entryCount);
+    nextEntries = buffers.packInts(indexes, entryCount, store);
     if (!spec.findsDuplicates()) {
       storeVariants(buffers, indexes, store);
     }
@@ -135,7 +135,7 @@ final class OwnedPartition {
         _ -> buffers.writer.writeBits(0, needsFingerprints ? 1 : 0));
   }
 
-  StoredArray getCandidates() {
+  PackedArray getCandidates() {
     return candidates;
   }
 
@@ -219,7 +219,7 @@ final class OwnedPartition {
   /**
    * Visits the other entries of a ring. A damaged link can lead into a cycle without {@code start}.
    */
-  static void visitRing(StoredArray links, int start, IntConsumer visitor) {
+  static void visitRing(PackedArray links, int start, IntConsumer visitor) {
     int visitCount = 0;
     for (int entry = links.getInt(start); entry != start; entry = links.getInt(entry)) {
       if (++visitCount == links.getLength()) {
@@ -231,7 +231,7 @@ final class OwnedPartition {
   }
 
   private long getPrefix(int variant) {
-    return Integer.toUnsignedLong(prefixes.getInt(variant));
+    return prefixes.getLong(variant);
   }
 
   private void readEntries(
@@ -308,18 +308,16 @@ final class OwnedPartition {
   private void storeVariants(PartitionBuffers buffers, int[] buffer, SpillableStore store) {
     RecordSorter sorter = buffers.sorter;
     int variantCount = sorter.getRunCount();
-    for (int variant = 0; variant < variantCount; variant++) {
-      buffer[variant] = (int) sorter.getRunKeys()[variant];
-    }
-    prefixes = store.storeInts(buffer, variantCount);
+    prefixes = buffers.packLongs(sorter.getRunKeys(), variantCount, store);
     variantsPerPrefix = (double) variantCount / prefixCount;
     for (int variant = 0; variant < variantCount; variant++) {
       buffer[variant] = chooseRepresentative(sorter, variant);
     }
-    representatives = store.storeInts(buffer, variantCount);
-    candidates = store.storeInts(buffer, listCandidates(sorter, buffer));
+    representatives = buffers.packInts(buffer, variantCount, store);
+    candidates = buffers.packInts(buffer, listCandidates(sorter, buffer), store);
     Arrays.setAll(
-        measures, measure -> store.storeLongs(buffers.getRunMeasures(measure), variantCount));
+        measures,
+        measure -> buffers.packLongs(buffers.getRunMeasures(measure), variantCount, store));
   }
 
   private static int listCandidates(RecordSorter sorter, int[] variants) {

@@ -2,6 +2,8 @@ package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.repair.count.codec.AggregateFormat;
 import dev.fdrepair.repair.count.codec.BitWriter;
+import dev.fdrepair.repair.spill.PackedArray;
+import dev.fdrepair.repair.spill.SpillableStore;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -17,6 +19,7 @@ final class PartitionBuffers {
   private final List<long[]> inputMeasures = new ArrayList<>();
   private final List<long[]> runMeasures = new ArrayList<>();
   private long[] longs = LongArrays.EMPTY_ARRAY;
+  private long[] packedWords = LongArrays.EMPTY_ARRAY;
   private int[] ints = IntArrays.EMPTY_ARRAY;
 
   /** Returns an array of any content, which is valid until the next call. */
@@ -29,6 +32,18 @@ final class PartitionBuffers {
   int[] getInts(int minLength) {
     ints = IntArrays.grow(ints, minLength, 0);
     return ints;
+  }
+
+  /** Stores the first {@code count} of {@code values}. */
+  PackedArray packInts(int[] values, int count, SpillableStore store) {
+    packedWords = LongArrays.grow(packedWords, count + 1, 0);
+    return PackedArray.storeInts(values, count, packedWords, store);
+  }
+
+  /** Stores the first {@code count} of {@code values}. */
+  PackedArray packLongs(long[] values, int count, SpillableStore store) {
+    packedWords = LongArrays.grow(packedWords, count + 1, 0);
+    return PackedArray.storeLongs(values, count, packedWords, store);
   }
 
   /** Returns the array for one measure of the sorter's records, in their original order. */

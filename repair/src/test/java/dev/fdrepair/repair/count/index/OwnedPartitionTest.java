@@ -7,9 +7,9 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.spill.PackedArray;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableStore;
-import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -21,7 +21,7 @@ class OwnedPartitionTest {
     int[] links = {1, 0, 3, 0};
     var store =
         new SpillableStore(new SlabPool(0, MemoryAccount.createUnlimited(), ScratchSpace.HEAP));
-    StoredArray storedLinks = store.storeInts(links, links.length);
+    PackedArray storedLinks = new PartitionBuffers().packInts(links, links.length, store);
     List<Integer> entries = new ArrayList<>();
     IntConsumer visitor =
         entry -> {
