@@ -425,7 +425,7 @@ public final class Node implements AutoCloseable {
     new IndexWorker(snapshots, indexes).registerFunctions(workers);
     new IndexCopier(environment, transport, options.getNodeId(), shards, snapshots, indexes)
         .registerHandlers(dispatcher, workers);
-    new RepairWorker(snapshots, indexes, patches).registerFunction(workers);
+    new RepairWorker(scheduler, snapshots, indexes, patches).registerFunction(workers);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);
     new DelegateService(controllerClient.getRouter()).registerHandlers(dispatcher);

@@ -75,6 +75,14 @@ public interface Scheduler extends AutoCloseable {
     return OptionalDouble::empty;
   }
 
+  /**
+   * Calls {@code step}, during which the JVM's optimizing compiler yields to background tasks, if
+   * the process may raise its priority again.
+   */
+  default <T> T callWithDeferredCompilation(Supplier<T> step) {
+    return step.get();
+  }
+
   /** Marks the start of a long computation. Only a simulated slow process takes time for it. */
   default void yieldTask() {}
 

@@ -1,7 +1,10 @@
 package dev.fdrepair.core.env;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import dev.fdrepair.core.FdRepairException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,7 +13,8 @@ final class ThreadPriorities {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final int BACKGROUND_NICE_VALUE = 10;
   private static final int PRIO_PROCESS = 0;
-  private static final int CALLING_THREAD = 0;
+  static final int CALLING_THREAD = 0;
+  static final int MAX_NICE_VALUE = 19;
 
   private ThreadPriorities() {}
 
@@ -19,17 +23,30 @@ final class ThreadPriorities {
    * nothing on other systems than Linux, where a priority applies to the whole process.
    */
   static void lowerCurrentThreadPriority() {
-    if (!LinuxCalls.isAvailable()) {
-      return;
+    if (LinuxCalls.isAvailable()) {
+      var _ = trySetNiceValue(CALLING_THREAD, BACKGROUND_NICE_VALUE);
     }
+  }
 
-    var descriptor =
-        FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+  /** Returns false if the thread has ended, or the process may not raise its priority. */
+  static boolean trySetNiceValue(int threadId, int value) {
+    var descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
     try {
-      LinuxCalls.findFunction("setpriority", descriptor)
-          .invokeExact(PRIO_PROCESS, CALLING_THREAD, BACKGROUND_NICE_VALUE);
+      MethodHandle function = LinuxCalls.findFunction("setpriority", descriptor);
+      return (int) function.invokeExact(PRIO_PROCESS, threadId, value) == 0;
     } catch (Throwable failure) {
-      LOGGER.warn("Cannot lower the priority of a background thread", failure);
+      LOGGER.warn("Cannot set the priority of a thread", failure);
+      return false;
+    }
+  }
+
+  static int getNiceValue(int threadId) {
+    var descriptor = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT);
+    try {
+      return (int)
+          LinuxCalls.findFunction("getpriority", descriptor).invokeExact(PRIO_PROCESS, threadId);
+    } catch (Throwable failure) {
+      throw FdRepairException.from(failure);
     }
   }
 }

@@ -131,6 +131,16 @@ final class ThreadScheduler implements Scheduler {
     return availability::getShare;
   }
 
+  @Override
+  public <T> T callWithDeferredCompilation(Supplier<T> step) {
+    CompilerPriority.INSTANCE.lowerPriority();
+    try {
+      return step.get();
+    } finally {
+      CompilerPriority.INSTANCE.restorePriority();
+    }
+  }
+
   static int computeParallelism(int coreCount, long heapBytes) {
     return Math.clamp(Math.ceilDiv(heapBytes, HEAP_BYTES_PER_TASK), 1, coreCount);
   }

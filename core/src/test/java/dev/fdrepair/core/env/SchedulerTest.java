@@ -37,6 +37,21 @@ final class SchedulerTest {
     assertThat(completedIndexes).containsExactlyInAnyOrder(0, 1, 2);
   }
 
+  @Test
+  void foregroundStepReturnsItsResultOrThrowsItsOwnException() {
+    var failure = new IllegalStateException("the step failed");
+
+    assertThat(scheduler.callInForeground("step", Thread::currentThread))
+        .isNotSameAs(Thread.currentThread());
+    assertThatThrownBy(() ->
+            scheduler.callInForeground(
+                "step",
+                () -> {
+                  throw failure;
+                }))
+        .isSameAs(failure);
+  }
+
   /** The caller may release the memory that an action reads. */
   @Test
   void failedStepWaitsForTheRunningAction() {

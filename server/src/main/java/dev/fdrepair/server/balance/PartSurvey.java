@@ -197,6 +197,11 @@ public final class PartSurvey {
     return reports.stream().mapToLong(field).min().orElseThrow();
   }
 
+  /** Whether {@code host} has reported a large job, and no warm-up in progress. */
+  public boolean isWarm(int host) {
+    return reports.get(host).getIsLarge() && !reports.get(host).getIsWarmingUp();
+  }
+
   /** Returns the speed of each host, relative to the median one. */
   double[] estimateSpeeds() {
     boolean areMostWarm =

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairResult;
@@ -39,11 +40,17 @@ public final class RepairWorker {
       new JobType<>(
           "repair", RepairParameters.parser(), PassStatistics.parser(), JobType.Kind.ANY_REPLICA);
 
+  private final Scheduler scheduler;
   private final LocalSnapshots snapshots;
   private final RetainedIndexStore indexes;
   private final PatchStager stager;
 
-  public RepairWorker(LocalSnapshots snapshots, RetainedIndexStore indexes, PatchStager stager) {
+  public RepairWorker(
+      Scheduler scheduler,
+      LocalSnapshots snapshots,
+      RetainedIndexStore indexes,
+      PatchStager stager) {
+    this.scheduler = scheduler;
     this.snapshots = snapshots;
     this.indexes = indexes;
     this.stager = stager;
@@ -85,7 +92,12 @@ public final class RepairWorker {
       }
       Optional<PartPlacement> placement = survey.placeIndex();
       if (placement.isPresent()) {
-        return repairIndexedParts(job, parameters, placement.get(), lease);
+        Supplier<Optional<PassStatistics>> pass =
+            () -> repairIndexedParts(job, parameters, placement.get(), lease);
+        // A warm node compiles only code that is rarely called, which can wait for the barriers.
+        return survey.isWarm(job.exchange().getWorkerIndex())
+            ? scheduler.callWithDeferredCompilation(pass)
+            : pass.get();
       }
       if (!copies.isEmpty() && job.exchange().getWorkerIndex() == 0) {
         LOGGER.info("A pass cannot use the retained index, which is {}", survey.getIndexState());
@@ -135,7 +147,7 @@ public final class RepairWorker {
             Supplier<PassStatistics> worker =
                 () -> repairShare(parameters, local, indexFinder.apply(part));
             return EngineOptions.runsInForeground(parameters.getOptions())
-                ? local.context().scheduler().callInForeground("logical-worker", worker)
+                ? scheduler.callInForeground("logical-worker", worker)
                 : worker.get();
           });
     } catch (FdRepairException failure) {
