@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +90,47 @@ class NetworkExchangeTest {
         assertThat(scheduler.await(task))
             .containsExactly(IntStream.range(0, hostsByWorker.size()).toArray());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 2", "6000000, 3"})
+  void callIsRepeatedAloneIfItsResponseDoesNotFitInTheMessageOfItsNode(
+      int responseBytes, int expectedAnswerCount) throws IOException {
+    try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 2)) {
+      Scheduler scheduler = cluster.environment.scheduler();
+      byte[] response = new byte[responseBytes];
+      new SplittableRandom(1).nextBytes(response);
+      var answerCount = new AtomicInteger();
+      Function<LogicalWorker, byte[]> function =
+          exchange -> {
+            PeerRequests requests = exchange.getRequests();
+            requests.serveRequests(
+                Service.LOOKUPS,
+                _ -> {
+                  answerCount.incrementAndGet();
+                  return response;
+                });
+            if (exchange.getWorkerIndex() == 0) {
+              assertThat(
+                      requests
+                          .callWorkers(Service.LOOKUPS, Map.of(1, new byte[1], 2, new byte[1]))
+                          .values())
+                  .hasSize(2)
+                  .allMatch(bytes -> Arrays.equals(bytes, response));
+            }
+            var _ = exchange.sumLongs(1);
+            return new byte[0];
+          };
+      WorkerPlan plan = createPlan(List.of(0, 1, 1));
+
+      openExchanges(cluster).stream()
+          .map(host ->
+              scheduler.startTask("host", () -> host.runLogicalWorkers(plan, function, Bytes::concat)))
+          .toList()
+          .forEach(scheduler::await);
+
+      assertThat(answerCount).hasValue(expectedAnswerCount);
     }
   }
 

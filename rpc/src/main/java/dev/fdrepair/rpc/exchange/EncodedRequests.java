@@ -42,8 +42,9 @@ abstract class EncodedRequests implements PeerRequests {
     server = mailbox.getRequestServer();
   }
 
-  /** Yields the encoded response to an encoded request. It stays incomplete after a failure. */
-  abstract CompletableFuture<ByteString> callWorker(int worker, Service service, byte[] message);
+  /** Yields the encoded response to each encoded request. It stays incomplete after a failure. */
+  abstract List<CompletableFuture<ByteString>> startCalls(
+      Service service, List<Integer> workers, byte[][] messages);
 
   RequestServer getServer() {
     return server;
@@ -74,10 +75,7 @@ abstract class EncodedRequests implements PeerRequests {
     mailbox.checkOpen();
     List<Integer> workers = List.copyOf(requestsByWorker.keySet());
     byte[][] requests = encodePayloads(requestsByWorker.values().toArray(byte[][]::new));
-    List<CompletableFuture<ByteString>> calls = new ArrayList<>();
-    for (int index = 0; index < requests.length; index++) {
-      calls.add(callWorker(workers.get(index), service, requests[index]));
-    }
+    List<CompletableFuture<ByteString>> calls = startCalls(service, workers, requests);
     long startNanos = scheduler.getNanoTime();
     setWaiting(true);
     List<ByteString> encoded = mailbox.awaitConcurrently(Futures.collectResults(calls));

@@ -22,8 +22,8 @@ import dev.fdrepair.rpc.proto.JobSetup;
 import dev.fdrepair.rpc.proto.LogChunk;
 import dev.fdrepair.rpc.proto.LogRequest;
 import dev.fdrepair.rpc.proto.PeerRequest;
-import dev.fdrepair.rpc.proto.WorkerRequest;
-import dev.fdrepair.rpc.proto.WorkerResponse;
+import dev.fdrepair.rpc.proto.WorkerRequests;
+import dev.fdrepair.rpc.proto.WorkerResponses;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +50,8 @@ public final class ExchangeService {
       Method.of("exchange.request", Role.NODE, PeerRequest.parser(), BytesValue.parser())
           .withTrafficClass(TrafficClass.PASS);
 
-  static final Method<WorkerRequest, WorkerResponse> CALL_WORKER =
-      Method.of("exchange.callWorker", Role.NODE, WorkerRequest.parser(), WorkerResponse.parser())
+  static final Method<WorkerRequests, WorkerResponses> CALL_WORKERS =
+      Method.of("exchange.callWorkers", Role.NODE, WorkerRequests.parser(), WorkerResponses.parser())
           .withTrafficClass(TrafficClass.PASS);
 
   static final Method<LogRequest, LogChunk> READ_LOG =
@@ -101,9 +101,9 @@ public final class ExchangeService {
     dispatcher.register(REQUEST, this::answerRequest);
     dispatcher.register(REPEAT, this::repeatMessage);
     dispatcher.register(
-        CALL_WORKER,
+        CALL_WORKERS,
         request ->
-            getWorkerHost(request.getExchangeId()).thenCompose(host -> host.callWorker(request)));
+            getWorkerHost(request.getExchangeId()).thenCompose(host -> host.callWorkers(request)));
     dispatcher.register(
         READ_LOG,
         request ->

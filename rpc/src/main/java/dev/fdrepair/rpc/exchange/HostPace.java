@@ -31,12 +31,17 @@ final class HostPace {
   /** The comparison omits the rounds in which this host had other workers. */
   private int firstComparedRound;
 
-  private record Round(long busyNanos, long meanBusyNanos) {}
+  private record Round(long busyNanos, long totalBusyNanos, int hostCount) {
+    /** On a small cluster, a slow host would raise the mean to which it is compared. */
+    double computeMeanWithout(long hostBusyNanos) {
+      return (double) Math.max(0, totalBusyNanos - hostBusyNanos) / Math.max(1, hostCount - 1);
+    }
+  }
 
   /** A spare has skipped rounds, and a new epoch can repeat one. */
-  synchronized void recordRound(int round, long busyNanos, long meanBusyNanos) {
+  synchronized void recordRound(int round, long busyNanos, long totalBusyNanos, int hostCount) {
     while (rounds.size() <= round) {
-      rounds.add(rounds.size() == round ? new Round(busyNanos, meanBusyNanos) : new Round(0, 0));
+      rounds.add(rounds.size() == round ? new Round(busyNanos, totalBusyNanos, hostCount) : new Round(0, 0, 1));
     }
   }
 
@@ -71,8 +76,8 @@ final class HostPace {
     double delayNanos = 0;
     for (int index = firstComparedRound; index < completedCount; index++) {
       Round round = rounds.get(index);
-      double limitNanos =
-          Math.max(ratio * round.busyNanos, minGain * ADOPTER_LOAD * round.meanBusyNanos);
+      double meanNanos = round.computeMeanWithout(otherBusyNanos.get(index));
+      double limitNanos = Math.max(ratio * round.busyNanos, minGain * ADOPTER_LOAD * meanNanos);
       delayNanos =
           Math.clamp(delayNanos + otherBusyNanos.get(index) - limitNanos, 0, 2.0 * minDelayNanos);
     }

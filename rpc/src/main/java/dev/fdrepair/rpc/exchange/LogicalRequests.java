@@ -105,7 +105,19 @@ final class LogicalRequests extends EncodedRequests {
   }
 
   @Override
-  CompletableFuture<ByteString> callWorker(int callee, Service service, byte[] message) {
+  List<CompletableFuture<ByteString>> startCalls(
+      Service service, List<Integer> workers, byte[][] messages) {
+    var batch = new CallBatch(host);
+    List<CompletableFuture<ByteString>> responses = new ArrayList<>();
+    for (int index = 0; index < messages.length; index++) {
+      responses.add(callWorker(workers.get(index), service, messages[index], batch));
+    }
+    batch.sendCalls();
+    return responses;
+  }
+
+  private CompletableFuture<ByteString> callWorker(
+      int callee, Service service, byte[] message, CallBatch batch) {
     loadLoggedCalls();
     WorkerCall call =
         WorkerCall.newBuilder()
@@ -130,7 +142,7 @@ final class LogicalRequests extends EncodedRequests {
       throw createMismatch("makes another call");
     }
     var result = new CompletableFuture<ByteString>();
-    sendCall(call, result);
+    addCall(call, result, batch);
     return result;
   }
 
@@ -177,8 +189,14 @@ final class LogicalRequests extends EncodedRequests {
         && assignment.getGeneration(worker) == generation.getNow(-1);
   }
 
-  /** Repeats {@code call} until it is answered, also on another node if its callee moves. */
   private void sendCall(WorkerCall call, CompletableFuture<ByteString> result) {
+    var batch = new CallBatch(host);
+    addCall(call, result, batch);
+    batch.sendCalls();
+  }
+
+  /** Repeats {@code call} until it is answered, also on another node if its callee moves. */
+  private void addCall(WorkerCall call, CompletableFuture<ByteString> result, CallBatch batch) {
     if (mailbox.isClosed()) {
       return;
     }
@@ -187,16 +205,11 @@ final class LogicalRequests extends EncodedRequests {
     int node = assignment.getNode(call.getCallee());
     WorkerRequest request =
         WorkerRequest.newBuilder()
-            .setExchangeId(host.exchangeId())
             .setCall(call)
             .setCallerGeneration(generation.resultNow())
             .setCalleeGeneration(assignment.getGeneration(call.getCallee()))
             .build();
-    CompletableFuture<WorkerResponse> attempt =
-        (node == host.localNode()
-                ? host.mailbox().getWorkerHost().thenCompose(local -> local.callWorker(request))
-                : host.transport().call(node, ExchangeService.CALL_WORKER, request, CALL_TIMEOUT))
-            .copy();
+    CompletableFuture<WorkerResponse> attempt = batch.addCall(node, request);
     if (!host.log().isDropped()) {
       endAttemptOnMove(request, attempt, change);
     }

@@ -1,5 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
+import dev.fdrepair.rpc.proto.WorkerResponses;
+import dev.fdrepair.rpc.proto.WorkerRequests;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -134,7 +136,11 @@ final class LogicalWorkers {
     return host.state().getAssignment().listSpareNodes();
   }
 
-  CompletableFuture<WorkerResponse> callWorker(WorkerRequest request) {
+  CompletableFuture<WorkerResponses> callWorkers(WorkerRequests requests) {
+    return CallBatch.answerCalls(requests, this::callWorker);
+  }
+
+  private CompletableFuture<WorkerResponse> callWorker(WorkerRequest request) {
     return instances
         .findInstance(request.getCall().getCallee())
         .filter(
@@ -344,7 +350,7 @@ final class LogicalWorkers {
       return Optional.of(result.reduced());
     }
     logResult(round, result);
-    pace.recordRound(round, busyNanos, result.totals().getBusyNanos() / placement.getHostCount());
+    pace.recordRound(round, busyNanos, result.totals().getBusyNanos(), placement.getHostCount());
     host.state().finishRound();
     for (int index = 0; index < entries.size(); index++) {
       entries

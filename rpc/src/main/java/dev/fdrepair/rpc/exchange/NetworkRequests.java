@@ -1,5 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
@@ -47,7 +49,14 @@ final class NetworkRequests extends EncodedRequests {
   }
 
   @Override
-  CompletableFuture<ByteString> callWorker(int worker, Service service, byte[] message) {
+  List<CompletableFuture<ByteString>> startCalls(
+      Service service, List<Integer> workers, byte[][] messages) {
+    return IntStream.range(0, messages.length)
+        .mapToObj(index -> callWorker(workers.get(index), service, messages[index]))
+        .toList();
+  }
+
+  private CompletableFuture<ByteString> callWorker(int worker, Service service, byte[] message) {
     RequestServer server = getServer();
     WorkerGroup workers = sender.getWorkers();
     var response = new CompletableFuture<ByteString>();
