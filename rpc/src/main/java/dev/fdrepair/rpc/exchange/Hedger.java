@@ -222,7 +222,16 @@ final class Hedger {
             getOpenBusyNanos(primaries),
             primaries.size(),
             Lists.transform(samples, HostTimes::getBusyNanosList),
-            isStarting ? HostPace.START_GAIN : HostPace.MOVE_GAIN);
+            isStarting && !hasLostWorker(worker) ? HostPace.START_GAIN : HostPace.MOVE_GAIN);
+  }
+
+  /** Whether a standby has replaced another worker of the node, which proves that it is slow. */
+  private boolean hasLostWorker(int worker) {
+    WorkerAssignment assignment = host.state().getAssignment();
+    int node = assignment.getNode(worker);
+    return IntStream.range(0, host.plan().getWorkerCount())
+        .anyMatch(
+            other -> host.plan().getInitialNode(other) == node && assignment.getNode(other) != node);
   }
 
   private synchronized void compareTimes(int worker, int node, HostTimes times, boolean isLate) {
