@@ -27,19 +27,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the searches are scheduled changes the rounds of a pass, but no rewrite. */
 class SchedulingTest {
-  private static final int WORKER_COUNT = 17;
-
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
 
   @ParameterizedTest
-  @ValueSource(strings = {"insurer", "claims", "random"})
-  void directLookupsSaveRoundsAndChangeNoRewrite(String name) {
+  @CsvSource({"insurer, 5", "claims, 5", "random, 5", "insurer, 17", "claims, 17", "random, 17"})
+  void directLookupsSaveRoundsAndChangeNoRewrite(String name, int workerCount) {
     Workload workload = Workloads.createWorkload(name, 10_000, 3, Map.of("error-rate", "0.05"));
-    var table = new WorkloadTable(workload, WORKER_COUNT, scheduler);
+    var table = new WorkloadTable(workload, workerCount, scheduler);
 
     var inRounds = runPass(table, 0);
-    var mixed = runPass(table, WORKER_COUNT - 1);
-    var direct = runPass(table, WORKER_COUNT);
+    var mixed = runPass(table, workerCount - 1);
+    var direct = runPass(table, workerCount);
 
     assertThat(direct.results()).isEqualTo(inRounds.results()).isEqualTo(mixed.results());
     assertThat(direct.roundCount()).isLessThan(mixed.roundCount());

@@ -81,8 +81,7 @@ class BrokenLinkTest {
   void passRestartsIfAFinishedWorkerDiesBeforeRepeatingALostMessage() {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
-      fixture.setSlowdown(23, 4);
-      fixture.simulation.runFor(Duration.ofSeconds(5));
+      fixture.setCpuShares(node -> node == 23 ? 0.25 : 1);
       SimulatedScheduler paused = fixture.cluster.getProcess(10).getScheduler();
       SimulatedNetwork network = fixture.simulation.getNetwork();
       Runnable loseBroadcast =
@@ -114,6 +113,7 @@ class BrokenLinkTest {
   void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(boolean isIsolated, int lostNodeCount) {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
+      fixture.setCpuShares(node -> node % 7 == 0 ? 0.75 : 0.5);
       SimulatedNetwork network = fixture.simulation.getNetwork();
       var messageCount = new AtomicInteger();
       network.setRequestListener(method -> {

@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.client.admin.proto.PassOptions;
+import java.util.function.IntUnaryOperator;
+import java.util.function.IntToDoubleFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.FdRepairClient;
@@ -90,8 +93,27 @@ final class ClusterFixture implements AutoCloseable {
     return passes.awaitPass(TABLE, number, _ -> {});
   }
 
-  void setSlowdown(int node, double factor) {
-    cluster.getNode(node).getWorkers().getSlowdown().recordFactor(factor);
+  /** Sets the share of each node's cores that other processes leave free. */
+  void setCpuShares(IntToDoubleFunction sharesByNode) {
+    for (int node = 0; node < cluster.getNodeCount(); node++) {
+      cluster.getProcess(node).getScheduler().setAvailableCpuShare(sharesByNode.applyAsDouble(node));
+    }
+  }
+
+  /** Runs a job in which {@code slowNode} takes four times as long as the others. */
+  void runSlowJob(int slowNode) {
+    setStepMillis(node -> node == slowNode ? 800 : 200);
+    var _ = passes.repairTable(TABLE, PassOptions.newBuilder().setDryRun(true).putTuning("balance", "true").putTuning("move", "false").build());
+    setStepMillis(_ -> 0);
+  }
+
+  void setStepMillis(IntUnaryOperator millisByNode) {
+    for (int node = 0; node < cluster.getNodeCount(); node++) {
+      cluster
+          .getProcess(node)
+          .getScheduler()
+          .setTaskDuration(Duration.ofMillis(millisByNode.applyAsInt(node)));
+    }
   }
 
   /** Advances the simulation by at least one second, until the retained index is current. */

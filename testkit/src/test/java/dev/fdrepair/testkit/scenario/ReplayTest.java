@@ -56,10 +56,11 @@ class ReplayTest {
   /** An action at a share of the steps of a pass without faults. */
   private record Fault(double stepShare, Runnable action) {}
 
-  /** With {@code random}, a node leads no shard during the index's build, and starts as a spare. */
+  /** In a new cluster, a node leads no shard during the index's build, and starts as a spare. */
   @ParameterizedTest
-  @ValueSource(strings = {"insurer", "random"})
-  void nodeIsReplayedFromAnyRound(String workloadName) {
+  @CsvSource({"insurer, 0", "random, 0", "random, 20"})
+  void nodeIsReplayedFromAnyRound(String workloadName, int clusterAgeSeconds) {
+    fixture.simulation.runFor(Duration.ofSeconds(clusterAgeSeconds));
     loadWorkload(workloadName, 1000);
     int node = 0;
     for (double share : new double[] {0.1, 0.4, 0.7, 0.95}) {
@@ -210,6 +211,19 @@ class ReplayTest {
     Pass pass = assertOneAttempt(new Fault(share, slowdown));
 
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(expectedNodeCount);
+  }
+
+  /** At 340 ms, one neighbor sees too small a gain until the other has replaced a worker. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 340})
+  void bothWorkersLeaveANodeAtAQuarterOfTheSpeed(int neighborMillis) {
+    loadWorkload("insurer", 1000);
+    int[] millisByNode = {200, 200, 200, neighborMillis, 800};
+
+    Pass pass =
+        assertOneAttempt(new Fault(0.1, () -> fixture.setStepMillis(node -> millisByNode[node])));
+
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
   }
 
   @Test

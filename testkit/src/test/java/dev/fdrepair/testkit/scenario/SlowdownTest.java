@@ -10,7 +10,6 @@ import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,24 +81,14 @@ class SlowdownTest {
 
   /** A step takes 200 ms on the other nodes. */
   private Pass runPass(Map<Integer, Integer> stepMillisByNode, boolean allowsMoves) {
-    setStepMillis(node -> stepMillisByNode.getOrDefault(node, 200));
+    fixture.setStepMillis(node -> stepMillisByNode.getOrDefault(node, 200));
     Pass pass =
         fixture.passes.repairTable(
             TABLE, DRY_RUN.toBuilder().putTuning("move", Boolean.toString(allowsMoves)).build());
-    setStepMillis(_ -> 0);
+    fixture.setStepMillis(_ -> 0);
     fixture.simulation.runFor(Duration.ofSeconds(5));
     assertThat(pass.getAttemptCount()).isOne();
     return pass;
-  }
-
-  private void setStepMillis(IntUnaryOperator millisByNode) {
-    for (int node = 0; node < NODE_COUNT; node++) {
-      fixture
-          .cluster
-          .getProcess(node)
-          .getScheduler()
-          .setTaskDuration(Duration.ofMillis(millisByNode.applyAsInt(node)));
-    }
   }
 
   private List<Integer> listNodesWithoutLeaders() {

@@ -38,6 +38,7 @@ class WorkBalanceTest {
   @BeforeEach
   void loadTable() {
     fixture.loadDirtyTable(GROUP_COUNT);
+    fixture.setCpuShares(_ -> 1);
   }
 
   @ParameterizedTest
@@ -101,13 +102,7 @@ class WorkBalanceTest {
   @CsvSource({"0.8, 0.6, 6", "0.8, 0.2, 5", "0.2, 0.2, 6"})
   void partsLeaveANodeWhoseCoresAreBusy(double otherShare, double share, int workerCount) {
     fixture.awaitRetainedIndex();
-    for (int node = 0; node < NODE_COUNT; node++) {
-      fixture
-          .cluster
-          .getProcess(node)
-          .getScheduler()
-          .setAvailableCpuShare(node == SLOW_NODE ? share : otherShare);
-    }
+    fixture.setCpuShares(node -> node == SLOW_NODE ? share : otherShare);
 
     Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
 
@@ -119,7 +114,7 @@ class WorkBalanceTest {
   @Test
   void indexIsNotRebuiltForANodeThatHasBecomeSlow() {
     fixture.awaitRetainedIndex();
-    setSpeed(SLOW_NODE, 0.25);
+    fixture.runSlowJob(SLOW_NODE);
     fixture.simulation.runFor(Duration.ofSeconds(200));
 
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isOne();
@@ -138,7 +133,7 @@ class WorkBalanceTest {
     while (fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount() == 0) {
       fixture.simulation.runFor(Duration.ofSeconds(1));
     }
-    setSpeed(SLOW_NODE, 0.25);
+    fixture.runSlowJob(SLOW_NODE);
     fixture.simulation.runUntil(
         () -> isFollowerOnly(fixture.cluster.getNode(SLOW_NODE).getStatus()),
         Duration.ofSeconds(5));
@@ -190,7 +185,7 @@ class WorkBalanceTest {
 
   @Test
   void smallScheduledPassAvoidsTheSlowNodeToo() {
-    setSpeed(SLOW_NODE, 0.25);
+    fixture.runSlowJob(SLOW_NODE);
     fixture.awaitRetainedIndex();
     Pass firstPass = fixture.passes.repairTable(TABLE, BALANCED);
 
@@ -349,7 +344,7 @@ class WorkBalanceTest {
   }
 
   private void setSpeed(int node, double speed) {
-    fixture.setSlowdown(node, 1 / speed);
+    fixture.cluster.getProcess(node).getScheduler().setAvailableCpuShare(speed);
   }
 
   private void assertRepairedInOneAttempt(Pass pass, int rowCount) {
