@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -126,7 +126,8 @@ class NetworkExchangeTest {
 
       openExchanges(cluster).stream()
           .map(host ->
-              scheduler.startTask("host", () -> host.runLogicalWorkers(plan, function, Bytes::concat)))
+              scheduler.startTask(
+                  "host", () -> host.runLogicalWorkers(plan, function, Bytes::concat)))
           .toList()
           .forEach(scheduler::await);
 

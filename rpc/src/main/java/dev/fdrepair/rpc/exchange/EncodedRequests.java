@@ -9,7 +9,6 @@ import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.exchange.RoundTrace.Counter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

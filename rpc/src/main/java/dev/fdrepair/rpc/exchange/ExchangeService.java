@@ -51,7 +51,8 @@ public final class ExchangeService {
           .withTrafficClass(TrafficClass.PASS);
 
   static final Method<WorkerRequests, WorkerResponses> CALL_WORKERS =
-      Method.of("exchange.callWorkers", Role.NODE, WorkerRequests.parser(), WorkerResponses.parser())
+      Method.of(
+              "exchange.callWorkers", Role.NODE, WorkerRequests.parser(), WorkerResponses.parser())
           .withTrafficClass(TrafficClass.PASS);
 
   static final Method<LogRequest, LogChunk> READ_LOG =

@@ -230,8 +230,8 @@ final class Hedger {
     WorkerAssignment assignment = host.state().getAssignment();
     int node = assignment.getNode(worker);
     return IntStream.range(0, host.plan().getWorkerCount())
-        .anyMatch(
-            other -> host.plan().getInitialNode(other) == node && assignment.getNode(other) != node);
+        .anyMatch(other ->
+            host.plan().getInitialNode(other) == node && assignment.getNode(other) != node);
   }
 
   private synchronized void compareTimes(int worker, int node, HostTimes times, boolean isLate) {

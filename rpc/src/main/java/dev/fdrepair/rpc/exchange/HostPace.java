@@ -41,7 +41,10 @@ final class HostPace {
   /** A spare has skipped rounds, and a new epoch can repeat one. */
   synchronized void recordRound(int round, long busyNanos, long totalBusyNanos, int hostCount) {
     while (rounds.size() <= round) {
-      rounds.add(rounds.size() == round ? new Round(busyNanos, totalBusyNanos, hostCount) : new Round(0, 0, 1));
+      rounds.add(
+          rounds.size() == round
+              ? new Round(busyNanos, totalBusyNanos, hostCount)
+              : new Round(0, 0, 1));
     }
   }
 

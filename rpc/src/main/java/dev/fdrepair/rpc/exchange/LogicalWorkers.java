@@ -1,7 +1,5 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.rpc.proto.WorkerResponses;
-import dev.fdrepair.rpc.proto.WorkerRequests;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -24,7 +22,9 @@ import dev.fdrepair.rpc.proto.LogRequest;
 import dev.fdrepair.rpc.proto.LoggedResult;
 import dev.fdrepair.rpc.proto.RoundTotals;
 import dev.fdrepair.rpc.proto.WorkerRequest;
+import dev.fdrepair.rpc.proto.WorkerRequests;
 import dev.fdrepair.rpc.proto.WorkerResponse;
+import dev.fdrepair.rpc.proto.WorkerResponses;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

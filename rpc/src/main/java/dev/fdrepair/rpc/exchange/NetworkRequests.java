@@ -1,7 +1,5 @@
 package dev.fdrepair.rpc.exchange;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,8 +11,10 @@ import dev.fdrepair.core.exchange.RequestServer;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.PeerRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's requests. It repeats a call until it succeeds or the mailbox closes. */

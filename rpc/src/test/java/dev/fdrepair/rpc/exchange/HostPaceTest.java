@@ -25,11 +25,18 @@ class HostPaceTest {
   }
 
   @Test
+  void slowHostDoesNotRaiseTheMeanToWhichItIsCompared() {
+    pace.recordRound(0, SECOND, 6 * SECOND, 3);
+
+    assertThat(pace.isLate(List.of(4 * SECOND, 0L), 0, 2, List.of(), HostPace.START_GAIN)).isTrue();
+  }
+
+  @Test
   void fastRoundCancelsAnEarlierDelay() {
-    pace.recordRound(0, SECOND, SECOND);
+    pace.recordRound(0, SECOND, 12 * SECOND, 4);
     assertThat(pace.isLate(List.of(9 * SECOND, 0L), 0, 2, List.of(), HostPace.START_GAIN)).isTrue();
 
-    pace.recordRound(1, SECOND, SECOND);
+    pace.recordRound(1, SECOND, 4 * SECOND, 4);
     assertThat(pace.isLate(List.of(9 * SECOND, SECOND, 0L), 0, 2, List.of(), HostPace.START_GAIN))
         .isFalse();
   }

@@ -1,14 +1,12 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.client.admin.proto.PassOptions;
-import java.util.function.IntUnaryOperator;
-import java.util.function.IntToDoubleFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.membership.MembershipClient;
@@ -18,6 +16,8 @@ import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** A ready simulated cluster with a client, for tests that script their own faults. */
@@ -96,14 +96,24 @@ final class ClusterFixture implements AutoCloseable {
   /** Sets the share of each node's cores that other processes leave free. */
   void setCpuShares(IntToDoubleFunction sharesByNode) {
     for (int node = 0; node < cluster.getNodeCount(); node++) {
-      cluster.getProcess(node).getScheduler().setAvailableCpuShare(sharesByNode.applyAsDouble(node));
+      cluster
+          .getProcess(node)
+          .getScheduler()
+          .setAvailableCpuShare(sharesByNode.applyAsDouble(node));
     }
   }
 
   /** Runs a job in which {@code slowNode} takes four times as long as the others. */
   void runSlowJob(int slowNode) {
     setStepMillis(node -> node == slowNode ? 800 : 200);
-    var _ = passes.repairTable(TABLE, PassOptions.newBuilder().setDryRun(true).putTuning("balance", "true").putTuning("move", "false").build());
+    var _ =
+        passes.repairTable(
+            TABLE,
+            PassOptions.newBuilder()
+                .setDryRun(true)
+                .putTuning("balance", "true")
+                .putTuning("move", "false")
+                .build());
     setStepMillis(_ -> 0);
   }
 
