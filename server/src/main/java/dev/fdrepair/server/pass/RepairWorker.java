@@ -92,15 +92,7 @@ public final class RepairWorker {
       }
       Optional<PartPlacement> placement = survey.placeIndex();
       if (placement.isPresent()) {
-        Supplier<Optional<PassStatistics>> pass =
-            () -> repairIndexedParts(job, parameters, placement.get(), lease);
-        // A warm node compiles only code that is rarely called, which can wait for the barriers.
-        return survey.isWarm(job.exchange().getWorkerIndex())
-            ? scheduler.callWithDeferredCompilation(pass)
-            : pass.get();
-      }
-      if (!copies.isEmpty() && job.exchange().getWorkerIndex() == 0) {
-        LOGGER.info("A pass cannot use the retained index, which is {}", survey.getIndexState());
+        return repairIndexedParts(job, parameters, placement.get(), lease);
       }
       if (survey.isLarge()) {
         return repairParts(job, parameters, survey.placeNewParts(input.getSeed()), _ -> null);
@@ -126,7 +118,20 @@ public final class RepairWorker {
     }
   }
 
+  /** A warm node compiles only code that is rarely called, which can wait for the barriers. */
   private Optional<PassStatistics> repairParts(
+      JobContext job,
+      RepairParameters parameters,
+      PartPlacement placement,
+      Function<PartDescriptor, @Nullable IndexPart> indexFinder) {
+    Supplier<Optional<PassStatistics>> pass =
+        () -> runLogicalWorkers(job, parameters, placement, indexFinder);
+    return placement.getSurvey().isWarm(job.exchange().getWorkerIndex())
+        ? scheduler.callWithDeferredCompilation(pass)
+        : pass.get();
+  }
+
+  private Optional<PassStatistics> runLogicalWorkers(
       JobContext job,
       RepairParameters parameters,
       PartPlacement placement,
