@@ -30,6 +30,11 @@ public interface GroupRows {
         .sum();
   }
 
+  /** Whether {@link #countSummaryBytes} exceeds {@code byteCount}. */
+  default boolean hasLongerSummary(long byteCount) {
+    return countSummaryBytes() > byteCount;
+  }
+
   /**
    * Returns working table row indexes, ascending and never empty. The caller must not change them.
    */

@@ -114,9 +114,8 @@ record BatchPlan(IntList starts, LongList byteCounts) {
           && (batchBytes + maxCopyBytes < maxBatchBytes
               || rowsByEntry.applyAsInt(end) == rowsByEntry.applyAsInt(end - 1))) {
         GroupRows group = groupsByEntry.apply(end);
-        long summaryBytes = group.countSummaryBytes();
-        if (summaryBytes > MAX_UNMEASURED_SUMMARY_BYTES && measuredGroups.add(group)) {
-          maxCopyBytes += SUMMARY_COPY_COUNT * summaryBytes;
+        if (group.hasLongerSummary(MAX_UNMEASURED_SUMMARY_BYTES) && measuredGroups.add(group)) {
+          maxCopyBytes += SUMMARY_COPY_COUNT * group.countSummaryBytes();
         }
         if (extraRowBytes > 0
             && (end == 0 || rowsByEntry.applyAsInt(end) != rowsByEntry.applyAsInt(end - 1))) {

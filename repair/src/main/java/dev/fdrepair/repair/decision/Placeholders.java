@@ -40,6 +40,8 @@ final class Placeholders {
   /** A placeholder may stand for a real key, which NULL does not restore. */
   private static final double MIN_ERROR_PROBABILITY = 0.05;
 
+  private static final int GROUPS_PER_TASK = 2048;
+
   private final WorkingTable table;
   private final List<GroupRows> groups;
   private final DefaultKeyDetector defaultKeys;
@@ -50,11 +52,19 @@ final class Placeholders {
   private final Map<Integer, BitSet> rowsByKeyColumn = new TreeMap<>();
 
   /** Takes the groups that {@link RowSelection#MINORITY_OR_DISPERSED} has selected. */
-  Placeholders(WorkingTable table, List<GroupRows> groups, DefaultKeyDetector defaultKeys) {
-    this.table = table;
+  Placeholders(EngineContext context, List<GroupRows> groups, DefaultKeyDetector defaultKeys) {
+    table = context.getTable();
     this.defaultKeys = defaultKeys;
     this.groups = groups;
+    var isDispersed = new boolean[groups.size()];
+    context.runInParallel(
+        groups.size(),
+        GROUPS_PER_TASK,
+        index -> isDispersed[index] = groups.get(index).summary().hasDispersedColumn());
     for (int index = 0; index < groups.size(); index++) {
+      if (!isDispersed[index]) {
+        continue;
+      }
       GroupRows group = groups.get(index);
       List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
       if (table.isRewritable(keyColumns.getFirst()) && !listDispersedRules(group).isEmpty()) {

@@ -2,10 +2,12 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.Parameter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchRunner {
   private static final int SEARCHES_PER_TASK = 8;
+
+  /** For a loop that only reads a field of each object, which misses the cache. */
+  private static final int OBJECTS_PER_TASK = 2048;
 
   /** About the keys of all batches of one search. */
   private static final int KEYS_PER_ROW = 6;
@@ -84,19 +89,30 @@ final class SearchRunner {
     context.runInParallel(
         evaluations.size(),
         SEARCHES_PER_TASK,
-        index -> {
-          RowEvaluation evaluation = evaluations.get(index);
-          if (!evaluation.isComplete()) {
-            evaluation.advanceSearch();
-            if (evaluation.isComplete()) {
-              consumer.accept(evaluation);
-            }
-          }
-        });
+        index -> advanceSearch(evaluations.get(index), consumer));
+  }
+
+  private static void advanceSearch(RowEvaluation evaluation, Consumer<RowEvaluation> consumer) {
+    if (!evaluation.isComplete()) {
+      evaluation.advanceSearch();
+      if (evaluation.isComplete()) {
+        consumer.accept(evaluation);
+      }
+    }
   }
 
   /** Returns the requested groups that are still unknown. */
-  private static List<Group> listRequests(List<RowEvaluation> evaluations) {
+  private List<Group> listRequests(List<RowEvaluation> evaluations) {
+    List<Group> groups = new ArrayList<>();
+    context
+        .scheduler()
+        .mapInParallel(
+            Lists.partition(evaluations, OBJECTS_PER_TASK), SearchRunner::listRequestsOfTask)
+        .forEach(groups::addAll);
+    return groups;
+  }
+
+  private static List<Group> listRequestsOfTask(List<RowEvaluation> evaluations) {
     List<Group> groups = new ArrayList<>();
     evaluations.forEach(evaluation -> groups.addAll(evaluation.getRequests()));
     groups.removeIf(Group::isKnown);
@@ -149,11 +165,36 @@ final class SearchRunner {
     waiting.clear();
     while (!ready.isEmpty()) {
       lookUpDirectly(listRequests(ready));
-      ready.removeIf(evaluation ->
-          !Iterables.all(evaluation.getRequests(), Group::isKnown) && waiting.add(evaluation));
-      advanceSearches(ready, consumer);
-      ready.removeIf(RowEvaluation::isComplete);
+      ready = advanceReadySearches(ready, waiting, consumer);
     }
+  }
+
+  /**
+   * Adds the searches that still lack a requested group to {@code waiting}, advances the others,
+   * and returns those of them that remain incomplete.
+   */
+  private List<RowEvaluation> advanceReadySearches(
+      List<RowEvaluation> searches, List<RowEvaluation> waiting, Consumer<RowEvaluation> consumer) {
+    var lacksGroup = new boolean[searches.size()];
+    var isComplete = new boolean[searches.size()];
+    context.runInParallel(
+        searches.size(),
+        SEARCHES_PER_TASK,
+        index -> {
+          RowEvaluation search = searches.get(index);
+          lacksGroup[index] = !Iterables.all(search.getRequests(), Group::isKnown);
+          if (!lacksGroup[index]) {
+            advanceSearch(search, consumer);
+            isComplete[index] = search.isComplete();
+          }
+        });
+    List<RowEvaluation> incomplete = new ArrayList<>();
+    for (int index = 0; index < searches.size(); index++) {
+      if (!isComplete[index]) {
+        (lacksGroup[index] ? waiting : incomplete).add(searches.get(index));
+      }
+    }
+    return incomplete;
   }
 
   private void lookUpDirectly(List<Group> groups) {
@@ -161,14 +202,19 @@ final class SearchRunner {
     if (workerCount <= maxCallCount
         || (remainingKeyCount <= maxCallCount * workerCount
             && groups.size() <= MAX_KEY_SKEW * maxCallCount)) {
+      var keys = new GroupKey[groups.size()];
+      context.runInParallel(keys.length, OBJECTS_PER_TASK, i -> keys[i] = groups.get(i).getKey());
       List<@Nullable GroupSummary> summaries =
-          context.counter().lookUpGroupsDirectly(Lists.transform(groups, Group::getKey));
-      for (int i = 0; i < groups.size(); i++) {
-        GroupSummary summary = summaries.get(i);
-        if (summary != null) {
-          groups.get(i).setSummary(summary);
-        }
-      }
+          context.counter().lookUpGroupsDirectly(Arrays.asList(keys));
+      context.runInParallel(
+          keys.length,
+          OBJECTS_PER_TASK,
+          i -> {
+            GroupSummary summary = summaries.get(i);
+            if (summary != null) {
+              groups.get(i).setSummary(summary);
+            }
+          });
     }
   }
 }

@@ -47,7 +47,7 @@ final class StatisticsPhase {
         DefaultKeyDetector.sampleGroups(
             table, context.counter(), exchange, violations.localGroups());
     table.setRealKeys(defaultKeys.findRealKeys(exchange, violations.localGroups()));
-    var placeholders = new Placeholders(table, violations.localGroups(), defaultKeys);
+    var placeholders = new Placeholders(context, violations.localGroups(), defaultKeys);
     MinorityCells cells = placeholders.readOtherGroups(context, memory);
     var reduction = new ReductionBatch();
     Supplier<List<Condition>> isolatedKeys =

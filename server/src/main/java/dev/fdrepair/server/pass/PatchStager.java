@@ -141,7 +141,7 @@ public final class PatchStager {
       DecisionRecords records) {
     SlabPool pool = result.rewrites().getPool();
     Map<Integer, PatchContent> contentsByShard = new HashMap<>();
-    List<Runnable> tasks = new ArrayList<>();
+    List<Runnable> tasks = new ArrayList<>(List.of(records::sortDecisions));
     int batchCount = 0;
     for (Part part : input.parts()) {
       var content = new PatchContent(openFiles(input, part), pool);
@@ -159,7 +159,6 @@ public final class PatchStager {
         .scheduler()
         .runInParallel(tasks.size(), encoderCount, index -> tasks.get(index).run());
     contentsByShard.values().forEach(PatchContent::collectSegments);
-    records.sortDecisions();
     List<CompletableFuture<?>> stagings = new ArrayList<>();
     for (Part part : input.parts()) {
       PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));

@@ -42,6 +42,8 @@ final class SelectedGroups {
    */
   private final SpillableLongList selections;
 
+  private int maxSummaryBytes;
+
   private record Group(SelectedGroups groups, Determinant determinant, int record)
       implements GroupRows {
     @Override
@@ -64,6 +66,11 @@ final class SelectedGroups {
     @Override
     public long countSummaryBytes() {
       return groups.records.getInt(record, groups.getSummaryField(record));
+    }
+
+    @Override
+    public boolean hasLongerSummary(long byteCount) {
+      return groups.maxSummaryBytes > byteCount && countSummaryBytes() > byteCount;
     }
 
     @Override
@@ -149,6 +156,7 @@ final class SelectedGroups {
     records.setString(record, KEY, key);
     records.setString(record, getSummaryField(record), summary);
     groupRecords.add(record);
+    maxSummaryBytes = Math.max(maxSummaryBytes, summary.getLength());
     return record;
   }
 
