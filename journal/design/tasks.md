@@ -117,6 +117,29 @@ probably gained nothing. These changes follow from that, and **none has been mea
 
 [fewer-barriers.md](fewer-barriers.md) has the run on 400 machines, and the rule for direct lookups beyond 256 workers.
 
+## Stealing had stopped again
+
+In the nightly pass on 64 machines at `02d6793b`, nothing was stolen, although one node ran its tasks for 4.6 s after the others had finished theirs. A task's size came from the storage's bound on a cell's
+length, which is that of a whole block of the dictionary, times eight if it is compressed. When a request was limited to 96 MiB for seven victims, no task fit any more. The tests had narrow rows or an exact bound.
+
+A victim now encodes the last tasks up to the limit, and takes those that fit and that it has not started meanwhile. It also judges its speed by the tasks that it has run during the retraction check: the
+thieves ask at once after that, when it used to have no measurement.
+
+Four local nodes with 4 million rows, one of them stopped for 30 of every 39 ms, in alternating dry runs without moves:
+
+| The slow node's tasks | Rows run there | Seconds |
+|---|--:|---|
+| `victim-count=0` | 10,111 | 1.47, 1.22, 1.27, 0.90 |
+| Default | 4,352 to 4,864 | 0.99, 1.10, 0.86, 1.09 |
+
+**The gain is about a sixth, not the expected three quarters.** The searches have become cheaper, and shipping a row reads all of its rule columns, so it now costs over half as much as running it.
+With stolen tasks, the rewrite logs of nightly passes over `insurer`, `claims`, `logistics` and `random` tables on those nodes equalled the logs without.
+
+## Rounds for the first batches
+
+The first use of a route and each broadcast need rounds. Searches that wait for those start only after the direct lookups of all others, so the first vote runs two chains of calls: 2.6 and 1.0 s on 64 machines.
+Taking rounds for the large first batches was meant to make that one chain. On eight local workers, it halved the calls from 40 to 17 and doubled the rounds from 8 to 16, because the second batch opens routes too. It was not kept.
+
 ## Next steps
 
 1. Measure both tuning keys again on 64 machines, and on 400.
