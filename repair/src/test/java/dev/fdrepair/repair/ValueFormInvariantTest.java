@@ -267,6 +267,7 @@ class ValueFormInvariantTest {
     "hashtag, #NYC",
     "model, 911",
     "quantity, 0",
+    "quantity, XL",
     "date, 1970-01-01",
     "city, No Name",
     "city, Nan Nan",

@@ -182,7 +182,7 @@ public final class ValueDomain {
       return hasWords && lacksText(value) && !categories.contains(value);
     }
     byte first = value.getLength() == 0 ? 0 : value.getBytes()[0];
-    return lacksNumber(value)
+    return (lacksNumber(value) && !isLabel(value))
         || (first <= '1'
             && (value.getLength() < MIN_LONG_CODE_LENGTH
                 ? isCode && matches(ZERO, value) && hashFormat(value) != codeFormat

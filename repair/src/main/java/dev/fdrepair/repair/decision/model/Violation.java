@@ -209,8 +209,7 @@ public final class Violation {
   /** Whether {@code value} is ignored, or a marker that does not fill most of the group. */
   public boolean isLosingMarker(@Nullable Value value) {
     return value != null
-        && ((NullMarkers.isMissingValue(rules.getTable(), column, value)
-                && (isMarker(value) || !rules.getTable().getDomain(column).isLabel(value)))
+        && (NullMarkers.isMissingValue(rules.getTable(), column, value)
             || rules.getTable().isIgnored(column, value))
         && !NullMarkers.isDominantMarker(
             rules.getTable(),
