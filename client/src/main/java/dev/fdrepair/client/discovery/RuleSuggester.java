@@ -2,6 +2,7 @@ package dev.fdrepair.client.discovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.fdrepair.client.FdRepairClient;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public record RuleSuggester(FdRepairClient client, String table) {
   /** The time grows with the cube of the column count. */
   private static final int MAX_COLUMN_COUNT = 200;
+
+  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
   private static final int UNIFORM_ROW_COUNT = 20_000;
 
@@ -96,6 +99,8 @@ public record RuleSuggester(FdRepairClient client, String table) {
     }
     phaseListener.accept("searching");
     List<Dependency> candidates = finder.findDependencies();
+    // A statement of a rules file is one line, so it cannot name such a column.
+    candidates.removeIf(candidate -> LINE_BREAK.matchesAnyOf(formatRule(schema, candidate, false)));
     Map<Dependency, RuleViolations> counts = new HashMap<>();
     List<Dependency> selected =
         Dependency.removeImplied(Dependency.removeFineComposites(candidates));

@@ -122,6 +122,19 @@ class TrialRulesTest {
   }
 
   @Test
+  void columnWhoseNameHasALineBreakIsNotSuggested() {
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 1000; row++) {
+      rows.add(List.of("" + row, "Z" + row % 60, "C" + row % 20, "T" + row % 3));
+    }
+    fixture.loadRows(List.of("id", "zip", "city", "tax\nclass"), rows);
+
+    assertThat(new RuleSuggester(fixture.client, TABLE).suggestRules(_ -> {}))
+        .map(Suggestion::rule)
+        .containsExactly("zip -> city");
+  }
+
+  @Test
   void compositeWithMoreExceptionsThanErrorsIsNotSuggested() {
     var random = new SplittableRandom(1);
     List<List<String>> rows = new ArrayList<>();
