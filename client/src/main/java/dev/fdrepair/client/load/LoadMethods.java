@@ -31,10 +31,10 @@ public final class LoadMethods {
           "load.describe_source",
           Role.ADMIN,
           DescribeSourceRequest.parser(),
-          SourceDescription.parser());
+          SourceDescription.parser()).withTrafficClass(TrafficClass.BULK);
   public static final Method<OpenShardRequest, OpenShardResponse> OPEN_SHARD =
       Method.of(
-          "load.open_shard", Role.WRITER, OpenShardRequest.parser(), OpenShardResponse.parser());
+          "load.open_shard", Role.WRITER, OpenShardRequest.parser(), OpenShardResponse.parser()).withTrafficClass(TrafficClass.BULK);
   public static final Method<AppendBatchRequest, AppendBatchResponse> APPEND_BATCH =
       Method.of(
               "load.append_batch",
@@ -46,13 +46,13 @@ public final class LoadMethods {
       Method.of("load.append_block", Role.WRITER, AppendBlockRequest.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.BULK);
   public static final Method<SendPartRequest, SendPartResponse> SEND_PART =
-      Method.of("load.send_part", Role.ADMIN, SendPartRequest.parser(), SendPartResponse.parser());
+      Method.of("load.send_part", Role.ADMIN, SendPartRequest.parser(), SendPartResponse.parser()).withTrafficClass(TrafficClass.BULK);
   public static final Method<FinishShardRequest, FinishShardResponse> FINISH_SHARD =
       Method.of(
           "load.finish_shard",
           Role.WRITER,
           FinishShardRequest.parser(),
-          FinishShardResponse.parser());
+          FinishShardResponse.parser()).withTrafficClass(TrafficClass.BULK);
   public static final Method<NearDuplicateRequest, NearDuplicateResponse> FIND_NEAR_DUPLICATES =
       Method.of(
               "load.find_near_duplicates",

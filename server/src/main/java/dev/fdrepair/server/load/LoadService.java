@@ -1,4 +1,5 @@
 package dev.fdrepair.server.load;
+import java.util.concurrent.Executor;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
@@ -52,6 +53,10 @@ public final class LoadService {
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final LoadContext context;
+
+/** On the Raft executor, the writers of a night's loads would be created in front of the clients' writes. */
+private final Executor openExecutor;
+
   private final Map<Long, LoadAttempt> attemptsByUploadId = new ConcurrentHashMap<>();
 
   public LoadService(
@@ -61,7 +66,8 @@ public final class LoadService {
       ControllerClient controller,
       ShardHost shards,
       boolean compressesRows) {
-    var calls = new NodeCalls(environment.scheduler(), transport);
+    openExecutor = environment.scheduler().createSerialExecutor("open-load");
+var calls = new NodeCalls(environment.scheduler(), transport);
     var sourceQueue = new TaskQueue(environment.scheduler());
     context =
         new LoadContext(
@@ -176,7 +182,7 @@ public final class LoadService {
     LocalShard shard = context.shards().getLocalShard(request.getShard());
     boolean hasLock = id.getOperationId() != 0;
     return (hasLock ? shard.getStoreForLoad(id) : shard.getTableStore(id.getTableId()))
-        .thenApply(store -> {
+        .thenApplyAsync(store -> {
           var response = OpenShardResponse.newBuilder().setNodeId(context.nodeId());
           synchronized (this) {
             if (!hasLock && !hasMemoryForUpload()) {
@@ -185,8 +191,7 @@ public final class LoadService {
             joinAttempt(id)
                 .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, store));
           }
-          return response.build();
-        });
+          return response.build(); }, openExecutor);
   }
 
   /**

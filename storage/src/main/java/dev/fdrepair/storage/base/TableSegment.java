@@ -1,4 +1,5 @@
 package dev.fdrepair.storage.base;
+import java.util.function.IntPredicate;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interners;
@@ -336,13 +337,29 @@ public record TableSegment(
         : rows;
   }
 
-  private BitSet findRowsWithStoredFeature(RowHistory.Feature feature) {
+  /**
+ * Returns a test that accepts at least the rows with an edit. Unlike {@link #findRowsWithHistory}, it takes no time for the rows that it does not test.
+ */
+public IntPredicate createEditFilter() {
+IntPredicate filter = base.getHistories().findRows(RowHistory.Feature.EDIT)::get;
+for (SegmentDelta delta : deltas) {
+BitSet editedCells = delta.findCellsWithFeature(RowHistory.Feature.EDIT);
+if (!editedCells.isEmpty()) {
+ChangedCells cells = delta.getHistoryCells();
+filter = filter.or(row -> {
+int cell = cells.findCell(row);
+return cell >= 0 && editedCells.get(cell);
+});
+}
+}
+return filter;
+}
+
+private BitSet findRowsWithStoredFeature(RowHistory.Feature feature) {
     BitSet baseRows = base.getHistories().findRows(feature);
     BitSet rows = deltas.isEmpty() ? baseRows : (BitSet) baseRows.clone();
     for (SegmentDelta delta : deltas) {
-      boolean isAbsent =
-          (delta.getReference().getAbsentFeatureBits() & HistoryColumn.getFeatureBit(feature)) != 0;
-      BitSet matchingCells = isAbsent ? new BitSet() : delta.getHistories().findRows(feature);
+      BitSet matchingCells = delta.findCellsWithFeature(feature);
       if (!rows.isEmpty() || !matchingCells.isEmpty()) {
         delta.getHistoryCells().assignSparseRows(rows, matchingCells);
       }

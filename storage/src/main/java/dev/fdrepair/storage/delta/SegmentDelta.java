@@ -1,4 +1,6 @@
 package dev.fdrepair.storage.delta;
+import dev.fdrepair.core.table.RowHistory;
+import java.util.BitSet;
 
 import static java.util.Objects.requireNonNull;
 
@@ -110,7 +112,13 @@ public final class SegmentDelta {
     return histories.get();
   }
 
-  IntStream streamColumns() {
+  /** Returns indexes of {@link #getHistoryCells}, in a set that the caller must not modify. */
+public BitSet findCellsWithFeature(RowHistory.Feature feature) {
+boolean isAbsent = (reference.getAbsentFeatureBits() & HistoryColumn.getFeatureBit(feature)) != 0;
+return isAbsent ? new BitSet() : getHistories().findRows(feature);
+}
+
+IntStream streamColumns() {
     return columnCache.getColumns().indexesByColumn().keySet().intStream();
   }
 

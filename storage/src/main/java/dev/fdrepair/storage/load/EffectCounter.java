@@ -1,4 +1,5 @@
 package dev.fdrepair.storage.load;
+import java.util.function.IntPredicate;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -102,7 +103,7 @@ final class EffectCounter {
     if (matches.getCount() == 0) {
       return;
     }
-    BitSet editedRows = stored.findRowsWithHistory(RowHistory.Feature.EDIT);
+    IntPredicate mayHaveEdit = stored.createEditFilter();
     var updatingPairs = new BitSet();
     for (int pair = 0; pair < matches.getCount(); pair++) {
       var source = new RowLocation(loaded, matches.getSourceRow(pair));
@@ -117,7 +118,7 @@ final class EffectCounter {
       }
       updatedCount++;
       updatingPairs.set(pair);
-      if (editedRows.get(target.row())) {
+      if (mayHaveEdit.test(target.row())) {
         countOverwrittenEdits(source, load.getWrittenColumns(actions, source), target);
       }
     }

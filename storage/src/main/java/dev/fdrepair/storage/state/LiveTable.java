@@ -63,6 +63,8 @@ public final class LiveTable {
   private Memtable memtable;
   private long overlayKeyCount;
   private long sealedHeapBytes;
+private long baseRowCount;
+private boolean hasLoadOverlay;
 
   /** Shared by all scans until the next change, so that they merge the overlays only once. */
   private @Nullable TableSnapshot cachedSnapshot;
@@ -252,19 +254,13 @@ public final class LiveTable {
 
   private boolean isAwaitingLoads() {
     return hasExpectedLoads()
-        && Iterables.any(layers.overlays(), Load.class::isInstance)
+        && hasLoadOverlay
         && layers.overlays().size() < MAX_DEFERRED_OVERLAY_COUNT
-        && overlayKeyCount < MAX_DEFERRED_ROW_SHARE * countBaseRows();
-  }
+        && overlayKeyCount < MAX_DEFERRED_ROW_SHARE * baseRowCount; }
 
-  public boolean hasSmallLoadBacklog() {
-    return Iterables.any(layers.overlays(), Load.class::isInstance)
-        && overlayKeyCount < MIN_SWEPT_ROW_SHARE * countBaseRows();
-  }
-
-  private long countBaseRows() {
-    return layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
-  }
+public boolean hasSmallLoadBacklog() {
+    return hasLoadOverlay
+        && overlayKeyCount < MIN_SWEPT_ROW_SHARE * baseRowCount; }
 
   public boolean hasRunningLoads() {
     return runningLoadCount > 0;
@@ -301,7 +297,9 @@ public final class LiveTable {
     needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
     scanned = null;
     overlayKeyCount = layers.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
-    sealedHeapBytes = layers.streamMemtables().mapToLong(Memtable::estimateHeapBytes).sum();
+    baseRowCount = layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
+hasLoadOverlay = Iterables.any(layers.overlays(), Load.class::isInstance);
+sealedHeapBytes = layers.streamMemtables().mapToLong(Memtable::estimateHeapBytes).sum();
     cachedSnapshot = null;
   }
 
