@@ -1,4 +1,6 @@
 package dev.fdrepair.storage.column;
+import static com.google.common.base.Preconditions.checkState;
+import com.google.common.primitives.Bytes;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.MappedPages;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedColumn implements ColumnVector {
   static final int PACKED_ENCODING = 0;
   static final int FIRST_OCCURRENCE_ENCODING = 1;
+static final int PREFIXED_FLAG = 2;
 
   /** The objects of a column that has no symbols. */
   private static final int FIXED_HEAP_BYTES = 560;
@@ -24,13 +27,15 @@ public final class EncodedColumn implements ColumnVector {
   private final ValueDictionary dictionary;
   private final RowCodes rowCodes;
 
+/** If not null, its row i precedes entry i + 1 of the dictionary. */
+private final @Nullable EncodedColumn prefixes;
+
   /** Reads what {@link CodedColumn#writeColumn} wrote for {@code rowCount} rows. */
   public EncodedColumn(SectionReader input, int rowCount) {
     dictionary = new ValueDictionary(input, rowCount);
-    rowCodes =
-        input.readCount(FIRST_OCCURRENCE_ENCODING) == PACKED_ENCODING
-            ? new PackedInts(input)
-            : new FirstOccurrenceCodes(input, rowCount);
+    int encoding = input.readCount(FIRST_OCCURRENCE_ENCODING | PREFIXED_FLAG);
+rowCodes = (encoding & ~PREFIXED_FLAG) == PACKED_ENCODING ? new PackedInts(input) : new FirstOccurrenceCodes(input, rowCount);
+prefixes = (encoding & PREFIXED_FLAG) == 0 ? null : new EncodedColumn(input, dictionary.getSize() - 1);
   }
 
   /**
@@ -74,7 +79,7 @@ public final class EncodedColumn implements ColumnVector {
     for (int i = 0; i < columns.length; i++) {
       if (codes[i] != NULL_CODE) {
         values[i] =
-            Value.wrap(columns[i].dictionary.decodeEntry(ranges[i], firstWords[i], reads[i]));
+            columns[i].addPrefix(codes[i], columns[i].dictionary.decodeEntry(ranges[i], firstWords[i], reads[i]));
       }
     }
     return values;
@@ -87,12 +92,18 @@ public final class EncodedColumn implements ColumnVector {
             || MappedPages.tryAcquirePrefetchCalls((long) PREFETCH_CALLS_PER_CELL * cellCount));
   }
 
-  ValueDictionary getDictionary() {
-    return dictionary;
+  private Value addPrefix(int code, byte[] entry) {
+Value prefix = prefixes == null ? null : prefixes.getValue(code - 1);
+return Value.wrap(prefix == null ? entry : Bytes.concat(prefix.getBytes(), entry));
+}
+
+ValueDictionary getDictionary() {
+checkState(prefixes == null, "the dictionary has only the suffixes of the cells");
+return dictionary;
   }
 
   public int estimateHeapBytes() {
-    return FIXED_HEAP_BYTES + dictionary.estimateSymbolBytes();
+    return FIXED_HEAP_BYTES + dictionary.estimateSymbolBytes() + (prefixes == null ? 0 : prefixes.estimateHeapBytes());
   }
 
   @Override
@@ -117,16 +128,16 @@ public final class EncodedColumn implements ColumnVector {
 
   @Override
   public @Nullable Value decodeValue(int code) {
-    return code == NULL_CODE ? null : Value.wrap(dictionary.decodeEntry(code));
+    return code == NULL_CODE ? null : addPrefix(code, dictionary.decodeEntry(code));
   }
 
   @Override
   public ValueDecoder createDecoder() {
-    return dictionary.createDecoder();
+    return prefixes == null ? dictionary.createDecoder() : new PrefixedDecoder(prefixes, dictionary.createDecoder());
   }
 
   @Override
   public long getMaxCellBytes() {
-    return dictionary.getMaxEntryBytes();
+    return dictionary.getMaxEntryBytes() + (prefixes == null ? 0 : prefixes.getMaxCellBytes());
   }
 }

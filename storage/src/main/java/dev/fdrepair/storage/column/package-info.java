@@ -2,7 +2,7 @@
  * The encoding of one column of a segment, which fills one file section.
  *
  * <pre>
- * column          = dictionary encoding:u32 (packed | firstOccurrence)
+ * column          = dictionary encoding:u32 (packed | firstOccurrence) prefixes:column?
  * dictionary      = size:u32 symbolTable blockOffset:u32* relativeOffsets:packed
  *                   byteCount:u32 byte* padding:u64
  * symbolTable     = symbolCount:u32 (bytes:u64 length:u32)*      no symbols: entries are raw
@@ -18,5 +18,7 @@
  * <p>Encoding 0 packs every row's code. Encoding 1 stores only the codes of the rows that repeat an
  * earlier value or are NULL, and is chosen when at most a quarter of the rows do. An identifier
  * column then needs little more than one bit per row.
+ *
+ * <p>Since {@code STORAGE_FILE} 8, encodings 2 and 3 are 0 and 1 with a column of prefixes. Its row i is the start of the value with code i + 1, and the dictionary has the rest. Histories use them.
  */
 package dev.fdrepair.storage.column;

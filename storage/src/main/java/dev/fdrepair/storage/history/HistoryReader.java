@@ -1,4 +1,6 @@
 package dev.fdrepair.storage.history;
+import java.util.Arrays;
+import java.io.EOFException;
 
 import com.google.protobuf.CodedInputStream;
 import dev.fdrepair.core.Value;
@@ -15,7 +17,9 @@ import java.util.List;
  * format, so the calls must follow that format's order.
  */
 final class HistoryReader {
-  // The constructor.
+  private static final int INLINE = -1;
+
+// The constructor.
   final long writePosition;
   final long changePosition;
   final int featureBits;
@@ -27,21 +31,44 @@ final class HistoryReader {
 
   private long time;
   private final CodedInputStream input;
+private final byte[] packed;
+private final int packedEnd;
+
+/** The offset of the next value's bytes, or {@link #INLINE} if they follow its length. */
+private int valueOffset;
 
   HistoryReader(byte[] bytes, int offset, int length) throws IOException {
-    input =
-        isPacked(bytes, offset, length)
-            ? CodedInputStream.newInstance(bytes, offset, length)
-            : CodedInputStream.newInstance(convertMessage(bytes, offset, length));
-    input.skipRawBytes(1);
+    boolean isPacked = isPacked(bytes, offset, length);
+packed = isPacked ? bytes : convertMessage(bytes, offset, length);
+int start = isPacked ? offset : 0;
+packedEnd = isPacked ? offset + length : packed.length;
+input = CodedInputStream.newInstance(packed, start, packedEnd - start);
+valueOffset = input.readRawByte() == HistoryWriter.INLINE_VALUES_MARKER ? INLINE : readValueOffset(start);
     writePosition = input.readRawVarint64();
     changePosition = readPosition();
     featureBits = input.readRawVarint32();
   }
 
   static boolean isPacked(byte[] bytes, int offset, int length) {
-    return length > 0 && bytes[offset] == HistoryWriter.PACKED_MARKER;
-  }
+    return length > 0 && (bytes[offset] == HistoryWriter.INLINE_VALUES_MARKER || bytes[offset] == HistoryWriter.TRAILING_VALUES_MARKER); }
+
+/** Returns the length of the part before the trailing values, or 0 in an earlier format. */
+static int findStructureEnd(byte[] bytes, int offset, int length) throws IOException {
+return length > 0 && bytes[offset] == HistoryWriter.TRAILING_VALUES_MARKER ? new HistoryReader(bytes, offset, length).valueOffset - offset : 0;
+}
+
+private int readValueOffset(int start) throws IOException {
+int structureSize = readCount();
+return skipChecked(start + input.getTotalBytesRead(), structureSize);
+}
+
+/** Returns {@code offset + length}, if that is within the history. */
+private int skipChecked(int offset, int length) throws IOException {
+if (length < 0 || length > packedEnd - offset) {
+throw new EOFException("expected a length of at most %d, but got %d".formatted(packedEnd - offset, length));
+}
+return offset + length;
+}
 
   void readInsert() throws IOException {
     insertPosition = input.readRawVarint64();
@@ -98,7 +125,12 @@ final class HistoryReader {
   }
 
   private Value readValue() throws IOException {
-    return Value.wrap(input.readByteArray());
+    if (valueOffset == INLINE) {
+return Value.wrap(input.readByteArray());
+}
+int start = valueOffset;
+valueOffset = skipChecked(start, readCount());
+return Value.wrap(Arrays.copyOfRange(packed, start, valueOffset));
   }
 
   private long readPosition() throws IOException {

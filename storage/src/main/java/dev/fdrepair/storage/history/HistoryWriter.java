@@ -9,16 +9,19 @@ import java.util.Objects;
 
 /** Packs one history into the format of this package. */
 final class HistoryWriter {
-  static final byte PACKED_MARKER = 0;
+  static final byte INLINE_VALUES_MARKER = 0;
+static final byte TRAILING_VALUES_MARKER = 1;
   static final int HAS_OLD_VALUE = 1;
   static final int HAS_NEW_VALUE = 2;
   static final int HAS_NEW_NULL = 4;
   static final int ORIGIN_SHIFT = 3;
 
   private static final int INITIAL_CAPACITY = 96;
+private static final int INITIAL_VALUE_CAPACITY = 32;
 
   private final ByteArrayList output = new ByteArrayList(INITIAL_CAPACITY);
-  private final long writePosition;
+  private final ByteArrayList values = new ByteArrayList(INITIAL_VALUE_CAPACITY);
+private final long writePosition;
   private long previousTime;
 
   HistoryWriter(long writePosition, long insertTime) {
@@ -36,7 +39,7 @@ final class HistoryWriter {
     for (CellEntry cell : cells) {
       featureBits |= CellRecord.getFeatureBits(cell);
     }
-    output.add(PACKED_MARKER);
+    
     writeVarint(writePosition);
     writePosition(changePosition);
     writeVarint(featureBits);
@@ -52,8 +55,15 @@ final class HistoryWriter {
     for (CellEntry cell : cells) {
       writeCell(cell);
     }
-    return Value.wrap(output.toByteArray());
-  }
+    int structureSize = output.size();
+output.add(TRAILING_VALUES_MARKER);
+writeVarint(structureSize);
+int headerSize = output.size() - structureSize;
+byte[] packed = new byte[output.size() + values.size()];
+output.getElements(structureSize, packed, 0, headerSize);
+output.getElements(0, packed, headerSize, structureSize);
+values.getElements(0, packed, output.size(), values.size());
+return Value.wrap(packed); }
 
   private void writeCell(CellEntry cell) {
     writeVarint(cell.column());
@@ -77,10 +87,10 @@ final class HistoryWriter {
             | (oldValue != null ? HAS_OLD_VALUE : 0)
             | (isNewValueImplied ? 0 : newValue != null ? HAS_NEW_VALUE : HAS_NEW_NULL));
     if (oldValue != null) {
-      writeBytes(oldValue.getBytes());
+      writeValue(oldValue);
     }
     if (!isNewValueImplied && newValue != null) {
-      writeBytes(newValue.getBytes());
+      writeValue(newValue);
     }
     writeVarint(CodedOutputStream.encodeZigZag64(change.time() - previousTime));
     previousTime = change.time();
@@ -90,7 +100,12 @@ final class HistoryWriter {
     writeVarint(position == 0 ? 0 : 1 + CodedOutputStream.encodeZigZag64(writePosition - position));
   }
 
-  private void writeBytes(byte[] bytes) {
+  private void writeValue(Value value) {
+writeVarint(value.getLength());
+values.addElements(values.size(), value.getBytes());
+}
+
+private void writeBytes(byte[] bytes) {
     writeVarint(bytes.length);
     output.addElements(output.size(), bytes);
   }

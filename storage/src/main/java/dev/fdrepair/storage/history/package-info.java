@@ -5,21 +5,20 @@
  * <p>Log positions order a row's writes against markers on one shard. Logical times order them
  * across shards. Only times are visible to a pass.
  *
- * <p>Up to {@code STORAGE_FILE} 7 a cell is the serialized message, which cannot start with a zero
- * byte. Later cells are packed. Their numbers are varints, and most are differences that are 0, so
- * that a symbol table covers long runs of them.
+ * <p>Up to {@code STORAGE_FILE} 7 a cell is the serialized message, which cannot start with the byte 0 or 1. Later cells are packed. Their numbers are varints, and most are differences that are 0. The replaced values come last, so that a column can store the rest once for all rows that a load has changed alike.
  *
  * <pre>
- * history = 0 writePosition changePosition:position featureBits insertPosition
+ * history = 1 fieldsLength fields valueBytes | 0 fields
+ * fields  = writePosition changePosition:position featureBits insertPosition
  *           insertTime insertedByClient stampCount stamp* cellCount cell*
  * stamp   = position columns:bytes
  * cell    = column changePosition:position replacedWritePosition:position
  *           otherFields:bytes changeCount change*       otherFields is a StoredCellHistory
- * change  = origin*8+flags [oldValue:bytes] [newValue:bytes] time
+ * change  = origin*8+flags [oldValue:length] [newValue:length] time
  * </pre>
  *
  * <p>A position is 0, or 1 plus its zigzag distance from writePosition. A time is the zigzag
  * difference from the preceding change's, or from insertTime. The flags are 1 for an old value, 2
- * for a new value and 4 for a new NULL.
+ * for a new value and 4 for a new NULL. In the form that starts with 0, which is only read, a value's bytes follow its length.
  */
 package dev.fdrepair.storage.history;

@@ -1,4 +1,5 @@
 package dev.fdrepair.storage.segment;
+import dev.fdrepair.storage.history.HistoryColumn;
 
 import static java.util.Objects.requireNonNull;
 
@@ -278,7 +279,12 @@ public final class SegmentBuilder {
         rowHashes.addColumn(column, cells);
       }
       buffer.clear();
-      cells.writeColumn(compression, buffer);
+      // The last column of a table's rows has their histories.
+if (rowHashes != null && column == columns.length - 1 && compression != Compression.NONE) {
+cells.writePrefixedColumn(HistoryColumn::findSharedLength, compression, buffer);
+} else {
+cells.writeColumn(compression, buffer);
+}
       output.accept(buffer.getContent());
     }
     buffer.clear();
