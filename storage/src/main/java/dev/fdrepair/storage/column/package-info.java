@@ -3,7 +3,8 @@
  *
  * <pre>
  * column          = dictionary encoding:u32 (packed | firstOccurrence) prefixes:column?
- * dictionary      = size:u32 symbolTable blockOffset:u32* relativeOffsets:packed
+ * dictionary      = (size:u32 | 2^31+size:u32 slope:u32)
+ *                   symbolTable blockOffset:i32* relativeOffsets:packed
  *                   byteCount:u32 byte* padding:u64
  * symbolTable     = symbolCount:u32 (bytes:u64 length:u32)*      no symbols: entries are raw
  * firstOccurrence = repeatBitmap:u64* repeatsBeforeWord:packed repeatedCodes:packed
@@ -12,7 +13,7 @@
  *
  * <p>Code 0 is NULL, and the other codes number the distinct values in order of first occurrence.
  * Entries form blocks of 32. A block has one absolute offset and 33 relative ones, the last of
- * which is its end. A dictionary of at least 1 KiB and one byte per row is compressed with a symbol
+ * which is its end. Entry i of a block starts at their sum plus i * slope / 32, rounded down. Before {@code STORAGE_FILE} 8 there is no slope. A dictionary of at least 1 KiB and one byte per row is compressed with a symbol
  * table if that saves a tenth of its bytes.
  *
  * <p>Encoding 0 packs every row's code. Encoding 1 stores only the codes of the rows that repeat an
