@@ -40,11 +40,14 @@ class RowCopyTest {
 
     byte[] segment = fixture.disk.contents.get(getSegment().getFileName());
     int keyIndexAndHashBytes = 16 * rows.size();
-Arrays.fill(segment, Long.BYTES, segment.length - keyIndexAndHashBytes, (byte) 0);
+    Arrays.fill(segment, Long.BYTES, segment.length - keyIndexAndHashBytes, (byte) 0);
 
-checkRows(); assertThat(copy.isDamaged()).isFalse(); }
+    checkRows();
+    assertThat(copy.isDamaged()).isFalse();
+  }
 
-@Test void batchesReadScatteredCellsFromTheCopyAndDenseOnesFromTheColumns() {
+  @Test
+  void batchesReadScatteredCellsFromTheCopyAndDenseOnesFromTheColumns() {
     loadRows(40_000, id -> id % 7 == 0 ? null : createText(id % 40));
     RowCopy copy = createCopy();
     fixture.putCell("id1000", 2, "changed");

@@ -28,13 +28,15 @@ import java.time.Duration;
 public final class LoadMethods {
   public static final Method<DescribeSourceRequest, SourceDescription> DESCRIBE_SOURCE =
       Method.of(
-          "load.describe_source",
-          Role.ADMIN,
-          DescribeSourceRequest.parser(),
-          SourceDescription.parser()).withTrafficClass(TrafficClass.BULK);
+              "load.describe_source",
+              Role.ADMIN,
+              DescribeSourceRequest.parser(),
+              SourceDescription.parser())
+          .withTrafficClass(TrafficClass.BULK);
   public static final Method<OpenShardRequest, OpenShardResponse> OPEN_SHARD =
       Method.of(
-          "load.open_shard", Role.WRITER, OpenShardRequest.parser(), OpenShardResponse.parser()).withTrafficClass(TrafficClass.BULK);
+              "load.open_shard", Role.WRITER, OpenShardRequest.parser(), OpenShardResponse.parser())
+          .withTrafficClass(TrafficClass.BULK);
   public static final Method<AppendBatchRequest, AppendBatchResponse> APPEND_BATCH =
       Method.of(
               "load.append_batch",
@@ -46,13 +48,15 @@ public final class LoadMethods {
       Method.of("load.append_block", Role.WRITER, AppendBlockRequest.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.BULK);
   public static final Method<SendPartRequest, SendPartResponse> SEND_PART =
-      Method.of("load.send_part", Role.ADMIN, SendPartRequest.parser(), SendPartResponse.parser()).withTrafficClass(TrafficClass.BULK);
+      Method.of("load.send_part", Role.ADMIN, SendPartRequest.parser(), SendPartResponse.parser())
+          .withTrafficClass(TrafficClass.BULK);
   public static final Method<FinishShardRequest, FinishShardResponse> FINISH_SHARD =
       Method.of(
-          "load.finish_shard",
-          Role.WRITER,
-          FinishShardRequest.parser(),
-          FinishShardResponse.parser()).withTrafficClass(TrafficClass.BULK);
+              "load.finish_shard",
+              Role.WRITER,
+              FinishShardRequest.parser(),
+              FinishShardResponse.parser())
+          .withTrafficClass(TrafficClass.BULK);
   public static final Method<NearDuplicateRequest, NearDuplicateResponse> FIND_NEAR_DUPLICATES =
       Method.of(
               "load.find_near_duplicates",

@@ -1,5 +1,4 @@
 package dev.fdrepair.server.load;
-import java.util.concurrent.Executor;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
@@ -41,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -54,8 +54,11 @@ public final class LoadService {
 
   private final LoadContext context;
 
-/** On the Raft executor, the writers of a night's loads would be created in front of the clients' writes. */
-private final Executor openExecutor;
+  /**
+   * On the Raft executor, the writers of a night's loads would be created in front of the clients'
+   * writes.
+   */
+  private final Executor openExecutor;
 
   private final Map<Long, LoadAttempt> attemptsByUploadId = new ConcurrentHashMap<>();
 
@@ -67,7 +70,7 @@ private final Executor openExecutor;
       ShardHost shards,
       boolean compressesRows) {
     openExecutor = environment.scheduler().createSerialExecutor("open-load");
-var calls = new NodeCalls(environment.scheduler(), transport);
+    var calls = new NodeCalls(environment.scheduler(), transport);
     var sourceQueue = new TaskQueue(environment.scheduler());
     context =
         new LoadContext(
@@ -182,16 +185,20 @@ var calls = new NodeCalls(environment.scheduler(), transport);
     LocalShard shard = context.shards().getLocalShard(request.getShard());
     boolean hasLock = id.getOperationId() != 0;
     return (hasLock ? shard.getStoreForLoad(id) : shard.getTableStore(id.getTableId()))
-        .thenApplyAsync(store -> {
-          var response = OpenShardResponse.newBuilder().setNodeId(context.nodeId());
-          synchronized (this) {
-            if (!hasLock && !hasMemoryForUpload()) {
-              return response.setRequiresLock(true).build();
-            }
-            joinAttempt(id)
-                .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, store));
-          }
-          return response.build(); }, openExecutor);
+        .thenApplyAsync(
+            store -> {
+              var response = OpenShardResponse.newBuilder().setNodeId(context.nodeId());
+              synchronized (this) {
+                if (!hasLock && !hasMemoryForUpload()) {
+                  return response.setRequiresLock(true).build();
+                }
+                joinAttempt(id)
+                    .openShard(
+                        request.getShard(), () -> new ShardLoad(context, request, shard, store));
+              }
+              return response.build();
+            },
+            openExecutor);
   }
 
   /**

@@ -1,5 +1,4 @@
 package dev.fdrepair.storage.base;
-import java.util.function.IntPredicate;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interners;
@@ -30,6 +29,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -338,24 +338,26 @@ public record TableSegment(
   }
 
   /**
- * Returns a test that accepts at least the rows with an edit. Unlike {@link #findRowsWithHistory}, it takes no time for the rows that it does not test.
- */
-public IntPredicate createEditFilter() {
-IntPredicate filter = base.getHistories().findRows(RowHistory.Feature.EDIT)::get;
-for (SegmentDelta delta : deltas) {
-BitSet editedCells = delta.findCellsWithFeature(RowHistory.Feature.EDIT);
-if (!editedCells.isEmpty()) {
-ChangedCells cells = delta.getHistoryCells();
-filter = filter.or(row -> {
-int cell = cells.findCell(row);
-return cell >= 0 && editedCells.get(cell);
-});
-}
-}
-return filter;
-}
+   * Returns a test that accepts at least the rows with an edit. Unlike {@link
+   * #findRowsWithHistory}, it takes no time for the rows that it does not test.
+   */
+  public IntPredicate createEditFilter() {
+    IntPredicate filter = base.getHistories().findRows(RowHistory.Feature.EDIT)::get;
+    for (SegmentDelta delta : deltas) {
+      BitSet editedCells = delta.findCellsWithFeature(RowHistory.Feature.EDIT);
+      if (!editedCells.isEmpty()) {
+        ChangedCells cells = delta.getHistoryCells();
+        filter =
+            filter.or(row -> {
+              int cell = cells.findCell(row);
+              return cell >= 0 && editedCells.get(cell);
+            });
+      }
+    }
+    return filter;
+  }
 
-private BitSet findRowsWithStoredFeature(RowHistory.Feature feature) {
+  private BitSet findRowsWithStoredFeature(RowHistory.Feature feature) {
     BitSet baseRows = base.getHistories().findRows(feature);
     BitSet rows = deltas.isEmpty() ? baseRows : (BitSet) baseRows.clone();
     for (SegmentDelta delta : deltas) {

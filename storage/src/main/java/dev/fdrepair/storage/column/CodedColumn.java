@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CodedColumn {
   /** Fewer entries do not repay a second dictionary. */
-private static final int MIN_PREFIXED_ENTRY_COUNT = 32;
+  private static final int MIN_PREFIXED_ENTRY_COUNT = 32;
 
-private final ValueInterner interner = new ValueInterner();
+  private final ValueInterner interner = new ValueInterner();
   private final ByteStrings entries = interner.getEntries();
   private int[] codes = IntArrays.EMPTY_ARRAY;
   private long[] hashesByCode = LongArrays.EMPTY_ARRAY;
@@ -74,30 +74,40 @@ private final ValueInterner interner = new ValueInterner();
     }
   }
 
-public void writeColumn(Compression compression, SectionBuffer output) {
-writeColumn(entries, codes, rowCount, 0, compression, output);
-}
+  public void writeColumn(Compression compression, SectionBuffer output) {
+    writeColumn(entries, codes, rowCount, 0, compression, output);
+  }
 
-/** Like {@link #writeColumn(Compression, SectionBuffer)}, but stores each distinct prefix once. */
-public void writePrefixedColumn(PrefixFinder finder, Compression compression, SectionBuffer output) {
-if (entries.getCount() < MIN_PREFIXED_ENTRY_COUNT) {
-writeColumn(compression, output);
-return;
-}
-var split = new SplitEntries(entries, finder);
-writeColumn(split.suffixes, codes, rowCount, EncodedColumn.PREFIXED_FLAG, compression, output);
-writeColumn(split.prefixes, split.prefixCodes, split.prefixCodes.length, 0, compression, output);
-}
+  /**
+   * Like {@link #writeColumn(Compression, SectionBuffer)}, but stores each distinct prefix once.
+   */
+  public void writePrefixedColumn(
+      PrefixFinder finder, Compression compression, SectionBuffer output) {
+    if (entries.getCount() < MIN_PREFIXED_ENTRY_COUNT) {
+      writeColumn(compression, output);
+      return;
+    }
+    var split = new SplitEntries(entries, finder);
+    writeColumn(split.suffixes, codes, rowCount, EncodedColumn.PREFIXED_FLAG, compression, output);
+    writeColumn(
+        split.prefixes, split.prefixCodes, split.prefixCodes.length, 0, compression, output);
+  }
 
-private static void writeColumn(ByteStrings entries, int[] codes, int rowCount, int encodingFlags, Compression compression, SectionBuffer output) {
-ValueDictionary.writeEntries(entries, rowCount, compression, output);
-int distinctCount = entries.getCount() - 1;
-if (4 * distinctCount >= 3 * rowCount) {
-output.appendInt(EncodedColumn.FIRST_OCCURRENCE_ENCODING | encodingFlags);
-FirstOccurrenceCodes.writeCodes(codes, rowCount, output);
-} else {
-output.appendInt(EncodedColumn.PACKED_ENCODING | encodingFlags);
-PackedInts.writeValues(codes, rowCount, output);
-}
-}
+  private static void writeColumn(
+      ByteStrings entries,
+      int[] codes,
+      int rowCount,
+      int encodingFlags,
+      Compression compression,
+      SectionBuffer output) {
+    ValueDictionary.writeEntries(entries, rowCount, compression, output);
+    int distinctCount = entries.getCount() - 1;
+    if (4 * distinctCount >= 3 * rowCount) {
+      output.appendInt(EncodedColumn.FIRST_OCCURRENCE_ENCODING | encodingFlags);
+      FirstOccurrenceCodes.writeCodes(codes, rowCount, output);
+    } else {
+      output.appendInt(EncodedColumn.PACKED_ENCODING | encodingFlags);
+      PackedInts.writeValues(codes, rowCount, output);
+    }
+  }
 }

@@ -1,7 +1,8 @@
 package dev.fdrepair.storage.column;
-import static com.google.common.base.Preconditions.checkState;
-import com.google.common.primitives.Bytes;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.MappedPages;
 import dev.fdrepair.core.table.ColumnVector;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class EncodedColumn implements ColumnVector {
   static final int PACKED_ENCODING = 0;
   static final int FIRST_OCCURRENCE_ENCODING = 1;
-static final int PREFIXED_FLAG = 2;
+  static final int PREFIXED_FLAG = 2;
 
   /** The objects of a column that has no symbols. */
   private static final int FIXED_HEAP_BYTES = 560;
@@ -27,15 +28,19 @@ static final int PREFIXED_FLAG = 2;
   private final ValueDictionary dictionary;
   private final RowCodes rowCodes;
 
-/** If not null, its row i precedes entry i + 1 of the dictionary. */
-private final @Nullable EncodedColumn prefixes;
+  /** If not null, its row i precedes entry i + 1 of the dictionary. */
+  private final @Nullable EncodedColumn prefixes;
 
   /** Reads what {@link CodedColumn#writeColumn} wrote for {@code rowCount} rows. */
   public EncodedColumn(SectionReader input, int rowCount) {
     dictionary = new ValueDictionary(input, rowCount);
     int encoding = input.readCount(FIRST_OCCURRENCE_ENCODING | PREFIXED_FLAG);
-rowCodes = (encoding & ~PREFIXED_FLAG) == PACKED_ENCODING ? new PackedInts(input) : new FirstOccurrenceCodes(input, rowCount);
-prefixes = (encoding & PREFIXED_FLAG) == 0 ? null : new EncodedColumn(input, dictionary.getSize() - 1);
+    rowCodes =
+        (encoding & ~PREFIXED_FLAG) == PACKED_ENCODING
+            ? new PackedInts(input)
+            : new FirstOccurrenceCodes(input, rowCount);
+    prefixes =
+        (encoding & PREFIXED_FLAG) == 0 ? null : new EncodedColumn(input, dictionary.getSize() - 1);
   }
 
   /**
@@ -79,7 +84,8 @@ prefixes = (encoding & PREFIXED_FLAG) == 0 ? null : new EncodedColumn(input, dic
     for (int i = 0; i < columns.length; i++) {
       if (codes[i] != NULL_CODE) {
         values[i] =
-            columns[i].addPrefix(codes[i], columns[i].dictionary.decodeEntry(ranges[i], firstWords[i], reads[i]));
+            columns[i].addPrefix(
+                codes[i], columns[i].dictionary.decodeEntry(ranges[i], firstWords[i], reads[i]));
       }
     }
     return values;
@@ -93,17 +99,19 @@ prefixes = (encoding & PREFIXED_FLAG) == 0 ? null : new EncodedColumn(input, dic
   }
 
   private Value addPrefix(int code, byte[] entry) {
-Value prefix = prefixes == null ? null : prefixes.getValue(code - 1);
-return Value.wrap(prefix == null ? entry : Bytes.concat(prefix.getBytes(), entry));
-}
+    Value prefix = prefixes == null ? null : prefixes.getValue(code - 1);
+    return Value.wrap(prefix == null ? entry : Bytes.concat(prefix.getBytes(), entry));
+  }
 
-ValueDictionary getDictionary() {
-checkState(prefixes == null, "the dictionary has only the suffixes of the cells");
-return dictionary;
+  ValueDictionary getDictionary() {
+    checkState(prefixes == null, "the dictionary has only the suffixes of the cells");
+    return dictionary;
   }
 
   public int estimateHeapBytes() {
-    return FIXED_HEAP_BYTES + dictionary.estimateSymbolBytes() + (prefixes == null ? 0 : prefixes.estimateHeapBytes());
+    return FIXED_HEAP_BYTES
+        + dictionary.estimateSymbolBytes()
+        + (prefixes == null ? 0 : prefixes.estimateHeapBytes());
   }
 
   @Override
@@ -133,7 +141,9 @@ return dictionary;
 
   @Override
   public ValueDecoder createDecoder() {
-    return prefixes == null ? dictionary.createDecoder() : new PrefixedDecoder(prefixes, dictionary.createDecoder());
+    return prefixes == null
+        ? dictionary.createDecoder()
+        : new PrefixedDecoder(prefixes, dictionary.createDecoder());
   }
 
   @Override

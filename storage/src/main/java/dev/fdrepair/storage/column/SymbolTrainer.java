@@ -59,7 +59,7 @@ final class SymbolTrainer {
     while (offset < end) {
       int match = encoder.findMatch(bytes, offset, end);
       var firstByte = new Symbol(Byte.toUnsignedLong(bytes[offset]), 1);
-Symbol symbol = firstByte;
+      Symbol symbol = firstByte;
       occurrenceCounts.addTo(symbol, 1);
       if (SymbolEncoder.getMatchLength(match) > 1) {
         symbol = encoder.getSymbols().get(SymbolEncoder.getMatchCode(match));
@@ -67,10 +67,10 @@ Symbol symbol = firstByte;
       }
       if (countsConcatenations && previous != null && previous.length() < Symbol.MAX_LENGTH) {
         occurrenceCounts.addTo(previous.appendSymbol(symbol), 1);
-if (symbol.length() > 1 && previous.length() < Symbol.MAX_LENGTH - 1) {
-// Otherwise "P1" could not grow to "P12" once all pairs of digits are symbols.
-occurrenceCounts.addTo(previous.appendSymbol(firstByte), 1);
-}
+        if (symbol.length() > 1 && previous.length() < Symbol.MAX_LENGTH - 1) {
+          // Otherwise "P1" could not grow to "P12" once all pairs of digits are symbols.
+          occurrenceCounts.addTo(previous.appendSymbol(firstByte), 1);
+        }
       }
       previous = symbol;
       offset += symbol.length();

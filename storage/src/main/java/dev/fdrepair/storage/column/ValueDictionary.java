@@ -8,7 +8,6 @@ import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.file.SectionSlice;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -29,15 +28,15 @@ final class ValueDictionary {
   private static final double MAX_COMPRESSED_SHARE = 0.9;
 
   /** Set in the size if the mean size of a block follows it. */
-private static final int PREDICTED_FLAG = Integer.MIN_VALUE;
+  private static final int PREDICTED_FLAG = Integer.MIN_VALUE;
 
-/** Longer entries dwarf their offsets. */
-private static final int MAX_PREDICTED_BLOCK_BYTES = 1 << 16;
+  /** Longer entries dwarf their offsets. */
+  private static final int MAX_PREDICTED_BLOCK_BYTES = 1 << 16;
 
-private final int size;
+  private final int size;
 
-/** The relative offsets are distances from a line with this slope per block, which may be 0. */
-private final int meanBlockBytes;
+  /** The relative offsets are distances from a line with this slope per block, which may be 0. */
+  private final int meanBlockBytes;
 
   private final SymbolTable symbols;
   private final SectionSlice blockOffsets;
@@ -46,10 +45,11 @@ private final int meanBlockBytes;
 
   ValueDictionary(SectionReader input, int rowCount) {
     int header = input.readInt();
-size = header & ~PREDICTED_FLAG;
-input.checkFormat(size > 0, "a dictionary has no entry for NULL");
-input.checkFormat(size <= rowCount + 1, "a dictionary has more values than its column has rows");
-meanBlockBytes = header == size ? 0 : input.readCount(MAX_PREDICTED_BLOCK_BYTES);
+    size = header & ~PREDICTED_FLAG;
+    input.checkFormat(size > 0, "a dictionary has no entry for NULL");
+    input.checkFormat(
+        size <= rowCount + 1, "a dictionary has more values than its column has rows");
+    meanBlockBytes = header == size ? 0 : input.readCount(MAX_PREDICTED_BLOCK_BYTES);
     symbols = new SymbolTable(input);
     blockOffsets = input.readSlice((long) Math.ceilDiv(size, BLOCK_ENTRY_COUNT) * Integer.BYTES);
     relativeOffsets = new PackedInts(input);
@@ -73,34 +73,36 @@ meanBlockBytes = header == size ? 0 : input.readCount(MAX_PREDICTED_BLOCK_BYTES)
 
   private static void writeEncodedEntries(
       ByteStrings entries, List<Symbol> symbols, SectionBuffer output) {
-int count = entries.getCount();
-long blockBytes = (long) entries.getByteCount() * BLOCK_ENTRY_COUNT / count;
-int meanBlockBytes = count > BLOCK_ENTRY_COUNT && blockBytes <= MAX_PREDICTED_BLOCK_BYTES ? (int) blockBytes : 0;
-if (meanBlockBytes == 0) {
-output.appendInt(count);
-} else {
-output.appendInt(count | PREDICTED_FLAG);
-output.appendInt(meanBlockBytes);
-}
-SymbolTable.writeSymbols(symbols, output);
-int[] relativeOffsets = new int[count + Math.ceilDiv(count, BLOCK_ENTRY_COUNT)];
-for (int firstCode = 0; firstCode < count; firstCode += BLOCK_ENTRY_COUNT) {
-int start = firstCode + (firstCode >>> BLOCK_SHIFT);
-int offsetCount = Math.min(count - firstCode, BLOCK_ENTRY_COUNT) + 1;
-int blockOffset = Integer.MAX_VALUE;
-for (int i = 0; i < offsetCount; i++) {
-relativeOffsets[start + i] = entries.getOffset(firstCode + i) - predictOffset(i, meanBlockBytes);
-blockOffset = Math.min(blockOffset, relativeOffsets[start + i]);
-}
-int usedBits = 0;
-for (int i = 0; i < offsetCount; i++) {
-relativeOffsets[start + i] -= blockOffset;
-usedBits |= relativeOffsets[start + i];
-}
-checkArgument(usedBits <= PackedInts.MAX_PAIR_VALUE, "cells are too large");
-output.appendInt(blockOffset);
-}
-PackedInts.writeValues(relativeOffsets, relativeOffsets.length, output);
+    int count = entries.getCount();
+    long blockBytes = (long) entries.getByteCount() * BLOCK_ENTRY_COUNT / count;
+    int meanBlockBytes =
+        count > BLOCK_ENTRY_COUNT && blockBytes <= MAX_PREDICTED_BLOCK_BYTES ? (int) blockBytes : 0;
+    if (meanBlockBytes == 0) {
+      output.appendInt(count);
+    } else {
+      output.appendInt(count | PREDICTED_FLAG);
+      output.appendInt(meanBlockBytes);
+    }
+    SymbolTable.writeSymbols(symbols, output);
+    int[] relativeOffsets = new int[count + Math.ceilDiv(count, BLOCK_ENTRY_COUNT)];
+    for (int firstCode = 0; firstCode < count; firstCode += BLOCK_ENTRY_COUNT) {
+      int start = firstCode + (firstCode >>> BLOCK_SHIFT);
+      int offsetCount = Math.min(count - firstCode, BLOCK_ENTRY_COUNT) + 1;
+      int blockOffset = Integer.MAX_VALUE;
+      for (int i = 0; i < offsetCount; i++) {
+        relativeOffsets[start + i] =
+            entries.getOffset(firstCode + i) - predictOffset(i, meanBlockBytes);
+        blockOffset = Math.min(blockOffset, relativeOffsets[start + i]);
+      }
+      int usedBits = 0;
+      for (int i = 0; i < offsetCount; i++) {
+        relativeOffsets[start + i] -= blockOffset;
+        usedBits |= relativeOffsets[start + i];
+      }
+      checkArgument(usedBits <= PackedInts.MAX_PAIR_VALUE, "cells are too large");
+      output.appendInt(blockOffset);
+    }
+    PackedInts.writeValues(relativeOffsets, relativeOffsets.length, output);
     output.appendInt(entries.getByteCount());
     output.appendBytes(entries.getBytes(), entries.getByteCount());
     output.appendLong(0);
@@ -171,8 +173,9 @@ PackedInts.writeValues(relativeOffsets, relativeOffsets.length, output);
 
   /** Returns an upper bound on the length of an entry. */
   long getMaxEntryBytes() {
-    long maxStoredLength = (long) relativeOffsets.getMaxValue() + Math.ceilDiv(meanBlockBytes, BLOCK_ENTRY_COUNT);
-return maxStoredLength * (symbols.isEmpty() ? 1 : Symbol.MAX_LENGTH);
+    long maxStoredLength =
+        (long) relativeOffsets.getMaxValue() + Math.ceilDiv(meanBlockBytes, BLOCK_ENTRY_COUNT);
+    return maxStoredLength * (symbols.isEmpty() ? 1 : Symbol.MAX_LENGTH);
   }
 
   byte[] decodeEntry(int code) {
@@ -253,14 +256,15 @@ return maxStoredLength * (symbols.isEmpty() ? 1 : Symbol.MAX_LENGTH);
     int block = code >>> BLOCK_SHIFT;
     long bounds = relativeOffsets.getUnrecordedPair(code + block);
     int index = code & (BLOCK_ENTRY_COUNT - 1);
-int start = (int) bounds + predictOffset(index, meanBlockBytes);
-int end = (int) (bounds >>> Integer.SIZE) + predictOffset(index + 1, meanBlockBytes);
-int offset = blockOffsets.readUnrecordedInt((long) block * Integer.BYTES) + start;
-return ((long) offset << Integer.SIZE) | (end - start); }
+    int start = (int) bounds + predictOffset(index, meanBlockBytes);
+    int end = (int) (bounds >>> Integer.SIZE) + predictOffset(index + 1, meanBlockBytes);
+    int offset = blockOffsets.readUnrecordedInt((long) block * Integer.BYTES) + start;
+    return ((long) offset << Integer.SIZE) | (end - start);
+  }
 
-private static int predictOffset(int indexInBlock, int meanBlockBytes) {
-return (indexInBlock * meanBlockBytes) >>> BLOCK_SHIFT;
-}
+  private static int predictOffset(int indexInBlock, int meanBlockBytes) {
+    return (indexInBlock * meanBlockBytes) >>> BLOCK_SHIFT;
+  }
 
   /** Returns a length that may size an allocation. */
   int getCheckedLength(long range) {
@@ -328,12 +332,13 @@ return (indexInBlock * meanBlockBytes) >>> BLOCK_SHIFT;
 
     /** Returns false if the block is too large for one chunk. */
     private boolean tryCopyBlock(int block, ReadBlocks reads) {
-      relativeOffsets.readRange( block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
-int firstOffset = entryOffsets[0];
-int offset = getBlockOffset(block, reads) + firstOffset;
-for (int i = 0; i <= BLOCK_ENTRY_COUNT; i++) {
-entryOffsets[i] += predictOffset(i, meanBlockBytes) - firstOffset;
-}
+      relativeOffsets.readRange(
+          block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
+      int firstOffset = entryOffsets[0];
+      int offset = getBlockOffset(block, reads) + firstOffset;
+      for (int i = 0; i <= BLOCK_ENTRY_COUNT; i++) {
+        entryOffsets[i] += predictOffset(i, meanBlockBytes) - firstOffset;
+      }
       int length = entryOffsets[BLOCK_ENTRY_COUNT];
       if (length > MAX_CHUNK_BYTES) {
         return false;

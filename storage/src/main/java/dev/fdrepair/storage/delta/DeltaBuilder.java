@@ -112,12 +112,15 @@ public final class DeltaBuilder {
       buffer.appendInt(column);
       DeltaRows.writeRows(cells.rows(), buffer);
       codedColumn.codeCells(cells.values());
-      Compression columnCompression = cells.values().getByteCount() < MIN_COMPRESSED_COLUMN_BYTES ? Compression.NONE : compression;
-if (column == SegmentDelta.HISTORY_COLUMN && compression != Compression.NONE) {
-codedColumn.writePrefixedColumn(HistoryColumn::findSharedLength, columnCompression, buffer);
-} else {
-codedColumn.writeColumn(columnCompression, buffer);
-}
+      Compression columnCompression =
+          cells.values().getByteCount() < MIN_COMPRESSED_COLUMN_BYTES
+              ? Compression.NONE
+              : compression;
+      if (column == SegmentDelta.HISTORY_COLUMN && compression != Compression.NONE) {
+        codedColumn.writePrefixedColumn(HistoryColumn::findSharedLength, columnCompression, buffer);
+      } else {
+        codedColumn.writeColumn(columnCompression, buffer);
+      }
       if (column == SegmentDelta.HISTORY_COLUMN) {
         historyByteCount = buffer.getContent().byteSize() - startOffset;
       }

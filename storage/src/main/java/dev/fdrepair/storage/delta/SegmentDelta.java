@@ -1,16 +1,16 @@
 package dev.fdrepair.storage.delta;
-import dev.fdrepair.core.table.RowHistory;
-import java.util.BitSet;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.column.ColumnCache;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.DeltaReference;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,12 +113,13 @@ public final class SegmentDelta {
   }
 
   /** Returns indexes of {@link #getHistoryCells}, in a set that the caller must not modify. */
-public BitSet findCellsWithFeature(RowHistory.Feature feature) {
-boolean isAbsent = (reference.getAbsentFeatureBits() & HistoryColumn.getFeatureBit(feature)) != 0;
-return isAbsent ? new BitSet() : getHistories().findRows(feature);
-}
+  public BitSet findCellsWithFeature(RowHistory.Feature feature) {
+    boolean isAbsent =
+        (reference.getAbsentFeatureBits() & HistoryColumn.getFeatureBit(feature)) != 0;
+    return isAbsent ? new BitSet() : getHistories().findRows(feature);
+  }
 
-IntStream streamColumns() {
+  IntStream streamColumns() {
     return columnCache.getColumns().indexesByColumn().keySet().intStream();
   }
 

@@ -125,16 +125,19 @@ public final class HistoryColumn {
         (code, bytes, offset, length) -> visitor.accept(readSummary(bytes, offset, length), code));
   }
 
-  /** Returns the length of the part of a cell that is equal in the rows which the same loads have changed alike. */
-public static int findSharedLength(byte[] bytes, int offset, int length) {
-try {
-return HistoryReader.findStructureEnd(bytes, offset, length);
-} catch (IOException failure) {
-throw createMalformedException(failure);
-}
-}
+  /**
+   * Returns the length of the part of a cell that is equal in the rows which the same loads have
+   * changed alike.
+   */
+  public static int findSharedLength(byte[] bytes, int offset, int length) {
+    try {
+      return HistoryReader.findStructureEnd(bytes, offset, length);
+    } catch (IOException failure) {
+      throw createMalformedException(failure);
+    }
+  }
 
-/** Reads the leading fields of a cell that is not NULL. */
+  /** Reads the leading fields of a cell that is not NULL. */
   public static Summary readSummary(byte[] bytes, int offset, int length) {
     try {
       var reader = new HistoryReader(bytes, offset, length);

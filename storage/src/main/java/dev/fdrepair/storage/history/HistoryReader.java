@@ -1,14 +1,14 @@
 package dev.fdrepair.storage.history;
-import java.util.Arrays;
-import java.io.EOFException;
 
 import com.google.protobuf.CodedInputStream;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredRowHistory;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -19,7 +19,7 @@ import java.util.List;
 final class HistoryReader {
   private static final int INLINE = -1;
 
-// The constructor.
+  // The constructor.
   final long writePosition;
   final long changePosition;
   final int featureBits;
@@ -31,44 +31,51 @@ final class HistoryReader {
 
   private long time;
   private final CodedInputStream input;
-private final byte[] packed;
-private final int packedEnd;
+  private final byte[] packed;
+  private final int packedEnd;
 
-/** The offset of the next value's bytes, or {@link #INLINE} if they follow its length. */
-private int valueOffset;
+  /** The offset of the next value's bytes, or {@link #INLINE} if they follow its length. */
+  private int valueOffset;
 
   HistoryReader(byte[] bytes, int offset, int length) throws IOException {
     boolean isPacked = isPacked(bytes, offset, length);
-packed = isPacked ? bytes : convertMessage(bytes, offset, length);
-int start = isPacked ? offset : 0;
-packedEnd = isPacked ? offset + length : packed.length;
-input = CodedInputStream.newInstance(packed, start, packedEnd - start);
-valueOffset = input.readRawByte() == HistoryWriter.INLINE_VALUES_MARKER ? INLINE : readValueOffset(start);
+    packed = isPacked ? bytes : convertMessage(bytes, offset, length);
+    int start = isPacked ? offset : 0;
+    packedEnd = isPacked ? offset + length : packed.length;
+    input = CodedInputStream.newInstance(packed, start, packedEnd - start);
+    valueOffset =
+        input.readRawByte() == HistoryWriter.INLINE_VALUES_MARKER ? INLINE : readValueOffset(start);
     writePosition = input.readRawVarint64();
     changePosition = readPosition();
     featureBits = input.readRawVarint32();
   }
 
   static boolean isPacked(byte[] bytes, int offset, int length) {
-    return length > 0 && (bytes[offset] == HistoryWriter.INLINE_VALUES_MARKER || bytes[offset] == HistoryWriter.TRAILING_VALUES_MARKER); }
+    return length > 0
+        && (bytes[offset] == HistoryWriter.INLINE_VALUES_MARKER
+            || bytes[offset] == HistoryWriter.TRAILING_VALUES_MARKER);
+  }
 
-/** Returns the length of the part before the trailing values, or 0 in an earlier format. */
-static int findStructureEnd(byte[] bytes, int offset, int length) throws IOException {
-return length > 0 && bytes[offset] == HistoryWriter.TRAILING_VALUES_MARKER ? new HistoryReader(bytes, offset, length).valueOffset - offset : 0;
-}
+  /** Returns the length of the part before the trailing values, or 0 in an earlier format. */
+  static int findStructureEnd(byte[] bytes, int offset, int length) throws IOException {
+    return length > 0 && bytes[offset] == HistoryWriter.TRAILING_VALUES_MARKER
+        ? new HistoryReader(bytes, offset, length).valueOffset - offset
+        : 0;
+  }
 
-private int readValueOffset(int start) throws IOException {
-int structureSize = readCount();
-return skipChecked(start + input.getTotalBytesRead(), structureSize);
-}
+  private int readValueOffset(int start) throws IOException {
+    int structureSize = readCount();
+    return skipChecked(start + input.getTotalBytesRead(), structureSize);
+  }
 
-/** Returns {@code offset + length}, if that is within the history. */
-private int skipChecked(int offset, int length) throws IOException {
-if (length < 0 || length > packedEnd - offset) {
-throw new EOFException("expected a length of at most %d, but got %d".formatted(packedEnd - offset, length));
-}
-return offset + length;
-}
+  /** Returns {@code offset + length}, if that is within the history. */
+  private int skipChecked(int offset, int length) throws IOException {
+    if (length < 0 || length > packedEnd - offset) {
+      throw new EOFException(
+          "expected a length of at most %d, but got %d".formatted(packedEnd - offset, length));
+    }
+    return offset + length;
+  }
 
   void readInsert() throws IOException {
     insertPosition = input.readRawVarint64();
@@ -126,11 +133,11 @@ return offset + length;
 
   private Value readValue() throws IOException {
     if (valueOffset == INLINE) {
-return Value.wrap(input.readByteArray());
-}
-int start = valueOffset;
-valueOffset = skipChecked(start, readCount());
-return Value.wrap(Arrays.copyOfRange(packed, start, valueOffset));
+      return Value.wrap(input.readByteArray());
+    }
+    int start = valueOffset;
+    valueOffset = skipChecked(start, readCount());
+    return Value.wrap(Arrays.copyOfRange(packed, start, valueOffset));
   }
 
   private long readPosition() throws IOException {

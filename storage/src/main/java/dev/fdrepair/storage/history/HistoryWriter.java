@@ -10,18 +10,18 @@ import java.util.Objects;
 /** Packs one history into the format of this package. */
 final class HistoryWriter {
   static final byte INLINE_VALUES_MARKER = 0;
-static final byte TRAILING_VALUES_MARKER = 1;
+  static final byte TRAILING_VALUES_MARKER = 1;
   static final int HAS_OLD_VALUE = 1;
   static final int HAS_NEW_VALUE = 2;
   static final int HAS_NEW_NULL = 4;
   static final int ORIGIN_SHIFT = 3;
 
   private static final int INITIAL_CAPACITY = 96;
-private static final int INITIAL_VALUE_CAPACITY = 32;
+  private static final int INITIAL_VALUE_CAPACITY = 32;
 
   private final ByteArrayList output = new ByteArrayList(INITIAL_CAPACITY);
   private final ByteArrayList values = new ByteArrayList(INITIAL_VALUE_CAPACITY);
-private final long writePosition;
+  private final long writePosition;
   private long previousTime;
 
   HistoryWriter(long writePosition, long insertTime) {
@@ -39,7 +39,7 @@ private final long writePosition;
     for (CellEntry cell : cells) {
       featureBits |= CellRecord.getFeatureBits(cell);
     }
-    
+
     writeVarint(writePosition);
     writePosition(changePosition);
     writeVarint(featureBits);
@@ -56,14 +56,15 @@ private final long writePosition;
       writeCell(cell);
     }
     int structureSize = output.size();
-output.add(TRAILING_VALUES_MARKER);
-writeVarint(structureSize);
-int headerSize = output.size() - structureSize;
-byte[] packed = new byte[output.size() + values.size()];
-output.getElements(structureSize, packed, 0, headerSize);
-output.getElements(0, packed, headerSize, structureSize);
-values.getElements(0, packed, output.size(), values.size());
-return Value.wrap(packed); }
+    output.add(TRAILING_VALUES_MARKER);
+    writeVarint(structureSize);
+    int headerSize = output.size() - structureSize;
+    byte[] packed = new byte[output.size() + values.size()];
+    output.getElements(structureSize, packed, 0, headerSize);
+    output.getElements(0, packed, headerSize, structureSize);
+    values.getElements(0, packed, output.size(), values.size());
+    return Value.wrap(packed);
+  }
 
   private void writeCell(CellEntry cell) {
     writeVarint(cell.column());
@@ -101,11 +102,11 @@ return Value.wrap(packed); }
   }
 
   private void writeValue(Value value) {
-writeVarint(value.getLength());
-values.addElements(values.size(), value.getBytes());
-}
+    writeVarint(value.getLength());
+    values.addElements(values.size(), value.getBytes());
+  }
 
-private void writeBytes(byte[] bytes) {
+  private void writeBytes(byte[] bytes) {
     writeVarint(bytes.length);
     output.addElements(output.size(), bytes);
   }

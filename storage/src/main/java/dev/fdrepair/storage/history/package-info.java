@@ -5,7 +5,10 @@
  * <p>Log positions order a row's writes against markers on one shard. Logical times order them
  * across shards. Only times are visible to a pass.
  *
- * <p>Up to {@code STORAGE_FILE} 7 a cell is the serialized message, which cannot start with the byte 0 or 1. Later cells are packed. Their numbers are varints, and most are differences that are 0. The replaced values come last, so that a column can store the rest once for all rows that a load has changed alike.
+ * <p>Up to {@code STORAGE_FILE} 7 a cell is the serialized message, which cannot start with the
+ * byte 0 or 1. Later cells are packed. Their numbers are varints, and most are differences that are
+ * 0. The replaced values come last, so that a column can store the rest once for all rows that a
+ * load has changed alike.
  *
  * <pre>
  * history = 1 fieldsLength fields valueBytes | 0 fields
@@ -19,6 +22,7 @@
  *
  * <p>A position is 0, or 1 plus its zigzag distance from writePosition. A time is the zigzag
  * difference from the preceding change's, or from insertTime. The flags are 1 for an old value, 2
- * for a new value and 4 for a new NULL. In the form that starts with 0, which is only read, a value's bytes follow its length.
+ * for a new value and 4 for a new NULL. In the form that starts with 0, which is only read, a
+ * value's bytes follow its length.
  */
 package dev.fdrepair.storage.history;

@@ -1,11 +1,9 @@
 package dev.fdrepair.storage.load;
-import java.util.function.IntPredicate;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.base.KeyJoin;
 import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.base.RowLocation;
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;

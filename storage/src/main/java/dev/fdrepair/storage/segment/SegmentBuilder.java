@@ -1,5 +1,4 @@
 package dev.fdrepair.storage.segment;
-import dev.fdrepair.storage.history.HistoryColumn;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.column.InMemorySection;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
@@ -280,11 +280,11 @@ public final class SegmentBuilder {
       }
       buffer.clear();
       // The last column of a table's rows has their histories.
-if (rowHashes != null && column == columns.length - 1 && compression != Compression.NONE) {
-cells.writePrefixedColumn(HistoryColumn::findSharedLength, compression, buffer);
-} else {
-cells.writeColumn(compression, buffer);
-}
+      if (rowHashes != null && column == columns.length - 1 && compression != Compression.NONE) {
+        cells.writePrefixedColumn(HistoryColumn::findSharedLength, compression, buffer);
+      } else {
+        cells.writeColumn(compression, buffer);
+      }
       output.accept(buffer.getContent());
     }
     buffer.clear();

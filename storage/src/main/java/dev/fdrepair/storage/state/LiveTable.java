@@ -63,8 +63,8 @@ public final class LiveTable {
   private Memtable memtable;
   private long overlayKeyCount;
   private long sealedHeapBytes;
-private long baseRowCount;
-private boolean hasLoadOverlay;
+  private long baseRowCount;
+  private boolean hasLoadOverlay;
 
   /** Shared by all scans until the next change, so that they merge the overlays only once. */
   private @Nullable TableSnapshot cachedSnapshot;
@@ -256,11 +256,12 @@ private boolean hasLoadOverlay;
     return hasExpectedLoads()
         && hasLoadOverlay
         && layers.overlays().size() < MAX_DEFERRED_OVERLAY_COUNT
-        && overlayKeyCount < MAX_DEFERRED_ROW_SHARE * baseRowCount; }
+        && overlayKeyCount < MAX_DEFERRED_ROW_SHARE * baseRowCount;
+  }
 
-public boolean hasSmallLoadBacklog() {
-    return hasLoadOverlay
-        && overlayKeyCount < MIN_SWEPT_ROW_SHARE * baseRowCount; }
+  public boolean hasSmallLoadBacklog() {
+    return hasLoadOverlay && overlayKeyCount < MIN_SWEPT_ROW_SHARE * baseRowCount;
+  }
 
   public boolean hasRunningLoads() {
     return runningLoadCount > 0;
@@ -298,8 +299,8 @@ public boolean hasSmallLoadBacklog() {
     scanned = null;
     overlayKeyCount = layers.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
     baseRowCount = layers.base().segments().stream().mapToLong(TableSegment::getRowCount).sum();
-hasLoadOverlay = Iterables.any(layers.overlays(), Load.class::isInstance);
-sealedHeapBytes = layers.streamMemtables().mapToLong(Memtable::estimateHeapBytes).sum();
+    hasLoadOverlay = Iterables.any(layers.overlays(), Load.class::isInstance);
+    sealedHeapBytes = layers.streamMemtables().mapToLong(Memtable::estimateHeapBytes).sum();
     cachedSnapshot = null;
   }
 

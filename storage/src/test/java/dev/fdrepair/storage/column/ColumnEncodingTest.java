@@ -71,8 +71,9 @@ class ColumnEncodingTest {
       assertThat(column.getDictionarySize() - 1L)
           .isEqualTo(values.stream().filter(Objects::nonNull).distinct().count());
       checkBulkReads(column, values, random.nextInt(rowCount));
-checkPrefixedColumn(values);
-} }
+      checkPrefixedColumn(values);
+    }
+  }
 
   @Test
   void decoderOfLongEntriesBuffersLittleMoreThanOne() {
@@ -102,22 +103,26 @@ checkPrefixedColumn(values);
     assertThat(section.getContent().byteSize()).isLessThan(8L * rowCount);
   }
 
-  /** Encodes the cells that {@link #encodeColumn} has coded again, with prefixes of many lengths. */
-private void checkPrefixedColumn(List<Value> values) {
-section.clear();
-codedColumn.writePrefixedColumn((_, _, length) -> length % 3 * length / 2, Compression.SYMBOL_TABLE, section);
-var column = new EncodedColumn(openSection(), values.size());
-int[] rows = IntStream.range(0, values.size()).toArray();
-var columns = new EncodedColumn[rows.length];
-Arrays.fill(columns, column);
+  /**
+   * Encodes the cells that {@link #encodeColumn} has coded again, with prefixes of many lengths.
+   */
+  private void checkPrefixedColumn(List<Value> values) {
+    section.clear();
+    codedColumn.writePrefixedColumn(
+        (_, _, length) -> length % 3 * length / 2, Compression.SYMBOL_TABLE, section);
+    var column = new EncodedColumn(openSection(), values.size());
+    int[] rows = IntStream.range(0, values.size()).toArray();
+    var columns = new EncodedColumn[rows.length];
+    Arrays.fill(columns, column);
 
-assertThat(Arrays.stream(rows).mapToObj(column::getValue).toList()).isEqualTo(values);
-assertThat(Arrays.asList(EncodedColumn.readCells(columns, rows))).isEqualTo(values);
-assertThat(values).allMatch(value -> value == null || value.getLength() <= column.getMaxCellBytes());
-checkBulkReads(column, values, random.nextInt(rows.length));
-}
+    assertThat(Arrays.stream(rows).mapToObj(column::getValue).toList()).isEqualTo(values);
+    assertThat(Arrays.asList(EncodedColumn.readCells(columns, rows))).isEqualTo(values);
+    assertThat(values)
+        .allMatch(value -> value == null || value.getLength() <= column.getMaxCellBytes());
+    checkBulkReads(column, values, random.nextInt(rows.length));
+  }
 
-private static void checkBulkReads(EncodedColumn column, List<Value> values, int firstRow) {
+  private static void checkBulkReads(EncodedColumn column, List<Value> values, int firstRow) {
     int[] codes = new int[values.size() - firstRow];
     var visited = new Value[codes.length];
     column.readCodes(firstRow, codes.length, codes);

@@ -1,24 +1,24 @@
 package dev.fdrepair.storage.history;
-import dev.fdrepair.storage.column.Compression;
-import dev.fdrepair.storage.delta.SegmentDelta;
-import dev.fdrepair.storage.delta.DeltaBuilder;
-import dev.fdrepair.core.table.CellChange;
-import dev.fdrepair.core.table.CellOrigin;
-import dev.fdrepair.core.Hashes;
-import java.util.SplittableRandom;
-import java.util.BitSet;
-import java.util.HexFormat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.delta.DeltaBuilder;
+import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.proto.StoredCellChange;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRewriteDigest;
 import dev.fdrepair.storage.proto.StoredRowHistory;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -70,33 +70,42 @@ class HistoryWriterTest {
   }
 
   @Test
-void historyWithInlineValuesIsRead() {
-byte[] bytes = HexFormat.of().parseHex("005f010106ccc0010000010b000002505f01190b4330383632383939393435eed802");
+  void historyWithInlineValuesIsRead() {
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex("005f010106ccc0010000010b000002505f01190b4330383632383939393435eed802");
 
-StoredCellHistory cell = HistoryMessages.toMessage(HistoryRecord.parseHistory(Value.wrap(bytes))).getCells(0);
+    StoredCellHistory cell =
+        HistoryMessages.toMessage(HistoryRecord.parseHistory(Value.wrap(bytes))).getCells(0);
 
-assertThat(cell.getColumn()).isEqualTo(11);
-assertThat(cell.getChanges(0).getOldValue().toStringUtf8()).isEqualTo("C0862899945");
-}
+    assertThat(cell.getColumn()).isEqualTo(11);
+    assertThat(cell.getChanges(0).getOldValue().toStringUtf8()).isEqualTo("C0862899945");
+  }
 
-@Test
-void deltaStoresLittleMoreThanTheReplacedValuesOfLoads() {
-int rowCount = 20_000;
-var random = new SplittableRandom(1);
-var builder = new DeltaBuilder();
-for (int row = 0; row < rowCount; row++) {
-var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(5, 1_000));
-long load = random.nextInt(1, 200);
-Value oldValue = Value.of(Long.toString(random.nextLong(1_000_000_000L, 2_000_000_000L)));
-history.recordChange(2, oldValue, new CellChange(CellOrigin.LOAD, load * 7_654_321, oldValue, null), load * 98_765);
-history.recordWrite(BitSet.valueOf(new long[] {Hashes.mixBits(load % 30)}), load * 98_765);
-builder.addCell(SegmentDelta.HISTORY_COLUMN, row, history.packHistory());
-}
+  @Test
+  void deltaStoresLittleMoreThanTheReplacedValuesOfLoads() {
+    int rowCount = 20_000;
+    var random = new SplittableRandom(1);
+    var builder = new DeltaBuilder();
+    for (int row = 0; row < rowCount; row++) {
+      var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(5, 1_000));
+      long load = random.nextInt(1, 200);
+      Value oldValue = Value.of(Long.toString(random.nextLong(1_000_000_000L, 2_000_000_000L)));
+      history.recordChange(
+          2,
+          oldValue,
+          new CellChange(CellOrigin.LOAD, load * 7_654_321, oldValue, null),
+          load * 98_765);
+      history.recordWrite(BitSet.valueOf(new long[] {Hashes.mixBits(load % 30)}), load * 98_765);
+      builder.addCell(SegmentDelta.HISTORY_COLUMN, row, history.packHistory());
+    }
 
-assertThat(builder.encodeDelta(Compression.SYMBOL_TABLE).section().byteSize()).isLessThan(9L * rowCount);
-}
+    assertThat(builder.encodeDelta(Compression.SYMBOL_TABLE).section().byteSize())
+        .isLessThan(9L * rowCount);
+  }
 
-@Test void serializedMessageOfAnEarlierReleaseIsRead() {
+  @Test
+  void serializedMessageOfAnEarlierReleaseIsRead() {
     HistoryRecord history = HistoryRecord.parseHistory(Value.wrap(HISTORY.toByteArray()));
 
     assertThat(HistoryMessages.toMessage(history)).isEqualTo(HISTORY);
