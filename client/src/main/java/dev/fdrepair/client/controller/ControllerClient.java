@@ -53,7 +53,16 @@ public final class ControllerClient {
     transport.setNodes(shardMap.listNodes());
     this.router =
         new LeaderRouter(
-            environment.scheduler(), transport, this::getReplicas, this::refreshShardMap);
+            environment.scheduler(),
+            transport,
+            this::getReplicas,
+            this::isClusterNode,
+            this::refreshShardMap);
+  }
+
+  private boolean isClusterNode(int nodeId) {
+    ShardMap current = shardMap;
+    return current.isKnown(nodeId) && current.getState(nodeId) != ClusterConfig.NodeState.REMOVED;
   }
 
   /** The nodes that stand in for an unknown group refuse the call, which refreshes the map. */

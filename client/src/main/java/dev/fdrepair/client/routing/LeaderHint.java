@@ -57,10 +57,14 @@ final class LeaderHint {
         + ")";
   }
 
+  /** A leader that a move has taken out of the placement serves until its handover. */
   int getPresumedLeader() {
-    List<Integer> replicas = router.getReplicas(group);
     int nodeId = leader;
-    return replicas.contains(nodeId) ? nodeId : replicas.getFirst();
+    if (nodeId == NO_NODE || !router.isClusterNode(nodeId)) {
+      nodeId = router.getReplicas(group).getFirst();
+      leader = nodeId;
+    }
+    return nodeId;
   }
 
   /** Whether a whole round of probes has found no leader. */
@@ -113,7 +117,9 @@ final class LeaderHint {
 
   private void sendProbes() {
     LeaderProbe probe = LeaderProbe.newBuilder().setGroup(group).build();
-    for (int nodeId : router.getReplicas(group)) {
+    Set<Integer> nodeIds = new LinkedHashSet<>(router.getReplicas(group));
+    nodeIds.add(getPresumedLeader());
+    for (int nodeId : nodeIds) {
       if (!probedNodeIds.add(nodeId)) {
         continue;
       }

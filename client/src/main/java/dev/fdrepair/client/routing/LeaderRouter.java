@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -39,6 +40,7 @@ public final class LeaderRouter {
   private final Scheduler scheduler;
   private final Transport transport;
   private final IntFunction<List<Integer>> replicaLookup;
+  private final IntPredicate isClusterNode;
   private final Supplier<CompletableFuture<?>> replicaRefresher;
   private final Map<Integer, LeaderHint> hints = new ConcurrentHashMap<>();
   private final AtomicLong nextRefreshNanos;
@@ -49,16 +51,19 @@ public final class LeaderRouter {
    * Creates a router.
    *
    * @param replicaLookup returns the cached nodes of a group, with the preferred leader first
+   * @param isClusterNode whether a node is in that cache and has not been removed
    * @param replicaRefresher updates that cache; called when a group's leader cannot be found
    */
   public LeaderRouter(
       Scheduler scheduler,
       Transport transport,
       IntFunction<List<Integer>> replicaLookup,
+      IntPredicate isClusterNode,
       Supplier<CompletableFuture<?>> replicaRefresher) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.replicaLookup = replicaLookup;
+    this.isClusterNode = isClusterNode;
     this.replicaRefresher = replicaRefresher;
     this.nextRefreshNanos = new AtomicLong(scheduler.getNanoTime());
   }
@@ -135,6 +140,10 @@ public final class LeaderRouter {
   /** Returns the cached nodes of {@code group}. */
   public List<Integer> getReplicas(int group) {
     return replicaLookup.apply(group);
+  }
+
+  boolean isClusterNode(int nodeId) {
+    return isClusterNode.test(nodeId);
   }
 
   /** Updates the replica lists, unless that was done recently. */

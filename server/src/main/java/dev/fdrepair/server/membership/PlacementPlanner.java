@@ -1,5 +1,7 @@
 package dev.fdrepair.server.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import dev.fdrepair.server.raft.Placement;
@@ -9,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Chooses a group's next placement. It is a pure function of its components. */
@@ -43,6 +47,21 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
       return Optional.empty();
     }
     return planStepToTarget(group).or(() -> planGrowth(group)).or(() -> planEviction(group));
+  }
+
+  /**
+   * Whether {@code next} drops no voter, or keeps only voters. A new replica cannot join while a
+   * voter is down, so further moves would leave the placement without any replica that can lead.
+   *
+   * @param activeNodes the nodes that have an active replica of the group
+   */
+  boolean keepsVoters(int group, Placement next, Set<Integer> activeNodes) {
+    Predicate<Integer> isVoter = node -> isRunning(node) && activeNodes.contains(node);
+    Map<Boolean, List<Integer>> nodesByIsKept =
+        shardMap.getReplicas(group).stream()
+            .collect(Collectors.partitioningBy(next.getNodes()::contains));
+    return requireNonNull(nodesByIsKept.get(false)).stream().noneMatch(isVoter)
+        || requireNonNull(nodesByIsKept.get(true)).stream().allMatch(isVoter);
   }
 
   boolean isRunning(int node) {

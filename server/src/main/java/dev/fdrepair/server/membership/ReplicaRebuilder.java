@@ -96,8 +96,8 @@ final class ReplicaRebuilder {
   }
 
   /**
-   * A rebuild waits for nothing. Any other move waits for the group's last one, and for the
-   * throttle.
+   * A rebuild waits for nothing. Any other move waits for the group's last one, for the throttle,
+   * and for an open split, which holds its table's lock and would repeat its work.
    */
   private void planMoves(List<NodeStatus> statuses) {
     SetMultimap<Integer, Integer> activeNodesByGroup =
@@ -119,10 +119,15 @@ final class ReplicaRebuilder {
       List<Integer> nodes = controller.getShardMap().getReplicas(group);
       throttle.recordMove(nodes.stream().filter(activeNodes::contains).toList(), nodes);
     }
+    if (SplitScheduler.hasUndecidedSplit(controller.getLocalCatalog())) {
+      return;
+    }
     for (int group : idleGroups) {
       ShardMap shardMap = controller.getShardMap();
-      new PlacementPlanner(shardMap, health)
+      var planner = new PlacementPlanner(shardMap, health);
+      planner
           .planMove(group)
+          .filter(placement -> planner.keepsVoters(group, placement, activeNodesByGroup.get(group)))
           .filter(
               placement -> throttle.tryStartMove(shardMap.getReplicas(group), placement.getNodes()))
           .ifPresent(placement -> recordPlacement(group, placement));

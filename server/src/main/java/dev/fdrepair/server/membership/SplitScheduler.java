@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,6 +86,16 @@ public final class SplitScheduler {
           "the cluster needs %d shards, but has not started them within %d minutes; start the nodes that are down"
               .formatted(shardCount, GROUP_TIMEOUT.toMinutes()));
     }
+  }
+
+  /** A decided split stays open until every shard has applied it, but has no work to repeat. */
+  static boolean hasUndecidedSplit(Catalog catalog) {
+    return streamOpenSplits(catalog).anyMatch(split -> !split.hasDecision());
+  }
+
+  private static Stream<OperationRecord> streamOpenSplits(Catalog catalog) {
+    return catalog.listOpenOperations().stream()
+        .filter(operation -> operation.getKind() == OperationKind.SPLIT);
   }
 
   CompletableFuture<ShardMapChanges> requestShardCount(int shardCount) {
@@ -181,8 +192,7 @@ public final class SplitScheduler {
   }
 
   private void splitNextTable(Cancellation cancellation) {
-    if (controller.getLocalCatalog().listOpenOperations().stream()
-        .anyMatch(operation -> operation.getKind() == OperationKind.SPLIT)) {
+    if (streamOpenSplits(controller.getLocalCatalog()).findAny().isPresent()) {
       return;
     }
     long nowNanos = scheduler.getNanoTime();

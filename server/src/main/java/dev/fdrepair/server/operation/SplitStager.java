@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
@@ -31,10 +32,13 @@ public record SplitStager(
   /** After a round of this duration, the next one is the last. */
   private static final Duration SHORT_ROUND_TIME = Duration.ofMillis(250);
 
-  /** The timeout of the last round is this multiple of the attempt's number. */
+  /** The timeout of the last round is at least this multiple of the attempt's number. */
   private static final Duration PAUSE_PER_ATTEMPT = Duration.ofSeconds(1);
 
   private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** Well below the default timeout of a write. */
+  private static final Duration MAX_PAUSE = PAUSE_PER_ATTEMPT.multipliedBy(MAX_ATTEMPT_COUNT);
 
   /** Lets the writes that an attempt has held back complete before the next one. */
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -65,14 +69,8 @@ public record SplitStager(
       cancellation.sleep(RETRY_DELAY);
     }
     SplitRequest request = requestFactory.apply(attempt);
-    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      long startNanos = scheduler.getNanoTime();
-      participants.splitAll(split, request, cancellation);
-      if (scheduler.getNanoTime() - startNanos < SHORT_ROUND_TIME.toNanos()) {
-        break;
-      }
-    }
-    runLastRound(split, request.toBuilder().setIsFinal(true).build(), cancellation);
+    Duration timeout = runEarlyRounds(split, request, cancellation);
+    runLastRound(split, request.toBuilder().setIsFinal(true).build(), timeout, cancellation);
     return Result.forCommit(PassStatistics.getDefaultInstance());
   }
 
@@ -81,8 +79,30 @@ public record SplitStager(
     return DEADLINE;
   }
 
-  private void runLastRound(
+  /**
+   * Runs rounds until one is short, or until their time no longer halves and twice that time is an
+   * acceptable pause. Returns the timeout of the last round.
+   */
+  private Duration runEarlyRounds(
       OperationRecord split, SplitRequest request, Cancellation cancellation) {
+    Duration minTimeout = PAUSE_PER_ATTEMPT.multipliedBy(split.getAttempt());
+    Duration previousTime = DEADLINE.timeout();
+    for (int round = 1; ; round++) {
+      long startNanos = scheduler.getNanoTime();
+      participants.splitAll(split, request, cancellation);
+      Duration time = Duration.ofNanos(scheduler.getNanoTime() - startNanos);
+      Duration timeout = Comparators.max(minTimeout, time.multipliedBy(2));
+      boolean isAcceptable = timeout.compareTo(MAX_PAUSE) <= 0;
+      boolean hasConverged = isAcceptable && time.compareTo(previousTime.dividedBy(2)) > 0;
+      if (time.compareTo(SHORT_ROUND_TIME) < 0 || hasConverged || round == MAX_ROUND_COUNT) {
+        return isAcceptable ? timeout : minTimeout;
+      }
+      previousTime = time;
+    }
+  }
+
+  private void runLastRound(
+      OperationRecord split, SplitRequest request, Duration timeout, Cancellation cancellation) {
     long startNanos = scheduler.getNanoTime();
     var roundCancellation = new Cancellation(scheduler);
     Runnable round =
@@ -94,7 +114,7 @@ public record SplitStager(
       cancellation.await(
           scheduler.withTimeout(
               scheduler.startTask("split-" + split.getId(), Executors.callable(round)),
-              PAUSE_PER_ATTEMPT.multipliedBy(split.getAttempt()),
+              timeout,
               "the last round of the split"));
     } finally {
       roundCancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the attempt has ended"));

@@ -43,11 +43,13 @@ class LeaderRouterTest {
   private final List<SimulatedProcess> replicas =
       IntStream.range(0, 3).mapToObj(this::startReplica).toList();
   private final SimulatedProcess client = simulation.startProcess(100, simulation.createDisk());
+  private List<Integer> placement = List.of(0, 1, 2);
   private final LeaderRouter router =
       new LeaderRouter(
           client.getScheduler(),
           client.getTransport(),
-          _ -> List.of(0, 1, 2),
+          _ -> placement,
+          _ -> true,
           () -> CompletableFuture.completedFuture(true));
   private int leaderId;
   private int refusalCount;
@@ -65,6 +67,17 @@ class LeaderRouterTest {
     assertThat(sendWrite()).isEqualTo(2);
     assertThat(router.getPresumedLeader(0)).isEqualTo(2);
     assertThat(executedRequests).containsExactly(FIRST_ATTEMPT);
+  }
+
+  @Test
+  void followsALeaderOutsideThePlacementUntilItsHandover() {
+    assertThat(sendWrite()).isEqualTo(0);
+
+    placement = List.of(1, 2);
+    assertThat(sendWrite()).isEqualTo(0);
+
+    leaderId = 2;
+    assertThat(sendWrite()).isEqualTo(2);
   }
 
   @Test
@@ -145,6 +158,7 @@ class LeaderRouterTest {
             createTrackingScheduler(pendingTimers),
             Reflection.newProxy(Transport.class, (_, _, _) -> responses.remove()),
             _ -> List.of(0),
+            _ -> true,
             () -> CompletableFuture.completedFuture(true));
 
     CompletableFuture<Int32Value> response =

@@ -46,6 +46,29 @@ class ResizeTest {
   }
 
   @Test
+  void shardStaysAvailableWhileANodeThatItHasJustMovedToIsDown() {
+    startCluster(3);
+    startAddingNodes(7);
+    int newNode = 3;
+    simulation.runUntil(
+        () ->
+            cluster.getNode(newNode).getStatus().getReplicasList().stream()
+                .anyMatch(replica -> replica.getGroup() == 0 && replica.getActive()),
+        Duration.ofSeconds(30));
+    assertThat(cluster.getShardMap().getTarget(0)).containsExactlyInAnyOrder(3, 4, 5);
+
+    cluster.getProcess(newNode).kill();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    FdRepairClient newClient = cluster.connectClient(cluster.startClientProcess());
+    var _ = await(newClient.getControllerClient().readShardMap());
+    assertThat(newClient.openTable("rows").count(Filter.ALL)).isEqualTo(ROW_COUNT);
+    assertThat(cluster.getShardMap().getReplicas(0)).containsAnyOf(0, 1, 2);
+    cluster.startNode(newNode);
+    awaitBalance();
+  }
+
+  @Test
   void clusterWithoutItsFoundingNodesRestartsAndReplacesADisk() {
     startCluster(3);
     addNodes(4);
@@ -222,6 +245,11 @@ class ResizeTest {
   }
 
   private void addNodes(int count) {
+    startAddingNodes(count);
+    awaitBalance();
+  }
+
+  private void startAddingNodes(int count) {
     int firstId = cluster.getNodeCount();
     var _ =
         await(
@@ -230,7 +258,6 @@ class ResizeTest {
                     .mapToObj(id -> new NodeConfig(new NodeAddress("host" + id, 1), ""))
                     .toList()));
     cluster.startAddedNodes(await(client.getControllerClient().readShardMap()).toConfig());
-    awaitBalance();
   }
 
   private void awaitBalance() {

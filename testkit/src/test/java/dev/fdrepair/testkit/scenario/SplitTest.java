@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.membership.MembershipClient;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -197,6 +199,55 @@ class SplitTest {
     assertThat(IntStream.range(0, 2 * ROW_COUNT))
         .allMatch(id -> table.get(Key.of(Integer.toString(id))).isPresent());
     assertThat(table.count(Filter.ALL)).isEqualTo(2 * ROW_COUNT);
+  }
+
+  @Test
+  void splitWithSlowRoundsPausesTheWritesOnce() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    var requestCount = new AtomicInteger();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> {
+          if (!method.equals("shard.split")) {
+            return Duration.ZERO;
+          }
+          requestCount.incrementAndGet();
+          return Duration.ofMillis(1_500);
+        });
+
+    fixture.splitShards(12);
+
+    int parentCount = 6;
+    assertThat(requestCount.get()).isLessThanOrEqualTo(3 * parentCount);
+    assertThat(fixture.client.openTable(TABLE).count(Filter.ALL)).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void replicasMoveOnlyAfterARunningSplit() {
+    try (var resizable = ClusterFixture.createResizable(1, 4, 4)) {
+      resizable.loadDirtyTable(GROUP_COUNT);
+      resizable
+          .simulation
+          .getNetwork()
+          .setRequestDelays(
+              method -> method.equals("shard.split") ? Duration.ofMillis(1_500) : Duration.ZERO);
+      var hasStarted = new AtomicBoolean();
+      resizable.runOnNextRequest("shard.split", () -> hasStarted.set(true));
+      resizable.startSplit(16);
+      resizable.simulation.runUntil(hasStarted::get, Duration.ofSeconds(30));
+      List<GroupPlacement> placements =
+          resizable.cluster.getShardMap().getChanges().getPlacementsList();
+
+      var _ = new MembershipClient(resizable.client.getControllerClient()).removeNodes(List.of(3));
+      resizable.simulation.runFor(Duration.ofSeconds(3));
+
+      assertThat(resizable.getRebalanceProgress().getLeavingNodeIdsList()).containsExactly(3);
+      assertThat(resizable.cluster.getShardMap().getChanges().getPlacementsList())
+          .isEqualTo(placements);
+      resizable.awaitBalance();
+      assertThat(resizable.cluster.getShardMap().listNodes()).containsExactly(0, 1, 2);
+    }
   }
 
   @Test

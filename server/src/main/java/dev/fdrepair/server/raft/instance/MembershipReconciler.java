@@ -236,14 +236,14 @@ final class MembershipReconciler {
   }
 
   /**
-   * Clients look for a leader only in the placement, so one outside it hands over to any placed
+   * New clients look for a leader only in the placement, so one outside it hands over to any placed
    * voter, even when busy. So does one with an impaired disk, which can neither compact nor run a
    * pass. Any other leader hands over to the preferred one, once that has started.
    */
   private Optional<RaftEndpoint> findSuccessor(List<RaftEndpoint> placed) {
     boolean isPlaced = placed.contains(node.getLocalEndpoint());
     boolean canStay = isPlaced && !freeBytesByImpairedNode.containsKey(parts.context().localNode());
-    if (!parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
+    if ((isPlaced && !parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL))
         || (canStay && parts.stateMachine().isBusy())) {
       return Optional.empty();
     }
