@@ -17,6 +17,7 @@ import java.util.Objects;
 final class ValueDictionary {
   private static final int BLOCK_SHIFT = 5;
   private static final int BLOCK_ENTRY_COUNT = 1 << BLOCK_SHIFT;
+  private static final int BLOCK_BOUND_COUNT = BLOCK_ENTRY_COUNT + 1;
   private static final int CHUNK_ENTRY_COUNT = 128;
   private static final int COPY_STEP_BYTES = 2 * Long.BYTES;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
@@ -290,6 +291,7 @@ final class ValueDictionary {
   private final class ChunkDecoder implements ValueDecoder {
     private final long[] ranges = new long[CHUNK_ENTRY_COUNT];
     private final int[] entryOffsets = new int[CHUNK_ENTRY_COUNT + 1];
+    private final int[] bounds = new int[CHUNK_ENTRY_COUNT / BLOCK_ENTRY_COUNT * BLOCK_BOUND_COUNT];
     private byte[] stored = ByteArrays.EMPTY_ARRAY;
     private byte[] decoded = ByteArrays.EMPTY_ARRAY;
     private int[] decodedOffsets = IntArrays.EMPTY_ARRAY;
@@ -298,9 +300,9 @@ final class ValueDictionary {
     public int decodeChunk(int[] codes, int start, int end) {
       ReadBlocks reads = entryBytes.getReads();
       reads.expectAccesses(end - start);
-      int entryCount = BLOCK_ENTRY_COUNT;
-      if (!startsWithWholeBlock(codes, start, end)
-          || !tryCopyBlock(codes[start] >>> BLOCK_SHIFT, reads)) {
+      int blockCount = countWholeBlocks(codes, start, end);
+      int entryCount = blockCount == 0 ? 0 : copyBlocks(codes[start] >>> BLOCK_SHIFT, blockCount, reads);
+      if (entryCount == 0) {
         entryCount = locateEntries(codes, start, end, reads);
         copyEntries(entryCount, reads);
       }
@@ -320,33 +322,40 @@ final class ValueDictionary {
       return entryOffsets;
     }
 
-    private static boolean startsWithWholeBlock(int[] codes, int start, int end) {
+    /** Returns the number of consecutive blocks with whose codes the range starts. */
+    private static int countWholeBlocks(int[] codes, int start, int end) {
       int blockFirstCode = codes[start] & -BLOCK_ENTRY_COUNT;
-      int maxCount = Math.min(BLOCK_ENTRY_COUNT, end - start);
+      int maxCount = Math.min(CHUNK_ENTRY_COUNT, end - start);
       int count = 0;
       while (count < maxCount && codes[start + count] == blockFirstCode + count) {
         count++;
       }
-      return count == BLOCK_ENTRY_COUNT;
+      return count >>> BLOCK_SHIFT;
     }
 
-    /** Returns false if the block is too large for one chunk. */
-    private boolean tryCopyBlock(int block, ReadBlocks reads) {
+    /** Copies as many of the blocks as fit in one chunk, and returns their number of entries. */
+    private int copyBlocks(int firstBlock, int blockCount, ReadBlocks reads) {
       relativeOffsets.readRange(
-          block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
-      int firstOffset = entryOffsets[0];
-      int offset = getBlockOffset(block, reads) + firstOffset;
-      for (int i = 0; i <= BLOCK_ENTRY_COUNT; i++) {
-        entryOffsets[i] += predictOffset(i, meanBlockBytes) - firstOffset;
-      }
-      int length = entryOffsets[BLOCK_ENTRY_COUNT];
-      if (length > MAX_CHUNK_BYTES) {
-        return false;
+          firstBlock * BLOCK_BOUND_COUNT, blockCount * BLOCK_BOUND_COUNT, bounds);
+      int offset = getBlockOffset(firstBlock, reads) + bounds[0];
+      int length = 0;
+      int entryCount = 0;
+      for (int first = 0; entryCount < blockCount * BLOCK_ENTRY_COUNT; first += BLOCK_BOUND_COUNT) {
+        int base = length - bounds[first];
+        for (int i = 1; i <= BLOCK_ENTRY_COUNT; i++) {
+          entryOffsets[entryCount + i] = base + bounds[first + i] + predictOffset(i, meanBlockBytes);
+        }
+        int end = entryOffsets[entryCount + BLOCK_ENTRY_COUNT];
+        if (end > (entryCount == 0 ? MAX_CHUNK_BYTES : MAX_ONE_PASS_BYTES)) {
+          break;
+        }
+        length = end;
+        entryCount += BLOCK_ENTRY_COUNT;
       }
       Objects.checkFromIndexSize(offset, length, entryBytes.getByteCount());
       stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
       entryBytes.copyBytes(offset, stored, length, reads);
-      return true;
+      return entryCount;
     }
 
     /** Returns the number of entries in the chunk. */

@@ -54,6 +54,7 @@ class ColumnEncodingTest {
     "5000, 5000, 12, 10",
     "5000, 90000, 40, 256",
     "5000, 90000, 9, 40",
+    "1000, 90000, 400, 3",
     "40, 40, 100000, 3"
   })
   void randomColumnRoundTrips(int rowCount, int valueCount, int maxLength, int alphabetSize) {
