@@ -29,4 +29,9 @@ public final class ShortCopies {
   public static long loadWord(byte[] bytes, int offset) {
     return (long) LONG_VIEW.get(bytes, offset);
   }
+
+  /** The lowest byte is the first. */
+  public static void storeWord(byte[] bytes, int offset, long word) {
+    LONG_VIEW.set(bytes, offset, word);
+  }
 }

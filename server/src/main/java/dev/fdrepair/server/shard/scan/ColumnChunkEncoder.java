@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.table.proto.ColumnChunk;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.core.table.ColumnVector;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ final class ColumnChunkEncoder {
   private static final int NO_INDEX = -1;
 
   private final int[] codes;
-  private int[] lengths = IntArrays.EMPTY_ARRAY;
+  private DecodedDictionary.Buffers buffers = new DecodedDictionary.Buffers();
   private final int[] cellIndexesByCode = new int[MAX_INDEXED_DICTIONARY_SIZE];
 
   ColumnChunkEncoder(int maxRowCount) {
@@ -39,8 +38,7 @@ final class ColumnChunkEncoder {
           .setCellIndexes(UnsafeByteOperations.unsafeWrap(cellIndexes));
     }
     if (dictionary != null && dictionary.tryDecode(codes, chunk.getCellCount())) {
-      lengths = IntArrays.grow(lengths, chunk.getCellCount(), 0);
-      ByteString gathered = dictionary.gatherCells(codes, chunk.getCellCount(), lengths, maxBytes);
+      ByteString gathered = dictionary.gatherCells(codes, chunk.getCellCount(), buffers, maxBytes);
       return gathered == null ? null : chunk.setCells(gathered).build();
     }
     var cells = new CellWriter();
@@ -55,6 +53,11 @@ final class ColumnChunkEncoder {
           }
         });
     return cells.getByteCount() > maxBytes ? null : chunk.setCells(cells.finish()).build();
+  }
+
+  /** An idle cursor has reserved no memory for the buffers. */
+  void releaseBuffers() {
+    buffers = new DecodedDictionary.Buffers();
   }
 
   private void readCodes(ColumnVector vector, int[] rows, int rowCount) {

@@ -102,6 +102,7 @@ final class SnapshotScanner {
       remainingLimit -= chunk.getIsIncomplete() ? 0 : chunk.getRowCount();
       byteCount += chunk.getColumnsList().stream().mapToInt(ColumnChunk::getSerializedSize).sum();
     }
+    encoder.releaseBuffers();
     return page;
   }
 
