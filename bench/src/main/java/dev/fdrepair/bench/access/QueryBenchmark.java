@@ -112,17 +112,10 @@ public final class QueryBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException, IOException {
     var cluster = new ClusterDirectory(clusterPath);
-    int nodeCount = cluster.readConfig().getNodeCount();
-    Connector fdrepair =
-        index ->
-            JdbcConnections.connect(
-                cluster,
-                JdbcConnections.getUrl(cluster, index % nodeCount) + "?sslmode=allow",
-                Role.ADMIN);
     Connector postgresql = _ -> DriverManager.getConnection(postgresqlUrl);
     Connector duckdb = _ -> DriverManager.getConnection("jdbc:duckdb::memory:query_benchmark");
     try (Connection source = duckdb.connect(0);
-        Connection splitter = fdrepair.connect(0);
+        Connection splitter = JdbcConnections.connect(cluster, JdbcConnections.getUrl(cluster, 0) + "?sslmode=allow", Role.ADMIN);
         Connection postgresConnection = postgresql.connect(0)) {
       execute(source, "SET threads = " + Runtime.getRuntime().availableProcessors());
       execute(source, "SET VARIABLE row_count = " + rowCount);
@@ -139,9 +132,15 @@ public final class QueryBenchmark implements Callable<Integer> {
           Long.parseLong(
               selectColumn(postgresConnection, "SELECT pg_relation_size('query_benchmark') / 8192")
                   .getFirst());
+      List<String> addresses = new ArrayList<>();
+      for (String split : splits) {
+        addresses.addAll(
+            selectColumn(splitter, "SELECT fdrepair.locate_split($$" + split + "$$)"));
+      }
+      String balancedAddresses = String.join(",", new HashSet<>(addresses));
       List<Target> targets =
           List.of(
-              new Target("fdrepair", fdrepair, splits),
+              new Target("fdrepair", _ -> connectToNodes(cluster, balancedAddresses), splits),
               new Target(
                   "PostgreSQL",
                   postgresql,
@@ -154,10 +153,22 @@ public final class QueryBenchmark implements Callable<Integer> {
           (name, query) -> measure(name, targets, _ -> List.of(query), QueryBenchmark::selectRows));
       Function<Target, List<String>> splitQueries =
           target -> Lists.transform(target.splits(), split -> READ_QUERY + split);
+      // As in examples/read_with_spark.py.
       measure("parallel SELECT", targets, splitQueries, QueryBenchmark::selectRows);
-      measure("parallel COPY", targets.subList(0, 2), splitQueries, QueryBenchmark::copyRows);
+      // As in examples/read_in_parallel.py.
+      var located =
+          new Target("fdrepair", index -> connectToNodes(cluster, addresses.get(index)), splits);
+      measure("parallel COPY", List.of(located, targets.get(1)), splitQueries, QueryBenchmark::copyRows);
     }
     return 0;
+  }
+
+  private static Connection connectToNodes(ClusterDirectory cluster, String addresses)
+      throws SQLException {
+    return JdbcConnections.connect(
+        cluster,
+        "jdbc:postgresql://" + addresses + "/fdrepair?sslmode=allow&loadBalanceHosts=true",
+        Role.ADMIN);
   }
 
   private void measure(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.JdbcConnections;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -58,6 +59,23 @@ class QueriesProcessTest {
     other.assertFailure("42P01", "SELECT * FROM totals WHERE " + conditions.getFirst());
     other.assertFailure("0A000", "SELECT * FROM divided WHERE NOT " + conditions.getFirst());
     other.assertFailure("25P01", "SELECT fdrepair.split_table('divided')");
+  }
+
+  @Test
+  void splitsAreLocatedOnTheNodesOfTheCluster() throws SQLException {
+    sql.connection().setAutoCommit(false);
+    List<String> urls =
+        sql.selectRows(
+            "SELECT 'jdbc:postgresql://' || fdrepair.locate_split(split) || '/fdrepair' FROM unnest(fdrepair.split_table('totals')) split");
+
+    assertThat(urls)
+        .hasSize(6)
+        .isSubsetOf(
+            IntStream.range(0, 3)
+                .mapToObj(node -> JdbcConnections.getUrl(CLUSTER.getDirectory(), node))
+                .toList());
+    other.assertFailure("22023", "SELECT fdrepair.locate_split('totals')");
+    other.assertFailure("22023", "SELECT fdrepair.locate_split('1:1:1:6/7:1')");
   }
 
   @Test

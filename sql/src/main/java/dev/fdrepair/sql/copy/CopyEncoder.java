@@ -2,16 +2,15 @@ package dev.fdrepair.sql.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fdrepair.client.table.CellBatch;
+import dev.fdrepair.client.table.CellCursors;
 import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.sql.type.PlainRowEncoder;
+import dev.fdrepair.sql.relation.EncodedBatch;
+import dev.fdrepair.sql.relation.PlainRowEncoder;
 import dev.fdrepair.sql.type.SpecialBytes;
 import dev.fdrepair.sql.type.TextDecoding;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,9 @@ public final class CopyEncoder implements PlainRowEncoder {
 
   private final byte delimiter;
 
+  /** A cell of this length may need quotes to differ from NULL. */
+  private final int ambiguousLength;
+
   public CopyEncoder(CopyFormat format) {
     this.format = format;
     this.nullBytes = format.nullText().getBytes(UTF_8);
@@ -39,6 +41,7 @@ public final class CopyEncoder implements PlainRowEncoder {
         .chars()
         .forEach(character -> isSpecial[character] = true);
     delimiter = (byte) format.delimiter();
+    ambiguousLength = format.isCsv() ? nullBytes.length : ColumnCells.NULL_LENGTH;
     nonPlainBytes =
         new SpecialBytes(
             '\r' + 1, format.delimiter(), '\\', format.isCsv() ? format.getQuote() : '\\');
@@ -61,39 +64,41 @@ public final class CopyEncoder implements PlainRowEncoder {
   }
 
   @Override
-  public BitSet findSpecialRows(CellBatch batch) {
-    var rows = new BitSet();
-    boolean isNullShort = nullBytes.length < MAX_BYTES_PER_CELL;
-    for (ColumnCells column : batch.getColumns()) {
-      nonPlainBytes.findRows(column, batch.getRowCount(), rows);
-      for (int row = 0; row < batch.getRowCount() && (format.isCsv() || !isNullShort); row++) {
-        int length = column.getLength(column.getEntry(row));
-        if (length == ColumnCells.NULL_LENGTH
-            ? !isNullShort
-            : format.isCsv() && length == nullBytes.length) {
-          rows.set(row);
-        }
-      }
-    }
-    return rows;
+  public SpecialBytes getSpecialBytes() {
+    return nonPlainBytes;
   }
 
   @Override
-  public int encodePlainRow(Cells[] columns, int row, byte[] output, int offset) {
-    int end = offset;
-    for (Cells column : columns) {
-      int length = column.lengths()[row];
+  public void encodePlainRows(CellCursors cells, EncodedBatch output) {
+    byte[] bytes = output.getBytes();
+    int columnCount = cells.getColumnCount();
+    int start = EncodedBatch.HEADER_BYTES;
+    int column = 0;
+    for (int remaining = cells.getCellCount(); remaining > 0; remaining--) {
+      int length = cells.copyCell(column, bytes, start);
+      // Before the first cell, the message's header replaces it.
+      bytes[start - 1] = delimiter;
       if (length == ColumnCells.NULL_LENGTH) {
-        length = nullBytes.length;
-        System.arraycopy(nullBytes, 0, output, end, length);
-      } else {
-        ShortCopies.copyBytes(column.bytes(), column.offsets()[row], output, end, length);
+        length = writeNull(output, start);
+      } else if (length == ambiguousLength) {
+        output.markSpecialRow();
       }
-      end += length;
-      output[end++] = delimiter;
+      start += length + 1;
+      if (++column == columnCount) {
+        bytes[start - 1] = '\n';
+        start = output.endRow(start);
+        column = 0;
+      }
     }
-    output[end - 1] = '\n';
-    return end;
+  }
+
+  private int writeNull(EncodedBatch output, int offset) {
+    if (nullBytes.length >= MAX_BYTES_PER_CELL) {
+      output.markSpecialRow();
+      return 0;
+    }
+    System.arraycopy(nullBytes, 0, output.getBytes(), offset, nullBytes.length);
+    return nullBytes.length;
   }
 
   private boolean isVerbatim(byte[] cell) {

@@ -115,6 +115,9 @@ final class StatementContext implements PlanContext {
           SqlType.formatBoolean(hasPrivilege(arguments.getLast()));
       case "fdrepair.change_cursor" -> ChangeReader.fetchCursor(session, arguments.getFirst());
       case "fdrepair.split_table" -> splitTable(arguments.getFirst());
+      case "fdrepair.locate_split" ->
+          TableSplit.parseCondition(arguments.getFirst())
+              .locateLeader(session.getClient().getControllerClient());
       default -> catalog.get().callFunction(name, arguments);
     };
   }

@@ -13,6 +13,7 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.sql.relation.BatchedRows;
 import dev.fdrepair.sql.relation.Columns;
 import dev.fdrepair.sql.relation.Relation;
@@ -37,6 +38,7 @@ final class TableReader implements Relation, StatementCut.Reader {
   private final OpenTable table;
   private final Runnable columnCheck;
   private final Supplier<StatementCut> cutAcquirer;
+  private final SessionMemory memory;
   private @Nullable StatementCut statementCut;
   private ListMultimap<Key, RowChange> changesByKey;
   private @Nullable TableView view;
@@ -49,7 +51,9 @@ final class TableReader implements Relation, StatementCut.Reader {
       Transaction transaction,
       OpenTable table,
       Runnable columnCheck,
-      Supplier<StatementCut> cutAcquirer) {
+      Supplier<StatementCut> cutAcquirer,
+      SessionMemory memory) {
+    this.memory = memory;
     this.cutAcquirer = cutAcquirer;
     this.columnCheck = columnCheck;
     this.transaction = transaction;
@@ -129,7 +133,7 @@ final class TableReader implements Relation, StatementCut.Reader {
       throw SqlException.ofUnsupported(
           "fdrepair.in_split beside another one, or after a write to its table");
     }
-    var split = new TableReader(transaction, table, columnCheck, cutAcquirer);
+    var split = new TableReader(transaction, table, columnCheck, cutAcquirer, memory);
     split.view = TableSplit.parseToken(token).openView(table);
     split.isSplit = true;
     transaction.getVersions().recordRead(table, split.view);
@@ -245,6 +249,7 @@ final class TableReader implements Relation, StatementCut.Reader {
   }
 
   private RowStream streamRows(RowCursor cursor) {
+    MemoryAccount encodingMemory = memory.getMessageAccount().openChild();
     return new RowStream(
         new BatchedRows(() -> {
           try {
@@ -252,8 +257,8 @@ final class TableReader implements Relation, StatementCut.Reader {
           } catch (FdRepairException failure) {
             throw SqlException.translateMissingTable(failure, table.getName());
           }
-        }),
-        cursor::close);
+        }, encodingMemory),
+        cursor::close).withCloseAction(encodingMemory::close);
   }
 
   /** Fetches whole rows, applies the pending writes, and evaluates the filter on this node. */

@@ -1,8 +1,11 @@
 package dev.fdrepair.sql.session;
 
+import com.google.common.net.HostAndPort;
+import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.regex.Matcher;
@@ -16,6 +19,7 @@ record TableSplit(ViewSelector view, int shard) {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9}):(\\d{1,18})");
+  private static final Pattern CONDITION = Pattern.compile("fdrepair\\.in_split\\('(.*)'\\)");
 
   static TableSplit parseToken(String token) {
     Matcher parts = TOKEN.matcher(token);
@@ -37,6 +41,12 @@ record TableSplit(ViewSelector view, int shard) {
         Integer.parseInt(parts.group(4)));
   }
 
+  /** Takes a result of {@link #formatCondition}. */
+  static TableSplit parseCondition(String condition) {
+    Matcher parts = CONDITION.matcher(condition);
+    return parseToken(parts.matches() ? parts.group(1) : condition);
+  }
+
   String formatCondition() {
     return "fdrepair.in_split('%x:%d:%d:%d/%d:%d')"
         .formatted(
@@ -46,6 +56,17 @@ record TableSplit(ViewSelector view, int shard) {
             shard,
             view.getShardCount(),
             view.getTransactionPositionsOrDefault(shard, 0));
+  }
+
+  /** Returns the SQL address of the node that last served this node as the shard's leader. */
+  String locateLeader(ControllerClient controller) {
+    if (shard >= controller.getShardMap().getGroupCount()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "the cluster has no shard %d", shard);
+    }
+    NodeAddress address =
+        controller.getShardMap().getAddress(controller.getRouter().getPresumedLeader(shard));
+    return HostAndPort.fromParts(address.host(), address.getSqlPort()).toString();
   }
 
   TableView openView(OpenTable table) {

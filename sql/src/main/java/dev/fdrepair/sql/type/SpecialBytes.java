@@ -22,6 +22,15 @@ public final class SpecialBytes {
     thirdPattern = third * LOW_BITS;
   }
 
+  /** Returns false if none is below {@code length}. It reads up to a word beyond that. */
+  public boolean mayOccurIn(byte[] bytes, int length) {
+    long flags = 0;
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      flags |= flagBytes(ShortCopies.loadWord(bytes, offset));
+    }
+    return flags != 0;
+  }
+
   /** Adds the rows below {@code rowCount} whose cell has a special byte to {@code rows}. */
   public void findRows(ColumnCells cells, int rowCount, BitSet rows) {
     var entries = new BitSet();

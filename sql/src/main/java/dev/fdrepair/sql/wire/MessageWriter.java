@@ -2,8 +2,9 @@ package dev.fdrepair.sql.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.Abbreviations;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.sql.relation.EncodedBatch;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the server's messages. One buffer is sent while the session's thread fills the next, so a
@@ -19,7 +21,10 @@ import java.util.function.Consumer;
  */
 final class MessageWriter implements AutoCloseable {
   private static final int FLUSH_BYTES = 64 << 10;
-  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  /** Each write costs several wake-ups of threads, so a long result takes fewer and larger ones. */
+  private static final int LARGE_WRITE_BYTES = 512 << 10;
+
   private static final int INITIAL_BYTES = 2 << 10;
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_ERROR_LENGTH = 2_000;
@@ -28,10 +33,15 @@ final class MessageWriter implements AutoCloseable {
   private final Channel channel;
   private final Duration timeout;
   private final ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES, FLUSH_BYTES + MAX_MESSAGE_BYTES);
+  private final MemoryAccount largeWriteMemory;
   private ChannelFuture previousWrite;
 
+  /** Collects the contents of {@link #buffer} for one large write. */
+  private @Nullable ByteBuf largeWrite;
+
   /** The connection ends if the client reads nothing for {@code timeout}. */
-  MessageWriter(Channel channel, Duration timeout) {
+  MessageWriter(Channel channel, Duration timeout, MemoryAccount memory) {
+    this.largeWriteMemory = memory.openChild();
     this.channel = channel;
     this.timeout = timeout;
     this.previousWrite = channel.newSucceededFuture();
@@ -48,7 +58,7 @@ final class MessageWriter implements AutoCloseable {
 
   void writeMessage(Response response, Consumer<ByteBuf> bodyWriter) {
     if (buffer.writerIndex() >= FLUSH_BYTES) {
-      flush();
+      drainBuffer();
     }
     int lengthIndex = buffer.writeByte(response.getType()).writerIndex();
     try {
@@ -61,34 +71,18 @@ final class MessageWriter implements AutoCloseable {
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
   }
 
-  /**
-   * Writes plain rows of {@code batch} from {@code firstRow} on directly into the buffer's array.
-   * Returns their number, which is 0 if the first one is too long.
-   */
-  int writePlainRows(Response response, PlainBatch batch, int firstRow, int endRow) {
+  /** Writes some plain rows of {@code batch} from {@code firstRow} on, and returns their number. */
+  int writePlainRows(EncodedBatch batch, int firstRow, long maxRowCount) {
     if (buffer.writerIndex() >= FLUSH_BYTES) {
-      flush();
+      drainBuffer();
     }
-    int maxLength = 0;
-    int row = firstRow;
-    for (;
-        row < endRow
-            && buffer.writerIndex() + maxLength < FLUSH_BYTES
-            && batch.maxLengths()[row] < FLUSH_BYTES / 2;
-        row++) {
-      maxLength += HEADER_BYTES + batch.maxLengths()[row];
+    int rowCount =
+        (int) Math.min(maxRowCount, batch.countPlainRows(firstRow, FLUSH_BYTES - buffer.writerIndex()));
+    if (rowCount > 0) {
+      int offset = batch.getOffset(firstRow);
+      buffer.writeBytes(batch.getBytes(), offset, batch.getOffset(firstRow + rowCount) - offset);
     }
-    byte[] bytes = buffer.ensureWritable(maxLength + ShortCopies.PADDING_BYTES).array();
-    byte type = (byte) response.getType();
-    int start = buffer.writerIndex();
-    for (int index = firstRow; index < row; index++) {
-      int end = batch.encoder().encodePlainRow(batch.columns(), index, bytes, start + HEADER_BYTES);
-      bytes[start] = type;
-      RowEncoder.INT_VIEW.set(bytes, start + 1, end - start - 1);
-      start = end;
-    }
-    buffer.writerIndex(start);
-    return row - firstRow;
+    return rowCount;
   }
 
   /** {@code severity} is ERROR, or FATAL if the connection then ends. */
@@ -119,17 +113,45 @@ final class MessageWriter implements AutoCloseable {
   }
 
   void flush() {
+    awaitPreviousWrite();
+    sendBuffer();
+    largeWriteMemory.forceResizeTo(0);
+  }
+
+  /** Empties the buffer in the middle of a result, whose first rows it sends at once. */
+  private void drainBuffer() {
+    if (largeWrite != null
+        && largeWrite.writableBytes() >= buffer.readableBytes() + 2 * FLUSH_BYTES) {
+      checkInterruption();
+      largeWrite.writeBytes(buffer);
+      buffer.clear();
+      return;
+    }
+    awaitPreviousWrite();
+    sendBuffer();
+    // One large write is being sent while the next is collected.
+    if (largeWriteMemory.getReservedBytes() > 0
+        || (!largeWriteMemory.isPoolNearlyFull()
+            && largeWriteMemory.tryReserveBytes(2L * LARGE_WRITE_BYTES))) {
+      largeWrite = channel.alloc().ioBuffer(LARGE_WRITE_BYTES);
+    }
+  }
+
+  private static void checkInterruption() {
+    if (Thread.interrupted()) {
+      throw SqlException.ofCancellation();
+    }
+  }
+
+  private void awaitPreviousWrite() {
+    checkInterruption();
     try {
-      if (Thread.interrupted()) {
-        throw SqlException.ofCancellation();
-      }
       if (!previousWrite.await(timeout.toMillis()) || !previousWrite.isSuccess()) {
         throw new SqlException(SqlState.CONNECTION_FAILURE, "cannot send to the client");
       }
     } catch (InterruptedException _) {
       throw SqlException.ofCancellation();
     }
-    sendBuffer();
   }
 
   @Override
@@ -140,8 +162,10 @@ final class MessageWriter implements AutoCloseable {
   }
 
   private void sendBuffer() {
-    previousWrite =
-        channel.writeAndFlush(channel.alloc().ioBuffer(buffer.readableBytes()).writeBytes(buffer));
+    ByteBuf bytes =
+        largeWrite != null ? largeWrite : channel.alloc().ioBuffer(buffer.readableBytes());
+    largeWrite = null;
+    previousWrite = channel.writeAndFlush(bytes.writeBytes(buffer));
     buffer.clear();
     if (buffer.capacity() > 2 * FLUSH_BYTES) {
       buffer.capacity(2 * FLUSH_BYTES);

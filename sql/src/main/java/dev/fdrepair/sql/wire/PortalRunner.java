@@ -5,6 +5,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.RequestObserver;
 import dev.fdrepair.sql.copy.CopyEncoder;
 import dev.fdrepair.sql.relation.BatchedRows;
+import dev.fdrepair.sql.relation.EncodedBatch;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.session.Portal;
@@ -12,7 +13,7 @@ import dev.fdrepair.sql.session.Result;
 import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.session.Setting;
 import dev.fdrepair.sql.type.Field;
-import dev.fdrepair.sql.type.PlainRowEncoder;
+import dev.fdrepair.sql.relation.PlainRowEncoder;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 record PortalRunner(
     Session session, MessageQueue input, MessageWriter output, RequestObserver observer) {
   private static final String REQUEST_NAME = "sql.execute";
-
-  /** A smaller fetch does not repay the preparation of a whole batch. */
-  private static final int MIN_BATCH_ROWS = 256;
 
   void describePortal(Portal portal) {
     List<Field> fields = portal.describeResult(session);
@@ -157,16 +155,11 @@ record PortalRunner(
       PlainRowEncoder plainEncoder,
       BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
     long rowCount = 0;
-    PlainBatch batch = null;
     while (rowCount < maxRowCount && rows.iterator().hasNext()) {
       int plainCount = 0;
-      if (maxRowCount >= MIN_BATCH_ROWS && rows.iterator() instanceof BatchedRows stored) {
-        if (batch == null || !batch.source().equals(stored.getBatch())) {
-          batch = PlainBatch.of(stored.getBatch(), plainEncoder);
-        }
-        int first = stored.getRow();
-        int maxCount = (int) Math.min(batch.countPlainRows(first), maxRowCount - rowCount);
-        plainCount = output.writePlainRows(response, batch, first, first + maxCount);
+      if (rows.iterator() instanceof BatchedRows stored) {
+        EncodedBatch batch = stored.encodeBatch((byte) response.getType(), plainEncoder);
+        plainCount = output.writePlainRows(batch, stored.getRow(), maxRowCount - rowCount);
         stored.skipRows(plainCount);
         rowCount += plainCount;
       }

@@ -1,26 +1,26 @@
 package dev.fdrepair.sql.wire;
 
-import dev.fdrepair.client.table.CellBatch;
+import dev.fdrepair.client.table.CellCursors;
 import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.client.table.wire.ShortCopies;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.relation.EncodedBatch;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.type.BinaryFormat;
 import dev.fdrepair.sql.type.Field;
-import dev.fdrepair.sql.type.PlainRowEncoder;
+import dev.fdrepair.sql.relation.PlainRowEncoder;
 import dev.fdrepair.sql.type.SpecialBytes;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the bodies of RowDescription and DataRow. {@code isBinary} has one flag per field. */
 record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEncoder {
-  static final VarHandle INT_VIEW =
+  private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle SHORT_VIEW = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
   private static final SpecialBytes NUL = new SpecialBytes(1, '\0', '\0', '\0');
   private static final int NO_TYPE_MODIFIER = -1;
 
@@ -60,25 +60,28 @@ record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEnc
   }
 
   @Override
-  public BitSet findSpecialRows(CellBatch batch) {
-    var rows = new BitSet();
-    batch.getColumns().forEach(column -> NUL.findRows(column, batch.getRowCount(), rows));
-    return rows;
+  public SpecialBytes getSpecialBytes() {
+    return NUL;
   }
 
   /** A stored cell is text, whose binary format is the same. */
   @Override
-  public int encodePlainRow(Cells[] columns, int row, byte[] output, int offset) {
-    output[offset] = (byte) (isBinary.length >> Byte.SIZE);
-    output[offset + 1] = (byte) isBinary.length;
-    int end = offset + Short.BYTES;
-    for (Cells column : columns) {
-      int length = column.lengths()[row];
-      INT_VIEW.set(output, end, length == ColumnCells.NULL_LENGTH ? Message.NULL_LENGTH : length);
-      ShortCopies.copyBytes(
-          column.bytes(), column.offsets()[row], output, end + Integer.BYTES, Math.max(0, length));
+  public void encodePlainRows(CellCursors cells, EncodedBatch output) {
+    byte[] bytes = output.getBytes();
+    int columnCount = cells.getColumnCount();
+    int body = EncodedBatch.HEADER_BYTES;
+    int end = body + Short.BYTES;
+    int column = 0;
+    for (int remaining = cells.getCellCount(); remaining > 0; remaining--) {
+      int length = cells.copyCell(column, bytes, end + Integer.BYTES);
+      INT_VIEW.set(bytes, end, length == ColumnCells.NULL_LENGTH ? Message.NULL_LENGTH : length);
       end += Integer.BYTES + Math.max(0, length);
+      if (++column == columnCount) {
+        SHORT_VIEW.set(bytes, body, (short) columnCount);
+        body = output.endRow(end);
+        end = body + Short.BYTES;
+        column = 0;
+      }
     }
-    return end;
   }
 }

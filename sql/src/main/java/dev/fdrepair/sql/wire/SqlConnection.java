@@ -34,7 +34,7 @@ final class SqlConnection implements Runnable {
         server.getContext().client().getEnvironment().memory().openAccount(MemoryPool.SQL);
     this.decoder = new MessageDecoder(server.getContext().listeners(), memory.openChild());
     this.input = new MessageQueue(channel, LOGIN_TIMEOUT, memory);
-    this.output = new MessageWriter(channel, STALL_TIMEOUT);
+    this.output = new MessageWriter(channel, STALL_TIMEOUT, memory);
     channel
         .pipeline()
         .addLast(new IdleClientHandler(memory, input::isAwaitingInput), decoder, input);

@@ -56,6 +56,18 @@ public final class CellWriter {
     byteCount += length;
   }
 
+  /** Appends {@code cellList}. */
+  public void writeCellList(ByteString cellList) {
+    buffer = ByteArrays.grow(buffer, byteCount + cellList.size(), byteCount);
+    cellList.copyTo(buffer, byteCount);
+    byteCount += cellList.size();
+  }
+
+  /** Keeps the buffer, so no result of {@link #finish} may be in use. */
+  public void clear() {
+    byteCount = 0;
+  }
+
   public int getByteCount() {
     return byteCount;
   }
