@@ -55,3 +55,13 @@ SELECT x::int FROM unnest(ARRAY['1', '']) x
 SELECT x::numeric(3, 1) FROM unnest(ARRAY['1', '100']) x
 SELECT sum(DISTINCT 3), count(DISTINCT 'a'::text), count(*) FROM claims WHERE name LIKE 'absent%'
 SELECT extract(YEAR FROM day::date)::int, extract(dow FROM day::date) / 2, extract(week FROM day::date)::text, extract(minute FROM interval '90 minutes') FROM claims
+SELECT substring(name FROM '[a-c]+'), substring(id FROM '2'), substring(day FROM '-(\d+)-'), substring(id, '1(0)?'), substring(id FROM '[(\d]\(?'), substr(id, '2') FROM claims
+SELECT regexp_replace(id, '(1)', '[\&\1\0\\\x]'), regexp_replace(id || E'\nb', '^b', 'X', 'n'), regexp_replace(id || E'\nb', '1.b', 'X', 'g'), initcap('o''neil-VAN 2nd' || id) FROM claims
+SELECT z, timestamptz '2026-07-02 10:00+00' AT TIME ZONE z, timestamp '2026-07-02 10:00' AT TIME ZONE z FROM unnest(ARRAY['UTC', 'utc', 'Europe/Berlin', 'PST', 'edt', 'BST', 'CET', 'UTC+5', 'GMT-2', '+05', '-05:30', 'Etc/GMT+5', NULL]) z
+SELECT now() AT TIME ZONE 'Atlantis'
+SELECT to_date(d, 'DD/MM/YY'), to_date('19' || right(d, 2), 'YYYY'), to_timestamp(d || ' 12:30', 'DD/MM/YY HH:MI'), to_timestamp(d || ' 12:30 PM', 'DD/MM/YY HH12:MI AM'), to_timestamp(d || ' 12', 'DD/MM/YY HH24') FROM unnest(ARRAY['01/02/26', '01/02/69', '01/02/70']) d
+SELECT date_trunc('century', d), date_trunc('millennium', d), date_trunc('milliseconds', d), date_part('seconds', d), date_part('milliseconds', d), extract(milliseconds FROM d), date_part('millennium', d) FROM unnest(ARRAY[timestamp '2000-06-01 10:00:01.5005', timestamp '2001-01-01']) d
+SELECT interval '-1 day 2 hours'::text, interval '-14 months'::text, interval '-1 month 1 day 1 hour'::text, interval '1 day -2 hours'::text, interval '-11 days'::text
+SELECT string_to_array(id, ''), string_to_array(id, NULL), string_to_array(nullif(id, id), ''), ARRAY[id, NULL] @> ARRAY[nullif(id, '1')], ARRAY[nullif(id, '1')] <@ ARRAY[id, NULL] FROM claims
+SELECT state, string_agg(DISTINCT units, ','), array_agg(DISTINCT name), string_agg(DISTINCT 'a', ',') FROM claims GROUP BY state
+SELECT quote_literal(name::"pg_catalog"."text"), quote_literal('a\''b'), quote_literal('{a}'::"pg_catalog"."_text"::text) FROM claims

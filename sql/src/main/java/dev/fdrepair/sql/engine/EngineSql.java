@@ -59,11 +59,10 @@ public final class EngineSql {
     };
   }
 
-  static String formatZone(ZoneId zone) {
-    return quoteText(
-        zone.normalized() instanceof ZoneOffset offset
-            ? "GMT" + (offset.getTotalSeconds() == 0 ? "" : offset.getId())
-            : zone.getId());
+  static String formatZoneName(ZoneId zone) {
+    return zone.normalized() instanceof ZoneOffset offset
+        ? "GMT" + (offset.getTotalSeconds() == 0 ? "" : offset.getId())
+        : zone.getId();
   }
 
   /**

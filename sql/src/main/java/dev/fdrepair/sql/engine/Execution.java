@@ -84,7 +84,7 @@ final class Execution extends AbstractIterator<List<@Nullable Value>> {
           try (var settings = connection.createStatement()) {
             settings.execute(
                 "SET max_streaming_buffer_size = '256KiB'; SET TimeZone = "
-                    + EngineSql.formatZone(query.timeZone()));
+                    + EngineSql.quoteText(EngineSql.formatZoneName(query.timeZone())));
           }
           return connection.prepare(query.sql());
         });

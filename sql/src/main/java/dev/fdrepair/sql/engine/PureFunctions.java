@@ -2,6 +2,7 @@ package dev.fdrepair.sql.engine;
 
 import com.google.common.primitives.Ints;
 import dev.fdrepair.sql.type.ArrayText;
+import dev.fdrepair.sql.type.DateTimeText;
 import dev.fdrepair.sql.type.Identifiers;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -54,6 +55,12 @@ public final class PureFunctions {
       }
       case "like_escape" -> replaceEscapes(first, arguments.get(1));
       case "date_pattern" -> DatePattern.translatePattern(first);
+      case "regexp_group" -> RegexpText.hasCapturingGroup(first) ? "1" : "0";
+      case "regexp_replacement" -> RegexpText.translateReplacement(first);
+      case "zone_name" -> EngineSql.formatZoneName(DateTimeText.parseZoneOperand(first));
+      case "quote_literal" ->
+          (first.contains("\\") ? "E" : "") + EngineSql.quoteText(first.replace("\\", "\\\\"));
+      case "initcap" -> capitalizeWords(first);
       case "quote_ident" -> Identifiers.quoteName(first);
       default -> throw new IllegalArgumentException("unknown function " + name);
     };
@@ -71,7 +78,7 @@ public final class PureFunctions {
         BigDecimal number = new BigDecimal(text).stripTrailingZeros();
         yield number.setScale(Math.max(scale, number.scale())).toPlainString();
       }
-      case INTERVAL -> text.replace("month", "mon");
+      case INTERVAL -> formatInterval(text);
       case INT2VECTOR, OIDVECTOR -> String.join(" ", ArrayText.parseElements(text));
       default ->
           type.isArray()
@@ -79,6 +86,24 @@ public final class PureFunctions {
                   text, element -> formatValue(element, type.getElementType(), scale))
               : text;
     };
+  }
+
+  /** In PostgreSQL, only 1 has a singular unit, and a positive field after a negative one a sign. */
+  private static String formatInterval(String text) {
+    return text.replace("month", "mon")
+        .replaceAll("-1 (year|mon|day)\\b", "$0s")
+        .replaceAll("(-\\d+ [a-z]+ )(?=\\d)", "$1+");
+  }
+
+  private static String capitalizeWords(String text) {
+    var result = new StringBuilder();
+    boolean isInWord = false;
+    for (int character : text.codePoints().toArray()) {
+      result.appendCodePoint(
+          isInWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
+      isInWord = Character.isLetterOrDigit(character);
+    }
+    return result.toString();
   }
 
   private static String formatDecimal(BigDecimal number) {

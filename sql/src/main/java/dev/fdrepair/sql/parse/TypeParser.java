@@ -20,7 +20,10 @@ final class TypeParser {
 
   /** Reads a type, and returns the cast of {@code operand} to it. */
   static Expression.Cast parseCast(TokenReader reader, Expression operand) {
-    reader.skip("pg_catalog", ".");
+    if (reader.peekToken(0).text().equals("pg_catalog") && reader.peekToken(1).matches(".")) {
+      var _ = reader.readName();
+      reader.expect(".");
+    }
     SqlType type = parseName(reader);
     List<Integer> modifiers =
         reader.isAt("(")

@@ -187,11 +187,13 @@ final class AggregateBinder {
   /** {@code name} is one of this class's constants. An empty {@code mergeTemplate} is none. */
   private Term applyFunction(String name, SqlType type, String mergeTemplate, List<Term> values) {
     List<Term> operands = new ArrayList<>(values);
+    // PostgreSQL sorts to find the distinct values, and queries rely on that.
+    boolean isSorted = name.endsWith("_agg") && modifiers.isDistinct() && modifiers.order().isEmpty() && modifiers.window() == null && !(values.getFirst() instanceof Term.Constant);
     String template =
         name
             + (modifiers.isDistinct() ? "(DISTINCT " : "(")
             + String.join(", ", Operator.listPlaceholders(0, values.size()))
-            + bindOrder(modifiers.order(), operands)
+            + (isSorted ? " ORDER BY $0 NULLS LAST" : bindOrder(modifiers.order(), operands))
             + ")"
             + bindFilter(operands);
     Expression.Window window = modifiers.window();

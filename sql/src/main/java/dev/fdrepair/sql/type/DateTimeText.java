@@ -1,5 +1,7 @@
 package dev.fdrepair.sql.type;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.DateTimeException;
@@ -51,6 +53,26 @@ public final class DateTimeText {
   private static final DateTimeFormatter OFFSET =
       new DateTimeFormatterBuilder().appendOffset("+HH:mm:ss", "+00").toFormatter(Locale.ROOT);
 
+  private static final ImmutableMap<String, Integer> OFFSET_HOURS_BY_ABBREVIATION =
+      ImmutableMap.<String, Integer>builder()
+          .put("HST", -10)
+          .put("PST", -8)
+          .put("PDT", -7)
+          .put("MST", -7)
+          .put("MDT", -6)
+          .put("CST", -6)
+          .put("CDT", -5)
+          .put("EST", -5)
+          .put("EDT", -4)
+          .put("WET", 0)
+          .put("BST", 1)
+          .put("CET", 1)
+          .put("MET", 1)
+          .put("CEST", 2)
+          .put("EET", 2)
+          .put("EEST", 3)
+          .buildOrThrow();
+
   private DateTimeText() {}
 
   /** Parses a date or a timestamp. Without an offset, it is a local time in {@code zone}. */
@@ -96,6 +118,18 @@ public final class DateTimeText {
     }
   }
 
+  /**
+   * Parses the operand of AT TIME ZONE, in which an abbreviation has no daylight saving time, and
+   * every positive offset is west of Greenwich.
+   */
+  public static ZoneId parseZoneOperand(String name) {
+    Integer hours = OFFSET_HOURS_BY_ABBREVIATION.get(Ascii.toUpperCase(name));
+    if (hours != null) {
+      return ZoneOffset.ofHours(hours);
+    }
+    return parseZone(name.startsWith("+") || name.startsWith("-") ? "UTC" + name : name);
+  }
+
   /** Parses a value of the setting TimeZone. As in POSIX, GMT+5 is west of Greenwich. */
   public static ZoneId parseZone(String name) {
     try {
@@ -113,7 +147,7 @@ public final class DateTimeText {
     } catch (DateTimeException _) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value for parameter \"TimeZone\": \"%s\"",
+          "the time zone \"%s\" is unknown; use a name such as America/Chicago",
           name);
     }
   }
