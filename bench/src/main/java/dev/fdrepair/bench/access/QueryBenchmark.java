@@ -2,7 +2,10 @@ package dev.fdrepair.bench.access;
 
 import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -18,10 +21,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -87,8 +89,13 @@ public final class QueryBenchmark implements Callable<Integer> {
   @Option(names = "--seed")
   private int seed = 1;
 
-  @Option(names = "--rounds", description = "They follow one that warms up.")
+  @Option(names = "--rounds")
   private int roundCount = 3;
+
+  @Option(
+      names = "--warmup-rounds",
+      description = "Of each measurement on fdrepair. The other targets have up to three.")
+  private int warmupRoundCount = 10;
 
   @Option(names = "--only", description = "A regular expression for the names of the measurements.")
   private String namePattern = ".*";
@@ -115,7 +122,9 @@ public final class QueryBenchmark implements Callable<Integer> {
     Connector postgresql = _ -> DriverManager.getConnection(postgresqlUrl);
     Connector duckdb = _ -> DriverManager.getConnection("jdbc:duckdb::memory:query_benchmark");
     try (Connection source = duckdb.connect(0);
-        Connection splitter = JdbcConnections.connect(cluster, JdbcConnections.getUrl(cluster, 0) + "?sslmode=allow", Role.ADMIN);
+        Connection splitter =
+            JdbcConnections.connect(
+                cluster, JdbcConnections.getUrl(cluster, 0) + "?sslmode=allow", Role.ADMIN);
         Connection postgresConnection = postgresql.connect(0)) {
       execute(source, "SET threads = " + Runtime.getRuntime().availableProcessors());
       execute(source, "SET VARIABLE row_count = " + rowCount);
@@ -134,8 +143,7 @@ public final class QueryBenchmark implements Callable<Integer> {
                   .getFirst());
       List<String> addresses = new ArrayList<>();
       for (String split : splits) {
-        addresses.addAll(
-            selectColumn(splitter, "SELECT fdrepair.locate_split($$" + split + "$$)"));
+        addresses.addAll(selectColumn(splitter, "SELECT fdrepair.locate_split($$" + split + "$$)"));
       }
       String balancedAddresses = String.join(",", new HashSet<>(addresses));
       List<Target> targets =
@@ -158,7 +166,11 @@ public final class QueryBenchmark implements Callable<Integer> {
       // As in examples/read_in_parallel.py.
       var located =
           new Target("fdrepair", index -> connectToNodes(cluster, addresses.get(index)), splits);
-      measure("parallel COPY", List.of(located, targets.get(1)), splitQueries, QueryBenchmark::copyRows);
+      measure(
+          "parallel COPY",
+          List.of(located, targets.get(1)),
+          splitQueries,
+          QueryBenchmark::copyRows);
     }
     return 0;
   }
@@ -176,22 +188,28 @@ public final class QueryBenchmark implements Callable<Integer> {
     if (!name.matches(namePattern)) {
       return;
     }
-    Map<Target, StringBuilder> lines = new LinkedHashMap<>();
+    ListMultimap<Target, Double> seconds = LinkedListMultimap.create();
     Set<Long> checksums = new HashSet<>();
-    for (int round = 0; round <= roundCount; round++) {
-      for (Target target : targets) {
+    for (int round = -warmupRoundCount; round < roundCount; round++) {
+      for (Target target : round < -3 ? targets.subList(0, 1) : targets) {
         List<Connection> connections = connect(target, queries.apply(target).size());
         long startNanos = System.nanoTime();
         checksums.add(runQueries(connections, queries.apply(target), reader));
-        lines
-            .computeIfAbsent(
-                target, _ -> new StringBuilder("%-16s %-11s".formatted(name, target.name())))
-            .append(
-                (round == 0 ? " (%6.3f)" : " %6.3f")
-                    .formatted((System.nanoTime() - startNanos) / 1e9));
+        seconds.put(target, (System.nanoTime() - startNanos) / 1e9);
       }
     }
-    lines.values().forEach(line -> System.out.println(line + " s"));
+    for (Target target : targets) {
+      List<Double> all = seconds.get(target);
+      List<Double> measured = all.subList(all.size() - roundCount, all.size());
+      System.out.printf(
+          "%-16s %-11s %6.3f s (%.3f-%.3f), first run %.3f%n",
+          name,
+          target.name(),
+          Quantiles.median().compute(measured),
+          Collections.min(measured),
+          Collections.max(measured),
+          all.getFirst());
+    }
     Verify.verify(checksums.size() == 1, "the results of \"%s\" differ", name);
   }
 

@@ -21,7 +21,11 @@ public final class CellBatch {
     this.chunk = chunk;
     this.columnNames = columnNames;
     columns =
-        Suppliers.memoize(() -> chunk.getColumnsList().stream().limit(columnNames.size()).map(ColumnCells::new).toList());
+        Suppliers.memoize(() ->
+            chunk.getColumnsList().stream()
+                .limit(columnNames.size())
+                .map(ColumnCells::new)
+                .toList());
   }
 
   public int getRowCount() {

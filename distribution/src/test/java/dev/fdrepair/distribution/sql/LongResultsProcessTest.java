@@ -35,8 +35,23 @@ class LongResultsProcessTest {
 
   private static final List<@Nullable String> RARE_CELLS =
       Arrays.asList(
-          null, "", "none", "a,b", "a\"b", "a\\b", "a\nb", "a\tb", "\u007f", "é😀", "x".repeat(7),
-          "x".repeat(8), "x".repeat(15), "x".repeat(16), "x".repeat(126), "x".repeat(127), "x".repeat(255));
+          null,
+          "",
+          "none",
+          "a,b",
+          "a\"b",
+          "a\\b",
+          "a\nb",
+          "a\tb",
+          "\u007f",
+          "é😀",
+          "x".repeat(7),
+          "x".repeat(8),
+          "x".repeat(15),
+          "x".repeat(16),
+          "x".repeat(126),
+          "x".repeat(127),
+          "x".repeat(255));
 
   @AutoClose private static PostgresServer server;
   @AutoClose private static SqlClient postgres;
@@ -52,7 +67,8 @@ class LongResultsProcessTest {
       sql.execute(
           "CREATE TABLE long_results (id text PRIMARY KEY, narrow text, wide text, mixed text, repeated text)");
       sql.copyIn("COPY long_results FROM STDIN (FORMAT csv, QUOTE '\"')", data);
-      sql.execute("UPDATE long_results SET narrow = repeat(id, 3000), wide = NULL WHERE id LIKE '%9999'");
+      sql.execute(
+          "UPDATE long_results SET narrow = repeat(id, 3000), wide = NULL WHERE id LIKE '%9999'");
       sql.execute("DELETE FROM long_results WHERE id LIKE '%777'");
       sql.connection().setAutoCommit(false);
     }
@@ -88,7 +104,8 @@ class LongResultsProcessTest {
       cells.add("m".repeat(random.nextInt(30)) + random.nextInt(500));
       cells.add(random.nextInt(9) == 0 ? null : "state " + random.nextInt(20));
       if (random.nextInt(100) == 0) {
-        cells.set(random.nextInt(1, cells.size()), RARE_CELLS.get(random.nextInt(RARE_CELLS.size())));
+        cells.set(
+            random.nextInt(1, cells.size()), RARE_CELLS.get(random.nextInt(RARE_CELLS.size())));
       }
       data.append(
           cells.stream()
@@ -104,7 +121,8 @@ class LongResultsProcessTest {
   }
 
   private static Multiset<String> copyRows(SqlClient sql, String arguments) throws SQLException {
-    CopyOut copy = sql.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY " + arguments);
+    CopyOut copy =
+        sql.connection().unwrap(PGConnection.class).getCopyAPI().copyOut("COPY " + arguments);
     Multiset<String> messages = HashMultiset.create();
     for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
       messages.add(new String(row, UTF_8));
@@ -112,7 +130,8 @@ class LongResultsProcessTest {
     return messages;
   }
 
-  private static Multiset<List<String>> fetchRows(SqlClient sql, int fetchSize) throws SQLException {
+  private static Multiset<List<String>> fetchRows(SqlClient sql, int fetchSize)
+      throws SQLException {
     Multiset<List<String>> rows = HashMultiset.create();
     try (Statement statement = sql.connection().createStatement()) {
       statement.setFetchSize(fetchSize);

@@ -88,7 +88,9 @@ public final class PureFunctions {
     };
   }
 
-  /** In PostgreSQL, only 1 has a singular unit, and a positive field after a negative one a sign. */
+  /**
+   * In PostgreSQL, only 1 has a singular unit, and a positive field after a negative one a sign.
+   */
   private static String formatInterval(String text) {
     return text.replace("month", "mon")
         .replaceAll("-1 (year|mon|day)\\b", "$0s")

@@ -21,7 +21,9 @@ final class RegexpText {
         .anyMatch(element -> element.group("group") != null);
   }
 
-  /** PostgreSQL writes the whole match as {@code \&}, and keeps a backslash that escapes nothing. */
+  /**
+   * PostgreSQL writes the whole match as {@code \&}, and keeps a backslash that escapes nothing.
+   */
   static String translateReplacement(String replacement) {
     return REPLACEMENT_ESCAPE
         .matcher(replacement)

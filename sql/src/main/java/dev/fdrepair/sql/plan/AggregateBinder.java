@@ -188,7 +188,12 @@ final class AggregateBinder {
   private Term applyFunction(String name, SqlType type, String mergeTemplate, List<Term> values) {
     List<Term> operands = new ArrayList<>(values);
     // PostgreSQL sorts to find the distinct values, and queries rely on that.
-    boolean isSorted = name.endsWith("_agg") && modifiers.isDistinct() && modifiers.order().isEmpty() && modifiers.window() == null && !(values.getFirst() instanceof Term.Constant);
+    boolean isSorted =
+        name.endsWith("_agg")
+            && modifiers.isDistinct()
+            && modifiers.order().isEmpty()
+            && modifiers.window() == null
+            && !(values.getFirst() instanceof Term.Constant);
     String template =
         name
             + (modifiers.isDistinct() ? "(DISTINCT " : "(")

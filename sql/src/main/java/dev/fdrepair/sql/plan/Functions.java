@@ -147,7 +147,15 @@ final class Functions {
 
   /** Whether {@code name} is implemented by {@link PureFunctions}, and not by the session. */
   static boolean isPure(String name) {
-    return Set.of("format_value", "date_pattern", "raise", "check_growth", "regexp_group", "regexp_replacement", "zone_name").contains(name)
+    return Set.of(
+                "format_value",
+                "date_pattern",
+                "raise",
+                "check_growth",
+                "regexp_group",
+                "regexp_replacement",
+                "zone_name")
+            .contains(name)
         || OVERLOADS.get(name).stream().anyMatch(overload -> overload.body().equals("java"));
   }
 

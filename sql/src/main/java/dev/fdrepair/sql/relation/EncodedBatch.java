@@ -61,7 +61,8 @@ public final class EncodedBatch {
   }
 
   /**
-   * Returns the number of plain rows from {@code firstRow} on, that start within {@code maxBytes} of it.
+   * Returns the number of plain rows from {@code firstRow} on, that start within {@code maxBytes}
+   * of it.
    */
   public int countPlainRows(int firstRow, int maxBytes) {
     int specialRow = specialRows.nextSetBit(firstRow);

@@ -12,8 +12,8 @@ public interface PlainRowEncoder {
   SpecialBytes getSpecialBytes();
 
   /**
-   * Writes one message for each row of {@code cells}. One loop over all cells is a third faster than
-   * a short one per row.
+   * Writes one message for each row of {@code cells}. One loop over all cells is a third faster
+   * than a short one per row.
    */
   void encodePlainRows(CellCursors cells, EncodedBatch output);
 }

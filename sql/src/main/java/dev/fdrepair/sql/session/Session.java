@@ -240,13 +240,15 @@ public final class Session implements AutoCloseable {
   }
 
   public Relation openReader(OpenTable table) {
-    return new TableReader(transaction, table, () -> checkCachedColumns(table), this::acquireCut, memory);
+    return new TableReader(
+        transaction, table, () -> checkCachedColumns(table), this::acquireCut, memory);
   }
 
   /** Returns {@code columns} of the row with {@code key}, as the transaction sees it. */
   public RowStream readRow(OpenTable table, Key key, List<Integer> columns) {
     var reader =
-        new TableReader(transaction, table, () -> checkCachedColumns(table), this::acquireCut, memory);
+        new TableReader(
+            transaction, table, () -> checkCachedColumns(table), this::acquireCut, memory);
     try {
       return reader.readKeys(List.of(key), columns);
     } finally {

@@ -251,14 +251,17 @@ final class TableReader implements Relation, StatementCut.Reader {
   private RowStream streamRows(RowCursor cursor) {
     MemoryAccount encodingMemory = memory.getMessageAccount().openChild();
     return new RowStream(
-        new BatchedRows(() -> {
-          try {
-            return cursor.readBatch();
-          } catch (FdRepairException failure) {
-            throw SqlException.translateMissingTable(failure, table.getName());
-          }
-        }, encodingMemory),
-        cursor::close).withCloseAction(encodingMemory::close);
+            new BatchedRows(
+                () -> {
+                  try {
+                    return cursor.readBatch();
+                  } catch (FdRepairException failure) {
+                    throw SqlException.translateMissingTable(failure, table.getName());
+                  }
+                },
+                encodingMemory),
+            cursor::close)
+        .withCloseAction(encodingMemory::close);
   }
 
   /** Fetches whole rows, applies the pending writes, and evaluates the filter on this node. */

@@ -1,9 +1,9 @@
 package dev.fdrepair.sql.type;
 
-import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -77,7 +77,9 @@ final class MessageWriter implements AutoCloseable {
       drainBuffer();
     }
     int rowCount =
-        (int) Math.min(maxRowCount, batch.countPlainRows(firstRow, FLUSH_BYTES - buffer.writerIndex()));
+        (int)
+            Math.min(
+                maxRowCount, batch.countPlainRows(firstRow, FLUSH_BYTES - buffer.writerIndex()));
     if (rowCount > 0) {
       int offset = batch.getOffset(firstRow);
       buffer.writeBytes(batch.getBytes(), offset, batch.getOffset(firstRow + rowCount) - offset);

@@ -4,10 +4,10 @@ import dev.fdrepair.client.table.CellCursors;
 import dev.fdrepair.client.table.ColumnCells;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.relation.EncodedBatch;
+import dev.fdrepair.sql.relation.PlainRowEncoder;
 import dev.fdrepair.sql.session.FormatCodes;
 import dev.fdrepair.sql.type.BinaryFormat;
 import dev.fdrepair.sql.type.Field;
-import dev.fdrepair.sql.relation.PlainRowEncoder;
 import dev.fdrepair.sql.type.SpecialBytes;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 record RowEncoder(List<Field> fields, boolean[] isBinary) implements PlainRowEncoder {
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle SHORT_VIEW = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle SHORT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
   private static final SpecialBytes NUL = new SpecialBytes(1, '\0', '\0', '\0');
   private static final int NO_TYPE_MODIFIER = -1;
 

@@ -301,7 +301,8 @@ final class ValueDictionary {
       ReadBlocks reads = entryBytes.getReads();
       reads.expectAccesses(end - start);
       int blockCount = countWholeBlocks(codes, start, end);
-      int entryCount = blockCount == 0 ? 0 : copyBlocks(codes[start] >>> BLOCK_SHIFT, blockCount, reads);
+      int entryCount =
+          blockCount == 0 ? 0 : copyBlocks(codes[start] >>> BLOCK_SHIFT, blockCount, reads);
       if (entryCount == 0) {
         entryCount = locateEntries(codes, start, end, reads);
         copyEntries(entryCount, reads);
@@ -343,7 +344,8 @@ final class ValueDictionary {
       for (int first = 0; entryCount < blockCount * BLOCK_ENTRY_COUNT; first += BLOCK_BOUND_COUNT) {
         int base = length - bounds[first];
         for (int i = 1; i <= BLOCK_ENTRY_COUNT; i++) {
-          entryOffsets[entryCount + i] = base + bounds[first + i] + predictOffset(i, meanBlockBytes);
+          entryOffsets[entryCount + i] =
+              base + bounds[first + i] + predictOffset(i, meanBlockBytes);
         }
         int end = entryOffsets[entryCount + BLOCK_ENTRY_COUNT];
         if (end > (entryCount == 0 ? MAX_CHUNK_BYTES : MAX_ONE_PASS_BYTES)) {

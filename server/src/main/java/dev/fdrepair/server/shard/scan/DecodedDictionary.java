@@ -75,9 +75,7 @@ final class DecodedDictionary {
     return !isAbandoned;
   }
 
-  /**
-   * Returns the cell list of decoded {@code codes}, or null if that exceeds {@code maxBytes}.
-   */
+  /** Returns the cell list of decoded {@code codes}, or null if that exceeds {@code maxBytes}. */
   @Nullable ByteString gatherCells(int[] codes, int codeCount, Buffers buffers, int maxBytes) {
     buffers.words = LongArrays.grow(buffers.words, codeCount, 0);
     gatherFirstWords(codes, codeCount, buffers.words);
@@ -227,7 +225,10 @@ final class DecodedDictionary {
     // The few entries at the start of the first step predict too little to abandon it.
     long meanBytes = byteCount / Math.max(code + 1, Math.min(size, STEP_ENTRY_COUNT)) + 1;
     long capacity =
-        requiredBytes + (code < STEP_ENTRY_COUNT ? byteCount : Math.max(byteCount / 8, meanBytes * (size - code)));
+        requiredBytes
+            + (code < STEP_ENTRY_COUNT
+                ? byteCount
+                : Math.max(byteCount / 8, meanBytes * (size - code)));
     if (meanBytes > MAX_MEAN_ENTRY_BYTES || !memory.tryReserveBytes(capacity)) {
       return false;
     }
