@@ -23,6 +23,8 @@
         <include>README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- docs/users/sql-queries.md links to this list. -->
+        <include>sql/src/main/resources/**/functions.txt</include>
       </includes>
     </fileSet>
   </fileSets>
