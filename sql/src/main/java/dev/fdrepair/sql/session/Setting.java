@@ -36,7 +36,11 @@ public enum Setting {
   MAX_INDEX_KEYS("max_index_keys", "32"),
   /** Whether the statements of one batch outside BEGIN are one transaction, as in PostgreSQL. */
   ATOMIC_BATCHES("fdrepair.atomic_batches", "on", "on|off|true|false"),
-  /** Whether a transaction's first read of a table fixes the version for its later statements. Turn it on to keep a pass or a load from appearing between two statements. It is off because such a transaction then sees no later write; see journal/bugs/sql-wrong-answers.md. */
+  /**
+   * Whether a transaction's first read of a table fixes the version for its later statements. Turn
+   * it on to keep a pass or a load from appearing between two statements. It is off because such a
+   * transaction then sees no later write; see journal/bugs/sql-wrong-answers.md.
+   */
   PIN_VERSION("fdrepair.pin_version", "off", "on|off|true|false"),
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", "\\w+"),
   DATE_STYLE("DateStyle", "ISO, MDY", "iso(, ?(mdy|dmy|ymd))?"),
