@@ -2,6 +2,8 @@ package dev.fdrepair.server.balance;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
@@ -50,8 +52,11 @@ public final class PartPlacement {
             .boxed()
             .sorted(Comparator.comparingDouble(host -> -estimateTime(host, 0)))
             .toList();
+    ListMultimap<Integer, PartDescriptor> partsByFirstHost =
+        Multimaps.index(parts, part -> hostsByPart.get(part.getNumber()));
     for (int host : slowestHostsFirst) {
-      while (tryMovePart(host)) {}
+      List<PartDescriptor> remainingParts = new ArrayList<>(partsByFirstHost.get(host));
+      while (tryMovePart(host, remainingParts)) {}
     }
   }
 
@@ -99,12 +104,15 @@ public final class PartPlacement {
     return survey;
   }
 
-  /** Moves the part that ends earliest on another host, if that is earlier than on this one. */
-  private boolean tryMovePart(int source) {
+  /**
+   * Moves that of {@code remainingParts} which ends earliest on another host, if that is earlier
+   * than on {@code source}.
+   */
+  private boolean tryMovePart(int source, List<PartDescriptor> remainingParts) {
     PartDescriptor bestPart = null;
     int bestTarget = source;
     double bestTime = estimateTime(source, 0);
-    for (PartDescriptor part : listParts(source)) {
+    for (PartDescriptor part : remainingParts) {
       for (int target : candidatesByPart.get(part.getNumber())) {
         double time = estimateTime(target, estimateCost(part, target));
         if (time < bestTime) {
@@ -117,6 +125,7 @@ public final class PartPlacement {
     if (bestPart == null) {
       return false;
     }
+    remainingParts.remove(bestPart);
     hostsByPart.set(bestPart.getNumber(), bestTarget);
     costsByHost[source] -= estimateCost(bestPart, source);
     costsByHost[bestTarget] += estimateCost(bestPart, bestTarget);
