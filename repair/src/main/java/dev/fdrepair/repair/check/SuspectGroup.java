@@ -9,6 +9,7 @@ import dev.fdrepair.repair.collective.GroupIds;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueAggregate;
@@ -19,6 +20,7 @@ import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -78,12 +80,18 @@ record SuspectGroup(
       WorkingTable table,
       Map<Integer, Coverage> coverages,
       List<GroupRows> groups) {
+    var determinantIndexes = new BitSet();
+    for (Determinant determinant : Determinant.listDeterminants(table.getRuleSet())) {
+      determinantIndexes.set(
+          determinant.index(),
+          determinant.rules().stream().map(Rule::index).anyMatch(coverages::containsKey));
+    }
     List<List<SuspectGroup>> sliceSamples =
         context
             .scheduler()
             .mapInParallel(
                 Lists.partition(groups, GROUPS_PER_TASK),
-                slice -> sampleSlice(table, coverages, slice));
+                slice -> sampleSlice(table, coverages, determinantIndexes, slice));
     return SAMPLE_UNION
         .reduceAll(context.exchange(), selectSample(sliceSamples.stream().flatMap(List::stream)))
         .stream()
@@ -146,20 +154,33 @@ record SuspectGroup(
   }
 
   private static List<SuspectGroup> sampleSlice(
-      WorkingTable table, Map<Integer, Coverage> coverages, List<GroupRows> groups) {
+      WorkingTable table,
+      Map<Integer, Coverage> coverages,
+      BitSet determinantIndexes,
+      List<GroupRows> groups) {
     List<SuspectGroup> suspectGroups = new ArrayList<>();
     for (GroupRows group : groups) {
-      GroupSummary summary = group.summary();
-      for (Rule rule : group.determinant().rules()) {
-        Coverage coverage = coverages.get(rule.index());
-        if (coverage != null
-            && summary.rowCount() >= coverage.minGroupSize()
-            && summary.isViolated(rule.dependent())) {
-          detectPattern(table, rule, group, summary).ifPresent(suspectGroups::add);
-        }
+      if (determinantIndexes.get(group.determinant().index())) {
+        addCoveredPatterns(table, coverages, group, suspectGroups);
       }
     }
     return selectSample(suspectGroups.stream());
+  }
+
+  private static void addCoveredPatterns(
+      WorkingTable table,
+      Map<Integer, Coverage> coverages,
+      GroupRows group,
+      List<SuspectGroup> suspectGroups) {
+    GroupSummary summary = group.summary();
+    for (Rule rule : group.determinant().rules()) {
+      Coverage coverage = coverages.get(rule.index());
+      if (coverage != null
+          && summary.rowCount() >= coverage.minGroupSize()
+          && summary.isViolated(rule.dependent())) {
+        detectPattern(table, rule, group, summary).ifPresent(suspectGroups::add);
+      }
+    }
   }
 
   private static Optional<SuspectGroup> detectPattern(

@@ -133,22 +133,26 @@ public final class IdSequences {
       List<GroupRows> groups, Map<Integer, List<Grouping>> groupingsByColumn) {
     Set<GroupKey> keys = new LinkedHashSet<>();
     for (GroupRows group : groups) {
-      GroupSummary summary = group.summary();
-      for (Rule rule : group.determinant().rules()) {
-        List<Grouping> groupings =
-            summary.isViolated(rule.dependent()) ? groupingsByColumn.get(rule.dependent()) : null;
-        if (groupings == null) {
-          continue;
-        }
-        for (ValueAggregate top : summary.decodeColumn(rule.dependent()).topValues()) {
-          if (NullMarkers.isDefaultNumber(top.value())
-              && !NullMarkers.isMissingValue(top.value())) {
-            groupings.forEach(grouping -> keys.add(new GroupKey(grouping, List.of(top.value()))));
-          }
+      addDefaultKeys(group, groupingsByColumn, keys);
+    }
+    return keys;
+  }
+
+  private static void addDefaultKeys(
+      GroupRows group, Map<Integer, List<Grouping>> groupingsByColumn, Set<GroupKey> keys) {
+    GroupSummary summary = group.summary();
+    for (Rule rule : group.determinant().rules()) {
+      List<Grouping> groupings =
+          summary.isViolated(rule.dependent()) ? groupingsByColumn.get(rule.dependent()) : null;
+      if (groupings == null) {
+        continue;
+      }
+      for (ValueAggregate top : summary.decodeColumn(rule.dependent()).topValues()) {
+        if (NullMarkers.isDefaultNumber(top.value()) && !NullMarkers.isMissingValue(top.value())) {
+          groupings.forEach(grouping -> keys.add(new GroupKey(grouping, List.of(top.value()))));
         }
       }
     }
-    return keys;
   }
 
   private static long countNeighbors(

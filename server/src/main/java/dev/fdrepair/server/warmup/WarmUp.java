@@ -10,6 +10,7 @@ import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
@@ -136,6 +137,7 @@ public final class WarmUp {
         rewriteCount += runPass(table, initialRows, _ -> null, pass);
       }
       table.loadRows(IntStream.range(earlyRowCount, rowCount), initialRows);
+      runPassOnOneWorker(table, initialRows);
       for (int pass = 0; pass < passCount; pass++) {
         rewriteCount += runPass(table, initialRows, _ -> null, pass);
       }
@@ -193,6 +195,16 @@ public final class WarmUp {
     return runWorkers(table, workload, pass).stream().mapToLong(Long::longValue).sum();
   }
 
+  /** A worker with all rows fills its buffers, and takes the branches of a node that is alone. */
+  private void runPassOnOneWorker(WarmUpTable table, Workload workload) {
+    var _ =
+        runWorkers(
+            1,
+            workload,
+            _ -> table.listBatches(),
+            context -> RepairPass.runFullPass(context, createOptions(context, true, 0)).plan());
+  }
+
   /** A first pass guards its new rules, and only a large night's retraction check has witnesses. */
   private static RepairOptions createOptions(WorkerContext context, boolean isFirst, long seed) {
     var options =
@@ -206,12 +218,23 @@ public final class WarmUp {
   /** Runs {@code step} for each shard on the idle node, and again if a job starts meanwhile. */
   private <T> List<T> runWorkers(
       WarmUpTable table, Workload workload, Function<WorkerContext, T> step) {
+    return runWorkers(
+        WarmUpTable.SHARD_COUNT, workload, worker -> table.getShard(worker).listBatches(), step);
+  }
+
+  private <T> List<T> runWorkers(
+      int workerCount,
+      Workload workload,
+      IntFunction<List<RowBatch>> batchesByWorker,
+      Function<WorkerContext, T> step) {
     while (true) {
       awaitIdleNode();
       try {
-        return new InMemoryCluster(
-                environment.scheduler(), WarmUpTable.SHARD_COUNT, this::checkNoJob)
-            .runJob(exchange -> step.apply(createContext(table, workload, exchange)));
+        return new InMemoryCluster(environment.scheduler(), workerCount, this::checkNoJob)
+            .runJob(exchange ->
+                step.apply(
+                    createContext(
+                        batchesByWorker.apply(exchange.getWorkerIndex()), workload, exchange)));
       } catch (FdRepairException failure) {
         if (failure.getCode() != ErrorCode.UNAVAILABLE) {
           throw failure;
@@ -221,13 +244,14 @@ public final class WarmUp {
   }
 
   /** A real pass has a {@link WeightedExchange} too, whose methods the compiler inlines. */
-  private WorkerContext createContext(WarmUpTable table, Workload workload, Exchange exchange) {
+  private WorkerContext createContext(
+      List<RowBatch> batches, Workload workload, Exchange exchange) {
     double[] weights = new double[exchange.getWorkerCount()];
     Arrays.fill(weights, 1);
     return new WorkerContext(
         workload.getSchema(),
         workload.parseRules(),
-        table.getShard(exchange.getWorkerIndex()).listBatches(),
+        batches,
         new WeightedExchange(exchange, weights),
         environment.scheduler(),
         MIN_JOB_MEMORY_BYTES / weights.length,

@@ -3,6 +3,7 @@ package dev.fdrepair.server.warmup;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.workload.Workload;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,6 +35,10 @@ final class WarmUpTable implements AutoCloseable {
 
   WarmUpShard getShard(int index) {
     return shards.get(index);
+  }
+
+  List<RowBatch> listBatches() {
+    return shards.stream().flatMap(shard -> shard.listBatches().stream()).toList();
   }
 
   void loadRows(IntStream ids, Workload workload) {

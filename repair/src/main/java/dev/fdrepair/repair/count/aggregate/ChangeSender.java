@@ -26,9 +26,8 @@ final class ChangeSender {
   static final long NO_ADDRESS = -1;
 
   /** Keeps the pending changes in the CPU cache, and still merges those of a frequent key. */
-  private static final int MAX_PENDING_GROUP_COUNT = 1 << 10;
+  private static final int MAX_RECENT_KEY_COUNT = 1 << 11;
 
-  private static final int MAX_RECENT_KEY_COUNT = 2 * MAX_PENDING_GROUP_COUNT;
   private static final int RECENT_KEY_BIT_COUNT = 16 * MAX_RECENT_KEY_COUNT;
 
   /** The rewritten rows between two tests of the round's size each get this much of its limit. */
@@ -97,9 +96,11 @@ final class ChangeSender {
 
   private void selectKey(ByteSlice key) {
     finishCurrentKey();
-    if (changes.getGroupCount() >= MAX_PENDING_GROUP_COUNT) {
+    if (Math.max(recentKeyCount, changes.getGroupCount()) >= MAX_RECENT_KEY_COUNT) {
       sendPendingGroups();
       changes.clear();
+      recentKeys.clear();
+      recentKeyCount = 0;
     }
     currentKey.writeRawBytes(key);
     currentKeyHash = channel.hashKey(key);
@@ -121,10 +122,7 @@ final class ChangeSender {
     if (recentKeys.get(bit)) {
       return false;
     }
-    if (++recentKeyCount == MAX_RECENT_KEY_COUNT) {
-      recentKeys.clear();
-      recentKeyCount = 0;
-    }
+    recentKeyCount++;
     recentKeys.set(bit);
     return true;
   }

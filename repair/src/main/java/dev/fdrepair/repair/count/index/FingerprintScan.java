@@ -198,12 +198,7 @@ final class FingerprintScan {
       hasher.hashBlock(
           output.getSpec(),
           usesStoredHashes ? storedHashes : null,
-          () -> {
-            aggregator.aggregateChunk(hasher, records);
-            if (records.isFull()) {
-              records.flushRun(output);
-            }
-          });
+          () -> aggregator.aggregateChunk(hasher, records));
       records.flushRun(output);
     }
   }

@@ -154,9 +154,9 @@ public final class KeyFilter {
     ColumnVector column = batch.getColumn(keyColumns.get(position));
     int[] hashes = hashDictionary(column);
     boolean[] isAccepted = new boolean[hashes.length];
-    IntOpenHashSet acceptedHashes = cellHashes.get(position);
-    for (int code = ColumnVector.NULL_CODE + 1; code < hashes.length; code++) {
-      isAccepted[code] = acceptedHashes.contains(hashes[code]);
+    for (int code = ColumnVector.NULL_CODE + 1; code < hashes.length; code += CHUNK_SIZE) {
+      int end = Math.min(hashes.length, code + CHUNK_SIZE);
+      markAcceptedCodes(hashes, code, end, cellHashes.get(position), isAccepted);
     }
     var rows = new IntArrayList();
     int[] codes = new int[Math.min(CHUNK_SIZE, batch.getRowCount())];
@@ -166,6 +166,13 @@ public final class KeyFilter {
       listAcceptedRows(codes, count, isAccepted, firstRow, rows);
     }
     return rows;
+  }
+
+  private static void markAcceptedCodes(
+      int[] hashes, int start, int end, IntOpenHashSet acceptedHashes, boolean[] isAccepted) {
+    for (int code = start; code < end; code++) {
+      isAccepted[code] = acceptedHashes.contains(hashes[code]);
+    }
   }
 
   private static void listAcceptedRows(

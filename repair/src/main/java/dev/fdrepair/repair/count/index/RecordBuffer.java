@@ -1,12 +1,10 @@
 package dev.fdrepair.repair.count.index;
 
 /**
- * Collects the records of one {@link ScanOutput} after another into runs. It belongs to one thread.
+ * Collects the records of one block and {@link ScanOutput} after another into runs. It belongs to
+ * one thread.
  */
 final class RecordBuffer {
-  /** A run is partitioned within the CPU cache. */
-  private static final int MAX_RUN_SIZE = 1 << 14;
-
   private final int thread;
   private final long[] keyHashes;
   private final long[] fingerprints;
@@ -14,18 +12,12 @@ final class RecordBuffer {
   private final long[] partitionedRecords;
   private int size;
 
-  RecordBuffer(int thread, int maxBlockSize) {
+  RecordBuffer(int thread, int capacity) {
     this.thread = thread;
-    int capacity = Math.min(maxBlockSize, MAX_RUN_SIZE);
     keyHashes = new long[capacity];
     fingerprints = new long[capacity];
     sources = new int[capacity];
     partitionedRecords = new long[RecordSorter.RECORD_LENGTH * capacity];
-  }
-
-  /** Whether another chunk of the same block may not fit. */
-  boolean isFull() {
-    return size > MAX_RUN_SIZE - RowHasher.MAX_CHUNK_SIZE;
   }
 
   /** Adds the rows of the hasher's current chunk that have the first {@code count} indexes. */
