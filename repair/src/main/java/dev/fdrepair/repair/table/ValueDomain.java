@@ -57,6 +57,8 @@ public final class ValueDomain {
       Pattern.compile(
           "(?:[12]\\d{3}-[01]\\d-[0-3]\\d|[0-3]?\\d([/.])[0-3]?\\d\\1[12]\\d{3})(?:[ T]\\d\\d?:.*)?");
 
+  private static final Pattern NUMBER_IN_ANY_SCRIPT = Pattern.compile("\\p{Nd}\\P{L}*+");
+
   private static final Pattern LABEL = Pattern.compile("[A-Z]{1," + MAX_LABEL_LENGTH + "}");
 
   private enum Type {
@@ -126,7 +128,7 @@ public final class ValueDomain {
       letterCount += valueLetterCount;
       digitCount += valueDigitCount;
       valuesWithDigitCount += Math.min(1, valueDigitCount);
-      numberCount += valueLetterCount == 0 && valueDigitCount > 0 ? 1 : 0;
+      numberCount += (valueLetterCount == 0 && valueDigitCount > 0) || isNonAsciiNumber(value) ? 1 : 0;
       alphanumericCount += hasOnlySymbols(value) ? 0 : 1;
       untaggedCount += beginsWith(value, '#') ? 0 : 1;
       shortCount += value.getLength() <= MAX_LABEL_LENGTH ? 1 : 0;
@@ -214,7 +216,7 @@ public final class ValueDomain {
 
   /** Whether {@code value} has no digit in a numeric column, in any language or notation. */
   public boolean lacksNumber(Value value) {
-    return type == Type.NUMERIC && countDigits(value) == 0 && !categories.contains(value);
+    return type == Type.NUMERIC && countDigits(value) == 0 && !categories.contains(value) && !isNonAsciiNumber(value);
   }
 
   /** Whether {@code value} has no letter in a column of text. */
@@ -224,6 +226,10 @@ public final class ValueDomain {
 
   private static boolean isStray(int count, int totalCount) {
     return count - 1 <= MAX_STRAY_SHARE * totalCount;
+  }
+
+  private static boolean isNonAsciiNumber(Value value) {
+    return value.getLength() > 0 && value.getBytes()[0] < 0 && matches(NUMBER_IN_ANY_SCRIPT, value);
   }
 
   private static boolean isDate(Value value) {
