@@ -13,6 +13,32 @@ A tester who wrote none of the fixes tried other inputs of the same kinds at `3d
 
 Each first fix had been checked only against the inputs of its own script. Four of these were regressions that a comparison with the previous release would have shown.
 
+## A third tester, at `89c09be8`
+
+This one wrote none of the earlier fixes either, and tried all four groups. The files and the passes were compared with `703d3f02`.
+
+| Group | Tried | Found |
+|---|---|---|
+| Store | A restore of three nodes, and then nine mixtures of the current directories with empty ones, earlier and later backups, another node's, and backups unpacked over them | Nothing: none was `Ready`, none exported a row, and each message named its cause |
+| Files | 1,727 inputs from pandas, polars, pyarrow and DuckDB, with text of eight locales or kinds, three dialects in Excel's style, and 18 Parquet types in single files and mixed parts. Excel itself was not available | 1,703 are read as before. The others are below |
+| Literal quotes | 24,000 generated files | [Aligned rows were joined, and quoted keys refused](../design/ambiguous-csv.md#what-no-rule-separates) |
+| Keys | 50 kinds of new keys, and 30 respelled ones | [New keys in Arabic-Indic or hexadecimal digits were refused. Those in Arabic-Indic digits, and a spreadsheet's times, duplicated a table](../design/near-duplicates.md) |
+| Passes | 87 newer values under `prefer latest`, in 16 kinds of column and under both policies | `XL` lost among sizes, and `987` among numbers in Arabic-Indic digits. [`Broadway`](markers-and-copies-under-prefer.md#the-form-of-a-text-selects-no-winner) was known |
+| `rules suggest` | 12 tables: empty, tiny, skewed, sparse, dirty, with a composite key or odd names | A column name with a line break gave a syntax error. No suggestion cleared a cell |
+| SQL | Cursors, prepared statements, `COPY TO`, pandas and polars on open connections across a pass, an undo and a load; dates from psycopg 2 and 3; seven kinds of `COPY` input | Nothing |
+
+Those are fixed, and are tests. The following results differ from `703d3f02` and stay, because each input has the form of one that must be refused or must lose:
+
+| Input | Result | Has the form of |
+|---|---|---|
+| A cell that holds a CSV table with the file's column count (18 files); a multi-line cell in a file of one column | Refused without `--quote` | Literal quotes |
+| The row `meaning,word` under `word,meaning` (three files); `Name` in the only column `name` | Refused | Concatenated files |
+| The row `Key,Value` under `key,value` | Skipped, with a notice | The same |
+| A newer `One Size` among sizes, `911` among names, or version `1.10.2024` | Loses under `prefer latest` | `sin datos`, `0` and `01.01.1970` |
+| A newer `Žiauliai` beside more rows of `Šiauliai` | The same | `Espańa` beside `España` |
+
+Feeds of only `kA0` beside `ka0`, or `0"` beside `0'`, are refused as near duplicates.
+
 ## Two anomalies of the history check were its model's
 
 It had reported violations after a `reject`, and a count of 142 instead of 143 after an `--if-newer` load. Its model predated these documented rules:

@@ -94,7 +94,9 @@ and counts, that every read matches a prefix that respects real time, and that t
 Tables of 30,000 rows reach no retained index, hedged compaction or row copy. All runs but the last therefore used a copy of the jars with a lower threshold for the index, and the third and fourth
 also for the other two. All nodes ran without the optimizing compiler.
 
-An earlier run reported a `reject` with five skipped cells instead of three. The model lacked the documented rule that a cell with a changed determinant is skipped, and now accepts either
-result for a row that has changed. That case was not isolated further.
+An earlier run reported a `reject` of a dry run with five skipped cells instead of three. The model lacked the documented rule that a cell with a changed determinant is skipped, and now accepts either
+result for a row that has changed. The run's trace shows that five is right. Before the `reject`, one of the 21 rows was deleted and one cell overwritten. In its first 0.4 s, the same client changed the determinant
+`phone` of a row, deleted a third row, and changed a second `phone`. The model counted the deletions and the overwrite, and the store also the two determinants. The trace lacks the shards' snapshot positions, but these are
+the first five changes, in order. The same five changes after a new dry run give five skipped cells, while a write of another column and one that repeats the determinant each keep their exception.
 
 Not covered: disk faults, power loss, `--on-nodes`, a loading client that dies, and whether a purged value has left the files.

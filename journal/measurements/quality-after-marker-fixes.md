@@ -28,3 +28,24 @@ No score of a table with several seeds fell by more than its spread. Beers has n
 These seeds are harder than those from 53001: both builds score lower on `purchasing` and `random`. So those figures of the manual fell, although the engine did not get worse.
 At `280875c5`, a value of another type was missing under every directive, and `purchasing` had a precision of 0.9033 and 0.9280. That rule was withdrawn, because it overturned a correct majority.
 Other commits lie between the two, so the difference is not isolated.
+
+## The log of `logistics` seed 88102
+
+Its digest was reported to differ between `80c78e6f` and `89c09be8`. It does not: the two builds have equal digests at 14 sizes from 10,000 to 1 million rows, and on 11 further seeds. The build between
+them, `280875c5`, differs at 40,000 rows and from 400,000 to 600,000, and on three of those seeds. In the four such tables that were compared, the scores and the wrong decisions are equal. At 40,000 rows, one bin's mean confidence differs in
+the seventh decimal, and the digest includes confidences. So the comparison must have used a build from before the withdrawal of that rule, and the present log is the old one.
+
+## After the word count's removal
+
+`89c09be8` against `beffd126`, with seeds from 314001. The cells are as above.
+
+| Tables | Both builds |
+|---|---|
+| insurer; 20% dirty; repeated errors | 0.9947, 0.9765, 0.9735; 0.9935, 0.9757, 0.9722; 0.9836, 0.9412, 0.9336 |
+| claims | 0.9921, 0.9669, 0.9595 |
+| logistics | 0.9690, 0.8537, 0.8482 |
+| hierarchy | 0.9539, 0.9507, 0.9109 |
+| random | 0.8912, 0.7137, 0.6452 |
+| The four public tables | As above |
+
+66 of the 67 digests are equal. In `logistics` seed 314002, one bin's mean confidence differs in the ninth decimal. Fifteen timelines of `billing`, `purchasing` and `rental` have equal scores, and one has such a difference.

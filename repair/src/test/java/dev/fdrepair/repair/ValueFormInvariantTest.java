@@ -528,7 +528,8 @@ class ValueFormInvariantTest {
       case "model" -> index -> index % 12 == 0 ? Integer.toString(100 + index) : createCity(index);
       case "sign" -> index -> index % 2 == 0 ? "+" : "-";
       case "quantity" -> index -> Integer.toString(index * index % 997);
-      case "arabic quantity" -> index -> String.format(Locale.forLanguageTag("ar-u-nu-arab"), "%d", 7 * index);
+      case "arabic quantity" ->
+          index -> String.format(Locale.forLanguageTag("ar-u-nu-arab"), "%d", 7 * index);
       default -> throw new IllegalArgumentException("unknown column " + name);
     };
   }

@@ -128,7 +128,8 @@ public final class ValueDomain {
       letterCount += valueLetterCount;
       digitCount += valueDigitCount;
       valuesWithDigitCount += Math.min(1, valueDigitCount);
-      numberCount += (valueLetterCount == 0 && valueDigitCount > 0) || isNonAsciiNumber(value) ? 1 : 0;
+      numberCount +=
+          (valueLetterCount == 0 && valueDigitCount > 0) || isNonAsciiNumber(value) ? 1 : 0;
       alphanumericCount += hasOnlySymbols(value) ? 0 : 1;
       untaggedCount += beginsWith(value, '#') ? 0 : 1;
       shortCount += value.getLength() <= MAX_LABEL_LENGTH ? 1 : 0;
@@ -216,7 +217,10 @@ public final class ValueDomain {
 
   /** Whether {@code value} has no digit in a numeric column, in any language or notation. */
   public boolean lacksNumber(Value value) {
-    return type == Type.NUMERIC && countDigits(value) == 0 && !categories.contains(value) && !isNonAsciiNumber(value);
+    return type == Type.NUMERIC
+        && countDigits(value) == 0
+        && !categories.contains(value)
+        && !isNonAsciiNumber(value);
   }
 
   /** Whether {@code value} has no letter in a column of text. */
