@@ -9,7 +9,8 @@
 | A first pass of 10 million rows on 16 cores in 4.1 s | **Met in the median:** [4.10, 4.56 and 3.79 s](#the-first-pass-on-16-cores) on one node |
 | The cost follows the changed cells | Holds: feeds with 8.3% of the rows cost 3% more than with 5%, at equal errors |
 
-This continues [the CPU time of a dirty row](cpu-per-dirty-row.md) and [compilation during a pass](compilation-in-a-pass.md).
+This continues [the CPU time of a dirty row](cpu-per-dirty-row.md) and [compilation during a pass](compilation-in-a-pass.md). Later entries count the
+[operations per changed cell](operations-per-changed-cell.md), and shorten [the first pass](first-pass-on-many-cores.md), [the index](packed-index.md) and [its copy](../design/download-window.md).
 
 ## Method
 

@@ -142,3 +142,17 @@ At `c36c8b99`, 400 machines took 215 s. Four rounds took 114 s of that, because 
 
 The 16 rounds that ship the tuples took 83 s. The median machine used about 45 CPU-seconds in all, of which the literal coder has 28% and no other step over 17%. So
 moving work off slow machines can gain far more than the coder, which was left as it is.
+
+At `401d5168`, 64 machines took 65 s, against 77 s on others before, with no change to `verify`. It still runs on the nodes and not on [logical workers](../design/logical-workers.md),
+because a follower cannot open a snapshot of the view after a pass.
+
+## Two slower coders
+
+Both ran in one worker on a shared machine, alternating with the coder in use, and were reverted.
+
+| Variant | The coder's share of the profile | µs per row | ... before |
+|---|---|---|---|
+| Dense tables of 16-bit symbols | From 20.9% to 25.7% | 3.8 to 5.1 | 3.9 to 5.0 |
+| One flat loop per chunk | From 22.6% to 29.1% | 3.6 to 4.2 | 3.9 to 4.7 |
+
+The bytes per row rose from 127.8 to 129.2. Wrong guess: that the tables miss the cache. The coder is bound by its instructions, at about 3.5 ns for each of a row's 250 literal bytes.
