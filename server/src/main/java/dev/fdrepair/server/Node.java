@@ -103,6 +103,7 @@ public final class Node implements AutoCloseable {
   private final MembershipService membership;
   private final NodeDrain drain;
   private final NodeStart start;
+  private final SuccessorWarmUp successorWarmUp;
   private final VersionFollower versions;
   private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
 
@@ -173,6 +174,7 @@ public final class Node implements AutoCloseable {
             rowHashSecret,
             options.dataDirectory().resolve("row-copies"),
             options.pageCacheBytes());
+    this.successorWarmUp = new SuccessorWarmUp(environment, this.transport, shards);
     this.loads =
         new LoadService(
             environment,
@@ -206,6 +208,7 @@ public final class Node implements AutoCloseable {
     node.clocks.start(dispatcher);
     node.registerControllerServices(dispatcher);
     node.registerShardServices(dispatcher);
+    node.successorWarmUp.registerHandlers(dispatcher);
     new BackupService(
             environment,
             node.controller,
@@ -322,6 +325,7 @@ public final class Node implements AutoCloseable {
 
   /** Blocks while the node hands over its leaders and finishes its part of a running job. */
   public void drain() {
+    successorWarmUp.warmUpSuccessors(controllerClient.getShardMap(), options.getNodeId());
     drain.prepareShutdown(raft, workers::hasForegroundWorker);
   }
 

@@ -57,7 +57,7 @@ final class NodeStart {
               scheduler.sleep(POLL_INTERVAL);
             }
             hadTables = !stores.get().isEmpty();
-            ReadWarmUp.readRows(environment, stores.get());
+            ReadWarmUp.readRows(environment, stores.get(), () -> false);
           } finally {
             isStarting = false;
           }

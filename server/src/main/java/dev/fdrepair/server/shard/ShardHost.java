@@ -208,6 +208,17 @@ public final class ShardHost {
         .toList();
   }
 
+  /** Returns the shards that this node leads, and in which a table has a large segment. */
+  public List<Integer> listLedLargeShards() {
+    return replicasByShard.entrySet().stream()
+        .filter(entry ->
+            entry.getValue().listLedStores().stream()
+                .anyMatch(store -> !store.listLargeSegments().isEmpty()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */
   public LocalShard getLocalShard(int shard) {
     return new LocalShard(getReplica(shard));

@@ -6,27 +6,30 @@ import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.segment.Segment;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Reads some rows of each local replica, before a restarted node leads it again. The first requests
- * would otherwise queue behind the interpreter, and behind the decoding of every column's header.
+ * Reads some rows of local replicas before the node leads them. The first requests would otherwise
+ * queue behind the interpreter, and behind the decoding of every column's header.
  */
 public final class ReadWarmUp {
   /** Fewer than make a table count as one that is read by key. */
   private static final int ROWS_PER_STORE = 400;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private ReadWarmUp() {}
 
   /** Blocks for at most about {@link #TIMEOUT}. Only tables with a large segment are read. */
-  public static void readRows(Environment environment, List<TableStore> stores) {
+  public static void readRows(
+      Environment environment, List<TableStore> stores, BooleanSupplier isCancelled) {
     long deadlineNanos = environment.scheduler().getNanoTime() + TIMEOUT.toNanos();
     for (int round = 0; round < ROWS_PER_STORE; round++) {
       for (TableStore store : stores) {
-        if (environment.scheduler().getNanoTime() - deadlineNanos > 0) {
+        if (environment.scheduler().getNanoTime() - deadlineNanos > 0
+            || isCancelled.getAsBoolean()) {
           return;
         }
         var _ = store.readRows(() -> readRow(store, environment.random()));
