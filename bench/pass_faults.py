@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times dry runs of a nightly pass on a local cluster whose last node is killed or slowed. Linux only.
+"""Times dry runs of a nightly pass on a local cluster whose last node is killed, paused or slowed. Linux only.
 
 Each fault comes at a share of the time of the preceding pass without one. In the cases "restart" and
 "crash", all nodes get SIGTERM or SIGKILL in turn instead. The script fails if a rewrite log differs from the first.
@@ -22,6 +22,7 @@ from slow_nodes import pin_nodes, run_command, start_cluster, throttle_process
 
 TABLE = "faults"
 SLOW_SPEED = 0.25
+PAUSE_SECONDS = 15
 Fault = Callable[[Path, list[int], threading.Event], None]
 
 
@@ -33,21 +34,31 @@ def slow_node(launcher: Path, pids: list[int], end_event: threading.Event) -> No
     throttle_process(pids[-1], SLOW_SPEED, end_event)
 
 
+def pause_node(launcher: Path, pids: list[int], end_event: threading.Event) -> None:
+    os.kill(pids[-1], signal.SIGSTOP)
+    end_event.wait(PAUSE_SECONDS)
+    os.kill(pids[-1], signal.SIGCONT)
+
+
 def restart_nodes(
     stop_signal: signal.Signals,
     launcher: Path,
     pids: list[int],
     end_event: threading.Event,
 ) -> None:
+    stop_count = 0
     for pid in pids:
+        stop_count += not end_event.is_set()
         os.kill(pid, stop_signal)
         while Path(f"/proc/{pid}/exe").exists():
             time.sleep(0.05)
         run_command(launcher, "cluster start")
+    print(f"{stop_count} of {len(pids)} nodes got {stop_signal.name} during the pass")
 
 
 FAULTS: dict[str, Fault] = {
     "kill": kill_node,
+    "pause": pause_node,
     "slow": slow_node,
     "restart": functools.partial(restart_nodes, signal.SIGTERM),
     "crash": functools.partial(restart_nodes, signal.SIGKILL),
@@ -114,7 +125,7 @@ def main() -> None:
     parser.add_argument(
         "--cases",
         nargs="+",
-        metavar="{kill,slow,restart,crash}@SHARE",
+        metavar="{kill,pause,slow,restart,crash}@SHARE",
         default="kill@0.1 kill@0.5 kill@0.8 slow@0.1 slow@0.5 restart@0.1".split(),
     )
     parser.add_argument("--full", action="store_true", help="screen all rows")
