@@ -42,6 +42,9 @@ import org.slf4j.LoggerFactory;
 public final class WorkerService {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerService.class);
 
+  /** A coordinator can be lost before it has recorded the outputs, and its successor needs them. */
+  private static final Duration OUTPUT_RETENTION_TIME = Duration.ofMinutes(1);
+
   private final int nodeId;
   private final long incarnation;
   private final Scheduler scheduler;
@@ -53,10 +56,15 @@ public final class WorkerService {
   private final Set<String> backgroundJobTypes = new HashSet<>();
   private final Map<Long, Worker> workers = new LinkedHashMap<>();
 
+  /** By table, the last worker of an operation that has delivered its output and been finished. */
+  private final Map<Long, FinishedWorker> finishedWorkersByTable = new HashMap<>();
+
   /** A new worker waits for this, so that two attempts of a pass never share the heap. */
   private CompletableFuture<?> cancelledWorkersEnded = CompletableFuture.allOf();
 
   private volatile BooleanSupplier diskHangDetector = () -> false;
+
+  private record FinishedWorker(StartJobRequest request, WorkerStatus status) {}
 
   public WorkerService(
       int nodeId, Environment environment, Transport transport, ExchangeService exchanges) {
@@ -210,8 +218,11 @@ public final class WorkerService {
     Worker worker = workers.get(poll.getJobId());
     if (worker == null) {
       return CompletableFuture.completedFuture(
-          Worker.createLossStatus(
-              ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
+          findFinishedWorker(poll.getJobId())
+              .map(FinishedWorker::status)
+              .orElse(
+                  Worker.createLossStatus(
+                      ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job")));
     }
     if (diskHangDetector.getAsBoolean()) {
       return CompletableFuture.completedFuture(
@@ -223,7 +234,31 @@ public final class WorkerService {
   }
 
   private synchronized CompletableFuture<StartJobRequest> describeWorker(JobId job) {
-    return CompletableFuture.completedFuture(getWorker(job).getRequest());
+    return CompletableFuture.completedFuture(
+        findFinishedWorker(job.getId())
+            .map(FinishedWorker::request)
+            .orElseGet(() -> getWorker(job).getRequest()));
+  }
+
+  private Optional<FinishedWorker> findFinishedWorker(long jobId) {
+    return finishedWorkersByTable.values().stream()
+        .filter(worker -> worker.request.getJobId() == jobId)
+        .findAny();
+  }
+
+  private void retainOutput(Worker worker) {
+    StartJobRequest request = worker.getRequest();
+    WorkerStatus status = worker.getFinalStatus().getNow(WorkerStatus.getDefaultInstance());
+    if (request.hasLockedTableId() && status.hasOutput()) {
+      long tableId = request.getLockedTableId();
+      long jobId = request.getJobId();
+      finishedWorkersByTable.put(tableId, new FinishedWorker(request, status));
+      scheduler.schedule(OUTPUT_RETENTION_TIME, () -> forgetOutput(jobId));
+    }
+  }
+
+  private synchronized void forgetOutput(long jobId) {
+    finishedWorkersByTable.values().removeIf(worker -> worker.request.getJobId() == jobId);
   }
 
   private synchronized CompletableFuture<WorkerStatus> stopWorker(JobId job) {
@@ -254,6 +289,7 @@ public final class WorkerService {
     if (worker == null) {
       return WorkerTraffic.getDefaultInstance();
     }
+    retainOutput(worker);
     worker.cancel();
     cancelledWorkersEnded = CompletableFuture.allOf(cancelledWorkersEnded, worker.getFinalStatus());
     return worker.measureTraffic();
