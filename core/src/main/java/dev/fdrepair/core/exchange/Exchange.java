@@ -29,6 +29,11 @@ public interface Exchange {
     return worker == getWorkerIndex();
   }
 
+  /** Whether {@code worker} does, or could after the loss of a node. */
+  default boolean mayShareNodeWith(int worker) {
+    return sharesNodeWith(worker);
+  }
+
   /**
    * Returns the instance of {@code type} that another worker of this node has created since the
    * same round, or else a new one. It is for thread-safe caches of what all workers compute alike.

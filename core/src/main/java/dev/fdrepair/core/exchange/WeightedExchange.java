@@ -65,6 +65,11 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public boolean mayShareNodeWith(int worker) {
+    return delegate.mayShareNodeWith(worker);
+  }
+
+  @Override
   public <T> T shareOnNode(Class<T> type, Supplier<T> factory) {
     return delegate.shareOnNode(type, factory);
   }

@@ -19,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -123,18 +124,26 @@ public final class TaskQueue {
     taskLimit = taskCount;
     int workerCount = exchange.getWorkerCount();
     victimCount = Math.min(maxVictimCount, workerCount - 1);
+    // A replay needs the log of each theft, and one between two workers of a node has one copy.
+    List<Integer> others = listOtherWorkers(exchange::mayShareNodeWith);
+    if (others.isEmpty()) {
+      others = listOtherWorkers(exchange::sharesNodeWith);
+    }
     // Nodes with adjacent indexes often share a host, and so are slow together.
-    List<Integer> others =
-        IntStream.range(1, workerCount)
-            .map(distance -> (exchange.getWorkerIndex() + distance) % workerCount)
-            .filter(worker -> !exchange.sharesNodeWith(worker))
-            .boxed()
-            .toList();
     int count = Math.min(victimCount, others.size());
     for (int index = 0; index < count; index++) {
       victims.add(others.get(index * others.size() / count));
     }
     serveRequests();
+  }
+
+  private List<Integer> listOtherWorkers(IntPredicate isExcluded) {
+    int workerCount = exchange.getWorkerCount();
+    return IntStream.range(1, workerCount)
+        .map(distance -> (exchange.getWorkerIndex() + distance) % workerCount)
+        .filter(isExcluded.negate())
+        .boxed()
+        .toList();
   }
 
   /** Runs, on all cores, each task that no thief takes first. */

@@ -12,6 +12,7 @@ import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.WorkerCall;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +187,12 @@ final class LogicalExchange implements LogicalWorker {
   @Override
   public boolean sharesNodeWith(int worker) {
     return host.plan().getInitialNode(worker) == host.plan().getInitialNode(workerIndex);
+  }
+
+  @Override
+  public boolean mayShareNodeWith(int worker) {
+    List<List<Integer>> nodesByWorker = host.plan().nodesByWorker();
+    return !Collections.disjoint(nodesByWorker.get(worker), nodesByWorker.get(workerIndex));
   }
 
   @Override

@@ -222,7 +222,8 @@ public final class WorkerService {
               .map(FinishedWorker::status)
               .orElse(
                   Worker.createLossStatus(
-                      ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job")));
+                      ErrorCode.UNAVAILABLE,
+                      "node " + nodeId + " has restarted or cancelled the job")));
     }
     if (diskHangDetector.getAsBoolean()) {
       return CompletableFuture.completedFuture(

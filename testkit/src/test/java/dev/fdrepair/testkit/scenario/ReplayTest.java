@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ReplayTest {
   private static final int NODE_COUNT = 5;
+  private static final int SLOW_NODE = 3;
   private static final PassOptions DRY_RUN =
       PassOptions.newBuilder()
           .setMaxRewriteShare(1)
@@ -185,17 +186,42 @@ class ReplayTest {
   /** The slow node has given tasks away when it or one of its thieves is lost. */
   @Test
   void stolenTasksAreReplayed() {
-    fixture.loadDirtyTable(6000);
-    fixture.awaitRetainedIndex();
-    runReferencePasses();
-    int slowNode = 3;
+    loadTasksToSteal();
 
-    for (int lostNode : new int[] {slowNode, slowNode - 1}) {
+    for (int lostNode : new int[] {SLOW_NODE, SLOW_NODE - 1, SLOW_NODE - 2}) {
       for (double share : new double[] {0.55, 0.9}) {
-        fixture.cluster.getProcess(slowNode).getScheduler().setTaskDuration(Duration.ofMillis(50));
+        setStepMillis(SLOW_NODE, 50);
         assertOneAttempt(new Fault(share, () -> killNode(lostNode)));
       }
     }
+  }
+
+  /** The slow node has adopted a neighbor's worker, and has the only log of their calls. */
+  @Test
+  void stolenTasksAreReplayedAfterTheLossOfAnAdopter() {
+    loadTasksToSteal();
+    setStepMillis(SLOW_NODE, 50);
+
+    Pass pass =
+        runPass(
+            DRY_RUN.toBuilder().putTuning("move", "false"),
+            new Fault(0.8, () -> killNode(SLOW_NODE - 1)),
+            new Fault(1.1, () -> killNode(SLOW_NODE)));
+
+    assertThat(pass.getAttemptCount()).isOne();
+    assertThat(readLog(pass)).isEqualTo(expectedLog);
+  }
+
+  /** Checks that a slow node then runs fewer of its own tasks. */
+  private void loadTasksToSteal() {
+    fixture.loadDirtyTable(14_000);
+    fixture.awaitRetainedIndex();
+    runReferencePasses();
+    int equalStepCount = passStepCount;
+    setStepMillis(SLOW_NODE, 50);
+    var _ = runPass(DRY_RUN.toBuilder().putTuning("move", "false"));
+    setStepMillis(SLOW_NODE, 0);
+    assertThat(passStepCount).as("steps without the stolen tasks").isLessThan(equalStepCount);
   }
 
   /** A step that is long on every node is no reason for a move. */
@@ -258,9 +284,7 @@ class ReplayTest {
   @ValueSource(booleans = {false, true})
   void randomSlowdownsAndALossCostNoAttempt(boolean hasTasksToSteal) {
     if (hasTasksToSteal) {
-      fixture.loadDirtyTable(4000);
-      fixture.awaitRetainedIndex();
-      runReferencePasses();
+      loadTasksToSteal();
     } else {
       loadWorkload("insurer", 1000);
     }
@@ -339,6 +363,26 @@ class ReplayTest {
     assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
     assertThat(pass.getAttemptCount()).isOne();
     assertThat(readLog(pass)).isEqualTo(expectedLog);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  /** The workers have ended, and the next coordinator must still get their results. */
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void coordinatorThatIsLostBeforeItsDecisionCostsNoAttempt(String balance) {
+    fixture.loadDirtyTable(100);
+    int coordinator = fixture.cluster.getStatus().getControllerLeader();
+    fixture.runOnNextRequest(
+        "job.finish",
+        () -> fixture.simulation.schedule(Duration.ofMillis(2), () -> killNode(coordinator)));
+
+    Pass pass =
+        fixture.passes.repairTable(
+            TABLE, DRY_RUN.toBuilder().setDryRun(false).putTuning("balance", balance).build());
+
+    assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(pass.getAttemptCount()).isEqualTo(balance.equals("true") ? 1 : 2);
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(100);
     assertThat(fixture.countViolations()).isZero();
   }
 
