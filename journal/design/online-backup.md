@@ -122,6 +122,49 @@ The increments after five nights were 4, 6, 6, 8 and 7%. On 400,000 rows they st
 Five processes took four backups under four SQL writers and a pass every second, and one node was killed during each command, three times the controller's leader. Each backup was restored on 3 and on 9 nodes. Every writer's
 rows were a prefix without gaps that included all writes acknowledged before the command, and a pass then left no violation.
 
+### The first backup paid for a full collection
+
+**Wrong guess:** a node's first backup is slow for requests because its code is not compiled. A safepoint log showed a full collection of 135 to 160 ms. Loading the AWS SDK crosses the JVM's metaspace
+threshold of 21 MB. G1 normally answers that with a concurrent cycle, but since `f729c4ac` turned off class unloading in those cycles, it stops the process. Any code that loads classes late could cause it, and
+[on separate machines](../measurements/backup-on-machines.md) a load and the warm-up did. A node unloads no classes, so its threshold is now 1 GiB.
+
+To separate the store's share, the store's data and the node's were on tmpfs. One node had two cores and 1.3 GB (seed 73519), and the store shared two others with the client. The machine's load was 70 to 100, and the builds ran
+in the order new, old, new. Each cell has the p99 in ms of the 5 s before, and then of the backup.
+
+| Backup | Build | MB/s | Reads | Writes |
+|---|---|--:|---|---|
+| First, to S3 | `89c09be8` | 96 | 8.0; 82.5 | 8.9; 92.9 |
+| | With the threshold and the yields | 92, 80 | 9.1; 10.9, and 9.2; 11.9 | 9.4; 12.4, and 10.2; 13.8 |
+| | With only the yields, and one core for the store | 86 | 7.2; 30.5 | 7.3; 30.6 |
+| Second, to S3 | `89c09be8` | 105 | 9.4; 9.2 | 11.6; 9.6 |
+| | With both | 105, 106 | 7.6; 8.6, and 6.0; 9.3 | 8.1; 9.4, and 6.9; 10.2 |
+| To a directory on disk | `89c09be8` | 121 | 7.5; 7.2 | 7.9; 8.0 |
+| | With both | 121, 121 | 8.7; 6.1, and 8.7; 6.3 | 9.3; 6.9, and 8.6; 7.4 |
+
+The writes' earlier factor of 4 to 10 did not recur without a shared disk. Both the store and the node left that disk, so this does not show whose writes waited.
+
+### A nice value does not preempt
+
+A waking thread can wait for the running one's time slice, up to a tick of 4 ms, and the SDK hashes and sends 8 MiB without blocking. `perf sched` counted the waits of over 1 ms that request threads spent behind an upload.
+Unlike the p99, that count does not depend on the machine's other users.
+
+| Variant | Waits per second | |
+|---|--:|---|
+| Nice value 10 | 9.7 | |
+| **And a yield per 64 KiB** | 1.8, 2.3 | Chosen. The p99 above is too noisy to show it |
+| And pacing at the socket, not at the file | 0.9, 0.6 | 82 MB/s against 86 to 98, and it needs a wrapper of the HTTP client |
+| `SCHED_IDLE` | | Not tried: another process could starve a thread that a safepoint waits for |
+
+A yield gives up the rest of the slice, so a backup is slower beside work that fills the cores. Beside the warm-up it reached 45 to 74 MB/s.
+
+### Rejected: larger socket writes
+
+An upload takes 35% of its CPU time for SHA-256, half of it in the SDK's signature over HTTP, and 25% for socket writes. The SDK copies through a fixed buffer of 4 KiB. A wrapper that opened the connection itself and wrote
+120 KB at a time cut the writes from 322,000 to 12,000. Alternating backups took 6.59, 6.28 and 5.70 CPU-seconds against 7.08, 6.82 and 6.58, and the same wall time.
+
+That wrapper loses the SDK's proxy settings. It must also drop `Expect: 100-continue`, because a second `getOutputStream` waits 5 s for another such response: the first version took 134 s instead of 15.
+On loopback the gain does not pay for either. A network with a high cost per packet may decide otherwise.
+
 ## A restored table keeps its shard count
 
 At first the count had to be set in `cluster.properties`. The next version (`76e6801b`) changed the count of a cluster without tables in both directions, and changed it back after a failure. Splits then gave each table [a count of its own](splitting.md), so a
@@ -132,9 +175,12 @@ restore now only adds shards, also beside other tables. That cannot be undone, s
 `OnlineBackupTest` had stopped comparing the order of log lines, supposedly because it depends on compactions. It depends only on the shard count, because a log is read shard by shard. The test now groups
 both sides by the larger count, and compares them in order. Its restore on five nodes, which had become three, is back, with a backup of 12 shards so that the count still has to change.
 
+A second review found two gaps. Grouping both sides hid a restored log in the wrong shard order, so only the original's is grouped now. The backup of 8 shards on five nodes, which changes no count, is back
+with a power loss during its transfer, and each case asserts the resulting counts.
+
 ## Open
 
-- Measure on separate, idle machines, with a remote store and files larger than the memory. An upload reads cold files through the page cache.
+- [Separate machines](../measurements/backup-on-machines.md) narrowly miss both goals. Files larger than the memory have not been measured. An upload reads cold files through the page cache.
 - The limit of 128 MB/s is the same for every node size.
 - Only the leader downloads, and its followers copy from it. Each replica could read the store itself.
 - The retained index is in no checkpoint, so a restored table must build it again.
