@@ -108,7 +108,7 @@ final class CompactionHedger {
     List<Candidate> candidates = new ArrayList<>();
     for (ShardReplica replica : replicas) {
       if (replica.getGroup().getStatus().isLeader()) {
-        if (replica.isCompacting()) {
+        if (replica.listStores().stream().anyMatch(store -> store.isCompacting() && !store.getCompactionStep().isReplicating())) {
           return List.of();
         }
         continue;

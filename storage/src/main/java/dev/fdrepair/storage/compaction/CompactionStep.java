@@ -37,6 +37,7 @@ public final class CompactionStep implements BackgroundJob.Step {
   private final StoreHost host;
   private final TableState state;
   private final CompactionPace pace;
+private volatile boolean isReplicating;
 
   private record Output(SegmentList base, ChangeArchive changes) {}
 
@@ -57,7 +58,12 @@ public final class CompactionStep implements BackgroundJob.Step {
     return pace;
   }
 
-  /** Returns the begin position of the open compaction if it is worth a hedge, and otherwise 0. */
+  /** Whether this leader has computed its compaction, and only waits for the followers to fetch it. */
+public boolean isReplicating() {
+return isReplicating;
+}
+
+/** Returns the begin position of the open compaction if it is worth a hedge, and otherwise 0. */
   public long findLargeCompaction() {
     synchronized (state) {
       return countKeys(state.live.getCompactionInput()) >= files.getLimits().compactionRowCount()
@@ -113,7 +119,12 @@ public final class CompactionStep implements BackgroundJob.Step {
         pace.recordEnd(output.isPresent());
       }
     }
-    output.ifPresent(result -> installOutput(result, createInstaller(beginPosition)));
+    isReplicating = true;
+try {
+output.ifPresent(result -> installOutput(result, createInstaller(beginPosition)));
+} finally {
+isReplicating = false;
+}
   }
 
   private SweepMonitor createMonitor(long beginPosition) {
