@@ -7,15 +7,22 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.base.DuplicatePolicy;
+import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.directory.StorageLimits;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.ReadScope;
+import dev.fdrepair.storage.load.LoadEffect;
+import dev.fdrepair.storage.load.LoadWriter;
+import dev.fdrepair.storage.load.StagingBase;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -90,6 +97,23 @@ class ReadVerificationTest {
   }
 
   @Test
+  void countOfALoadDetectsTheDamageThatHidesAKey() {
+    var options = new LoadOptions(List.of(0), DuplicatePolicy.ERROR, OptionalInt.empty());
+    List<byte[]> storedFiles = List.copyOf(fixture.disk.contents.values());
+    try (var writer = new LoadWriter(fixture.store.getFiles(), options, _ -> {})) {
+      for (String key : List.of("k20", "k5001", "k11999", "new")) {
+        writer.addRow(Value.of(key).getBytes(), new int[] {0}, new int[] {key.length()}, 0);
+      }
+      Supplier<Object> counter =
+          () -> writer.computeEffect(new StagingBase(fixture.store), 0, /* comparesCells= */ false);
+
+      assertThat(counter.get())
+          .isEqualTo(new LoadEffect(1, 3, 0, 0, 0, List.of(), List.of(), List.of()));
+      checkDetection(storedFiles, counter);
+    }
+  }
+
+  @Test
   void damageThatOneReaderHasSeenFailsEveryLaterVerification() {
     var _ = readCells(Read.ENTRY_RANGE);
     fixture.disk.contents.values().forEach(bytes -> invertBytes(bytes, 0, bytes.length));
@@ -98,12 +122,16 @@ class ReadVerificationTest {
     assertThatThrownBy(snapshot::verifyReads).isInstanceOf(CorruptFileException.class);
   }
 
-  /** Damages half a block at a time, because only the sections are aligned to blocks. */
   private void checkDetection(Supplier<Object> reader) {
+    checkDetection(fixture.disk.contents.values(), reader);
+  }
+
+  /** Damages half a block at a time, because only the sections are aligned to blocks. */
+  private void checkDetection(Collection<byte[]> files, Supplier<Object> reader) {
     Object expected = reader.get();
     int damageCount = 0;
     int detectionCount = 0;
-    for (byte[] bytes : fixture.disk.contents.values()) {
+    for (byte[] bytes : files) {
       for (int start = 0; start < bytes.length; start += BLOCK_BYTES / 2) {
         int end = Math.min(bytes.length, start + BLOCK_BYTES / 2);
         invertBytes(bytes, start, end);

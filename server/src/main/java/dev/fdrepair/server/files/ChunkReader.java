@@ -8,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.ZstdFrames;
 import dev.fdrepair.server.files.proto.Chunk;
+import dev.fdrepair.storage.file.FileKind;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -28,8 +29,8 @@ import java.util.zip.CRC32C;
  * callers never wait for the disk.
  */
 final class ChunkReader {
-  /** Most larger files are full segments and their indexes, which zstd hardly shrinks. */
-  private static final long MAX_COMPRESSED_FILE_BYTES = 24 << 20;
+  /** A larger segment has symbol tables, and zstd then saves only a tenth. */
+  private static final long MAX_COMPRESSED_SEGMENT_BYTES = 12 << 20;
 
   private final FileContext context;
   private final Consumer<String> verifier;
@@ -125,9 +126,7 @@ final class ChunkReader {
             "%s has changed at offset %d on node %d".formatted(name, offset, context.localNode()));
       }
       boolean isCompressed =
-          acceptsCompression
-              && fileSize <= MAX_COMPRESSED_FILE_BYTES
-              && ZstdFrames.hasNativeLibrary();
+          acceptsCompression && isCompressible(name, fileSize) && ZstdFrames.hasNativeLibrary();
       return Chunk.newBuilder()
           .setFileSize(fileSize)
           .setIsCompressed(isCompressed)
@@ -136,6 +135,11 @@ final class ChunkReader {
                   isCompressed ? ZstdFrames.compressBytes(data, data.length) : data))
           .build();
     }
+  }
+
+  private static boolean isCompressible(String name, long fileSize) {
+    return FileKind.PATCH.matchesName(name)
+        || (FileKind.SEGMENT.matchesName(name) && fileSize <= MAX_COMPRESSED_SEGMENT_BYTES);
   }
 
   /** Returns the checksum of the copy. */

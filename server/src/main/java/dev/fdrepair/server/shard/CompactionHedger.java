@@ -108,7 +108,9 @@ final class CompactionHedger {
     List<Candidate> candidates = new ArrayList<>();
     for (ShardReplica replica : replicas) {
       if (replica.getGroup().getStatus().isLeader()) {
-        if (replica.listStores().stream().anyMatch(store -> store.isCompacting() && !store.getCompactionStep().isReplicating())) {
+        if (replica.listStores().stream()
+            .anyMatch(
+                store -> store.isCompacting() && !store.getCompactionStep().isReplicating())) {
           return List.of();
         }
         continue;

@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.base;
 
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.segment.Segment;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -33,6 +34,28 @@ public final class KeyJoin {
 
   /** Returns the source rows that have a live row in {@code target}. Later calls ignore them. */
   public RowPairs removeMatches(TableSegment target) {
+    RowPairs matches = findMatches(target);
+    removeRows(matches.listSourceRows());
+    return matches;
+  }
+
+  /**
+   * Like {@link #removeMatches}, but verifies no block of {@code target}, because a stored key that
+   * equals the source's is intact. Damage can hide a match, so only {@link #removeMatches} proves
+   * that a row has none.
+   */
+  public RowPairs removeUnverifiedMatches(TableSegment target) {
+    RowPairs matches =
+        ReadScope.tryReadUnverified(() -> findMatches(target)).orElse(RowPairs.EMPTY);
+    BitSet matchedRows = matches.listSourceRows();
+    if (matchedRows.cardinality() < matches.getCount()) {
+      return RowPairs.EMPTY;
+    }
+    removeRows(matchedRows);
+    return matches;
+  }
+
+  private RowPairs findMatches(TableSegment target) {
     RowPairs candidates = findCandidates(target);
     if (candidates.getCount() == 0) {
       return candidates;
@@ -43,13 +66,7 @@ public final class KeyJoin {
     for (int i = 0; i < sourceKeys.size(); i++) {
       falseCandidates.or(candidates.findDifferingPairs(sourceKeys.get(i), targetKeys.get(i)));
     }
-    RowPairs matches = candidates.withoutPairs(falseCandidates);
-    var matchedRows = new BitSet(source.getRowCount());
-    for (int pair = 0; pair < matches.getCount(); pair++) {
-      matchedRows.set(matches.getSourceRow(pair));
-    }
-    removeRows(matchedRows);
-    return matches;
+    return candidates.withoutPairs(falseCandidates);
   }
 
   /** Returns a new set. */
@@ -84,6 +101,9 @@ public final class KeyJoin {
   }
 
   private void removeRows(BitSet rows) {
+    if (rows.isEmpty()) {
+      return;
+    }
     int keptCount = 0;
     for (int i = 0; i < unmatchedCount; i++) {
       if (!rows.get(unmatchedRows[i])) {

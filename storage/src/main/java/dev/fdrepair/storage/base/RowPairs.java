@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
  * source row. Immutable.
  */
 public final class RowPairs {
+  static final RowPairs EMPTY = new RowPairs(new long[0]);
+
   private final int[] sourceRows;
   private final int[] targetRows;
 
@@ -44,6 +46,14 @@ public final class RowPairs {
 
   public int getTargetRow(int pair) {
     return targetRows[pair];
+  }
+
+  BitSet listSourceRows() {
+    var rows = new BitSet();
+    for (int row : sourceRows) {
+      rows.set(row);
+    }
+    return rows;
   }
 
   RowPairs withoutPairs(BitSet pairs) {

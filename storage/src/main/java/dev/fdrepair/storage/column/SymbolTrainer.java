@@ -1,14 +1,13 @@
 package dev.fdrepair.storage.column;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Hashes;
-
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -21,7 +20,7 @@ final class SymbolTrainer {
   private static final int GENERATION_COUNT = 5;
   private static final int SAMPLE_BYTES = 1 << 14;
   private static final int MAX_SAMPLE_BYTES = 2 * SAMPLE_BYTES;
-private static final int MAX_SAMPLED_STRING_BYTES = 512;
+  private static final int MAX_SAMPLED_STRING_BYTES = 512;
   private static final int MIN_OCCURRENCE_COUNT = 3;
 
   /** A byte without a symbol costs two output bytes, so single bytes are favoured. */
@@ -73,7 +72,8 @@ private static final int MAX_SAMPLED_STRING_BYTES = 512;
     while (offset < end) {
       int match = encoder.findMatch(bytes, offset, end);
       int length = SymbolEncoder.getMatchLength(match);
-      // Without pairs with a first byte, "P1" could not grow to "P12" once all pairs of digits are symbols.
+      // Without pairs with a first byte, "P1" could not grow to "P12" once all pairs of digits are
+      // symbols.
       int token = Byte.toUnsignedInt(bytes[offset]);
       countToken(previousToken, token);
       if (length > 1) {
@@ -119,7 +119,9 @@ private static final int MAX_SAMPLED_STRING_BYTES = 512;
   }
 
   private Symbol getSymbol(int token) {
-    return token < FIRST_SYMBOL_TOKEN ? new Symbol(token, 1) : encoder.getSymbols().get(token - FIRST_SYMBOL_TOKEN);
+    return token < FIRST_SYMBOL_TOKEN
+        ? new Symbol(token, 1)
+        : encoder.getSymbols().get(token - FIRST_SYMBOL_TOKEN);
   }
 
   private static List<Symbol> rankCandidates(Object2IntMap<Symbol> counts) {

@@ -37,7 +37,7 @@ public final class CompactionStep implements BackgroundJob.Step {
   private final StoreHost host;
   private final TableState state;
   private final CompactionPace pace;
-private volatile boolean isReplicating;
+  private volatile boolean isReplicating;
 
   private record Output(SegmentList base, ChangeArchive changes) {}
 
@@ -58,12 +58,14 @@ private volatile boolean isReplicating;
     return pace;
   }
 
-  /** Whether this leader has computed its compaction, and only waits for the followers to fetch it. */
-public boolean isReplicating() {
-return isReplicating;
-}
+  /**
+   * Whether this leader has computed its compaction, and only waits for the followers to fetch it.
+   */
+  public boolean isReplicating() {
+    return isReplicating;
+  }
 
-/** Returns the begin position of the open compaction if it is worth a hedge, and otherwise 0. */
+  /** Returns the begin position of the open compaction if it is worth a hedge, and otherwise 0. */
   public long findLargeCompaction() {
     synchronized (state) {
       return countKeys(state.live.getCompactionInput()) >= files.getLimits().compactionRowCount()
@@ -120,11 +122,11 @@ return isReplicating;
       }
     }
     isReplicating = true;
-try {
-output.ifPresent(result -> installOutput(result, createInstaller(beginPosition)));
-} finally {
-isReplicating = false;
-}
+    try {
+      output.ifPresent(result -> installOutput(result, createInstaller(beginPosition)));
+    } finally {
+      isReplicating = false;
+    }
   }
 
   private SweepMonitor createMonitor(long beginPosition) {

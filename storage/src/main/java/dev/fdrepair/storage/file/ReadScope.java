@@ -4,8 +4,10 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,24 @@ public final class ReadScope {
   /** Like {@link #readVerified}, for a computation whose result is its side effects. */
   public static void runVerified(Runnable reader) {
     var _ = readVerified(Executors.callable(reader));
+  }
+
+  /**
+   * Returns the result of {@code reader} without verifying its reads, or nothing if it throws. The
+   * result must prove itself, and the caller repeats whatever it lacks in a verified scope.
+   */
+  public static <T> Optional<T> tryReadUnverified(Supplier<T> reader) {
+    ReadScope enclosingScope = CURRENT.get();
+    var scope = new ReadScope();
+    CURRENT.set(scope);
+    try {
+      return Optional.of(UnreadablePageException.checkResult(reader.get()));
+    } catch (RuntimeException | InternalError _) {
+      return Optional.empty();
+    } finally {
+      CURRENT.set(enclosingScope);
+      scope.readsBySection = Map.of();
+    }
   }
 
   /** Whether the calling thread is in a scope, as a request is and a pass is not. */

@@ -64,6 +64,11 @@ final class EffectCounter {
       BitSet insertedRows = loaded.getLiveRows();
       if (!snapshot.getSegments().isEmpty()) {
         var join = new KeyJoin(loaded.segment(), insertedRows);
+        // Most rows of a feed have a match, and verifying its blocks would take longer than finding
+        // it.
+        for (TableSegment stored : snapshot.getSegments()) {
+          countMatches(loaded, actions, stored, join.removeUnverifiedMatches(stored));
+        }
         for (TableSegment stored : snapshot.getSegments()) {
           countMatches(loaded, actions, stored, join.removeMatches(stored));
         }
