@@ -91,3 +91,11 @@ Determinants with a `prefer` time are still screened in every pass. Their maximu
 
 Eight minutes of passes on three nodes with 2.5 million rows, under writes, loads, kills and two restarts of all nodes, left no violation and no error in
 the logs. Zeroing 1% of the pages of a mapped `index` cost each of eight dry runs one attempt.
+
+## Saving stalled the writes
+
+On 64 machines, writes waited up to 6.7 s during the index build, and reads at most 0.3 s. All nodes leave the build's last round together, and then wrote about 500 MB each at up to 500 MB/s. The fsync after
+every 6 MiB bounds a node's own dirty pages, but not those of storage that the machines share. One machine's disk then completed about 4 MB/s for 7 s, with a request outstanding throughout, and seven others stalled for about 1 to 2 s.
+
+A worker now pauses after each fsync for four times as long as that batch took, up to 2 s. A fixed rate was rejected, because it would be too high for a stalled disk. The save takes five times as long, which is
+about 4 s more in a build of 50 s, by arithmetic.

@@ -47,9 +47,6 @@ final class IndexPart {
   static final String MANIFEST_FILE_NAME = "manifest";
   private static final String INDEX_FILE_NAME = "index";
 
-  /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
-  private static final int BUFFERS_PER_SYNC = 6;
-
   private final Environment environment;
   private final Path directory;
   private final IndexManifest manifest;
@@ -245,18 +242,15 @@ final class IndexPart {
 
   private void writeFile(String name, Cancellation cancellation, Consumer<ArrayWriter> content) {
     Disk disk = environment.disk();
-    int[] bufferCount = {0};
     disk.writeFileAtomically(
         directory.resolve(name),
         output -> {
+          var pacedOutput = new PacedOutput(environment.scheduler(), output, cancellation::sleep);
           var writer =
               new ArrayWriter(buffer -> {
                 cancellation.throwIfCancelled();
                 DiskReserve.checkFreeSpace(disk, directory, directory, buffer.remaining());
-                output.append(buffer);
-                if (++bufferCount[0] % BUFFERS_PER_SYNC == 0) {
-                  output.sync();
-                }
+                pacedOutput.append(buffer);
               });
           content.accept(writer);
           writer.finish();
