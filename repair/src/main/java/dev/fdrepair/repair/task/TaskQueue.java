@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.task;
 
+import java.util.Iterator;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Scheduler;
@@ -164,9 +165,13 @@ public final class TaskQueue {
 
   /**
    * Returns tasks of other workers that take at most {@code maxBytes} together. It returns none
-   * once there is nothing to steal. No round may have followed the creation of the queue.
+   * once there is nothing to steal, or if this worker is so slow that it has given tasks away. It
+   * follows {@link #runOwnTasks}, and no round may have followed the creation of the queue.
    */
   public List<StolenTask> stealTasks(long maxBytes) {
+    if (hasGivenTasks()) {
+      return List.of();
+    }
     var request = new MessageWriter();
     request.writeBoolean(true);
     request.writeVarint(exchange.getWorkerIndex());
@@ -279,23 +284,37 @@ public final class TaskQueue {
 
   /** Takes the tasks that a lost run of this worker has given away in {@code response}. */
   private SortedMap<Integer, Input> retakeTasks(byte[] response) {
-    SortedMap<Integer, Input> inputsByTask = new TreeMap<>();
+    SortedMap<Integer, Long> bytesByTask = new TreeMap<>();
     for (var reader = new MessageReader(response); reader.hasRemaining(); ) {
-      int task = reader.readInt();
-      var original = new Input(reader.readVarint(), reader.readSlice());
-      tasks.encodeInput(task, original.byteCount).ifPresent(input -> inputsByTask.put(task, input));
-      synchronized (this) {
+      bytesByTask.put(reader.readInt(), reader.readVarint());
+      var _ = reader.readSlice();
+    }
+    Iterator<Optional<Input>> inputs =
+        scheduler
+            .mapInParallel(
+                List.copyOf(bytesByTask.entrySet()),
+                task -> tasks.encodeInput(task.getKey(), task.getValue()))
+            .iterator();
+    SortedMap<Integer, Input> inputsByTask = new TreeMap<>();
+    synchronized (this) {
+      for (int task : bytesByTask.keySet()) {
+        inputs.next().ifPresent(input -> inputsByTask.put(task, input));
         taskLimit = Math.min(taskLimit, task);
       }
     }
     return inputsByTask;
   }
 
+  /** The result is final once the own tasks have run, and so equal in a replay. */
+  private synchronized boolean hasGivenTasks() {
+    return taskLimit < taskCount;
+  }
+
   /** Whether this worker lags an idle one by more than the workers of equal nodes usually do. */
   private synchronized boolean isBehind() {
     int remainingCount = countRemainingTasks();
     long nanosPerTask = (scheduler.getNanoTime() - startNanos) / Math.max(1, firstTask);
-    return taskLimit < taskCount
+    return hasGivenTasks()
         || 2 * remainingCount >= taskCount
         || remainingCount * nanosPerTask >= MIN_REMAINING_TIME.toNanos();
   }

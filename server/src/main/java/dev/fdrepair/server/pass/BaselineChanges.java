@@ -27,6 +27,9 @@ final class BaselineChanges {
   /** Every worker probes every changed key, so above this many rows a retained index is cheaper. */
   private static final long MAX_ROW_COUNT_BESIDE_INDEX = 100_000;
 
+  /** A worker stops its first count of changed rows at this multiple of its share of that limit. */
+  private static final int MAX_CHANGE_SKEW = 4;
+
   private BaselineChanges() {}
 
   /** Returns the changed cells, or on every worker nothing if the pass must be a full one. */
@@ -42,13 +45,13 @@ final class BaselineChanges {
             .toList();
     // A nightly pass would otherwise read every history, only to find that it has too many.
     if (hasIndex && !parameters.getIsScheduled()) {
+      long maxCount =
+          MAX_ROW_COUNT_BESIDE_INDEX
+              / Math.ceilDiv(input.context().exchange().getWorkerCount(), MAX_CHANGE_SKEW);
       long estimate = 0;
       for (Baseline baseline : baselines) {
         estimate +=
-            baseline
-                .snapshot()
-                .countRowsChangedAfter(
-                    baseline.markerPosition(), MAX_ROW_COUNT_BESIDE_INDEX - estimate);
+            baseline.snapshot().countRowsChangedAfter(baseline.markerPosition(), maxCount - estimate);
       }
       if (input.context().exchange().sumLongs(estimate)[0] > MAX_ROW_COUNT_BESIDE_INDEX) {
         return Optional.empty();
