@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.task;
 
-import java.util.Iterator;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.Scheduler;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

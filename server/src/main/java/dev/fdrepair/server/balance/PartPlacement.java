@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  */
 public final class PartPlacement {
   /** A part takes so much longer on another host, which has to read its files from the disk. */
-  private static final double MOVED_PART_COST = 1.2;
+  private static final double MOVED_PART_COST = 1.5;
 
   private final PartSurvey survey;
   private final List<PartDescriptor> parts;

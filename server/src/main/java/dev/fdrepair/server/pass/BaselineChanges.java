@@ -51,7 +51,9 @@ final class BaselineChanges {
       long estimate = 0;
       for (Baseline baseline : baselines) {
         estimate +=
-            baseline.snapshot().countRowsChangedAfter(baseline.markerPosition(), maxCount - estimate);
+            baseline
+                .snapshot()
+                .countRowsChangedAfter(baseline.markerPosition(), maxCount - estimate);
       }
       if (input.context().exchange().sumLongs(estimate)[0] > MAX_ROW_COUNT_BESIDE_INDEX) {
         return Optional.empty();

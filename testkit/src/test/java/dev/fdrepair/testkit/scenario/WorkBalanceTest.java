@@ -97,7 +97,7 @@ class WorkBalanceTest {
     }
   }
 
-  /** A part moves if its neighbor needs less time for 3.2 parts than the node for its own. */
+  /** A part moves if its neighbor needs less time for 3.5 parts than the node for its own. */
   @ParameterizedTest
   @CsvSource({"0.8, 0.6, 6", "0.8, 0.2, 5", "0.2, 0.2, 6"})
   void partsLeaveANodeWhoseCoresAreBusy(double otherShare, double share, int workerCount) {
