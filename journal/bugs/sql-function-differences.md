@@ -25,7 +25,8 @@ gave another answer without an error, because the binder passed the arguments to
 All of these now agree, and `queries.sql` compares each with PostgreSQL. The operand of `AT TIME ZONE` goes through the parser of the setting, so a name that
 only DuckDB knows is refused. That includes the ambiguous `IST`.
 
-asyncpg's `copy_from_query` with parameters failed, because it sends `quote_literal($1::"pg_catalog"."text")`. It works now.
+asyncpg's `copy_from_query` with parameters failed, because it sends `quote_literal($1::"pg_catalog"."text")`. Its pool failed to release any connection, because
+it sends `pg_advisory_unlock_all()` and `UNLISTEN *`. Both work now.
 
 Four differences remain, and the manual lists them: RE2's choice among alternatives, mathematical functions in `double precision`, the digits of a time
 beyond the sixth, and the default year of `to_date`. Each would need another implementation of the function.

@@ -32,6 +32,15 @@ class PsycopgTest(unittest.TestCase):
         self.assertEqual(self.select_notes(*range(len(values))), expected)
         self.connection.rollback()
 
+    def test_reset_query_of_asyncpg_pools_restores_the_settings(self) -> None:
+        self.connection.autocommit = True
+        self.connection.execute("SET statement_timeout = '1h'")
+        self.connection.execute(
+            "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;"
+        )
+        cursor = self.connection.execute("SHOW statement_timeout")
+        self.assertEqual(cursor.fetchall(), [("0",)])
+
     def test_client_side_literals_keep_special_characters(self) -> None:
         cursor = psycopg.ClientCursor(self.connection)
         cursor.execute("INSERT INTO notes VALUES ('literal', %s)", [SPECIAL_TEXT])

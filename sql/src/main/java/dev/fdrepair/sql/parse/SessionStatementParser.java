@@ -39,6 +39,11 @@ record SessionStatementParser(TokenReader reader) {
                   "RESET", Setting.forName(readSettingName()), null, false);
       case "show" -> SessionStatements.ofShow(readSettingName());
       case "discard" -> parseDiscard();
+      case "unlisten" -> {
+        // LISTEN is refused, but asyncpg's pool sends this to reset a connection.
+        reader.expect("*");
+        yield SessionStatements.ofAction("UNLISTEN", _ -> {});
+      }
       case "fetch" -> parseFetch();
       case "close" -> parseRemoval("CLOSE CURSOR", Session::getPortals);
       case "deallocate" -> {

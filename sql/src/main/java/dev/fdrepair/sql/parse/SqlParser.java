@@ -28,7 +28,7 @@ public final class SqlParser {
           """
           analyze call checkpoint cluster comment do execute explain grant import listen \
           load lock merge move notify prepare reassign refresh reindex revoke security truncate \
-          unlisten vacuum\
+          vacuum\
           """);
 
   private SqlParser() {}
