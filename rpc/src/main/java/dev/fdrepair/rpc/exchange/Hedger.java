@@ -39,6 +39,9 @@ final class Hedger {
   /** All hosts wait while a promoted standby replays the rest. */
   private static final Duration MAX_REPLAY_BACKLOG = Duration.ofMillis(100);
 
+  /** A host whose cores were busier at the job's start is idle only because it got less work. */
+  private static final double MIN_HEDGING_SPEED = 0.75;
+
   /** Enough for the workers of two nodes. */
   private static final int MIN_STANDBY_LIMIT = 4;
 
@@ -147,10 +150,9 @@ final class Hedger {
     }
     WorkerAssignment assignment = host.state().getAssignment();
     standby.ifPresent(worker -> pollNode(assignment, worker.getWorkerIndex()));
-    // The nodes enter the first round at times that depend on the starts of their jobs.
     if (hasWaited
         && !isRefused
-        && host.state().getNextRound() > 0
+        && host.plan().speedsByNode().applyAsDouble(host.localNode()) >= MIN_HEDGING_SPEED
         && !memory.isPoolNearlyFull()
         && (standby.isEmpty() || !isPrimaryLate)) {
       candidates.stream()

@@ -14,11 +14,14 @@ final class HostPace {
   /** A standby needs half of the busy time so far, and starts after a quarter of that. */
   private static final int BUSY_TIME_PER_DELAY = 8;
 
+  /** Most stalls of a machine end after one round, so each counts for only a part of the delay. */
+  private static final int MIN_LATE_ROUND_COUNT = 3;
+
   /**
-   * A standby slows its own host, and a worker runs slower where its data is not cached. So on real
-   * machines, one that starts for less than this gain loses time; see journal/design/hedging.md.
+   * A standby slows its own host, and a worker runs slower where its data is not cached, so it
+   * starts only for this gain; see journal/design/hedging.md.
    */
-  static final double START_GAIN = 1.75;
+  static final double START_GAIN = 1.35;
 
   /** The gain for which a standby that has started continues, and replaces its primary. */
   static final double MOVE_GAIN = 1.15;
@@ -75,14 +78,15 @@ final class HostPace {
     long minDelayNanos =
         MIN_DELAY.toNanos()
             + rounds.stream().mapToLong(Round::busyNanos).sum() / BUSY_TIME_PER_DELAY;
+    double maxRoundDelayNanos = Math.ceilDiv(minDelayNanos, MIN_LATE_ROUND_COUNT);
     int completedCount = Math.min(rounds.size(), otherBusyNanos.size() - 1);
     double delayNanos = 0;
     for (int index = firstComparedRound; index < completedCount; index++) {
       Round round = rounds.get(index);
       double meanNanos = round.computeMeanWithout(otherBusyNanos.get(index));
       double limitNanos = Math.max(ratio * round.busyNanos, minGain * ADOPTER_LOAD * meanNanos);
-      delayNanos =
-          Math.clamp(delayNanos + otherBusyNanos.get(index) - limitNanos, 0, 2.0 * minDelayNanos);
+      double excessNanos = Math.min(otherBusyNanos.get(index) - limitNanos, maxRoundDelayNanos);
+      delayNanos = Math.clamp(delayNanos + excessNanos, 0, 2.0 * minDelayNanos);
     }
     if (otherBusyNanos.size() - 1 == rounds.size()) {
       List<Long> sampledNanos =
@@ -92,7 +96,7 @@ final class HostPace {
               .toList();
       double medianNanos = sampledNanos.isEmpty() ? 0 : Quantiles.median().compute(sampledNanos);
       double limitNanos = Math.max(ratio * openBusyNanos, minGain * ADOPTER_LOAD * medianNanos);
-      delayNanos += Math.max(0, otherBusyNanos.getLast() - limitNanos);
+      delayNanos += Math.clamp(otherBusyNanos.getLast() - limitNanos, 0, maxRoundDelayNanos);
     }
     return delayNanos >= minDelayNanos;
   }

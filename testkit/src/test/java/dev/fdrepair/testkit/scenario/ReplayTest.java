@@ -239,9 +239,9 @@ class ReplayTest {
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(expectedNodeCount);
   }
 
-  /** At 340 ms, one neighbor sees too small a gain until the other has replaced a worker. */
+  /** At 390 ms, one neighbor sees too small a gain until the other has replaced a worker. */
   @ParameterizedTest
-  @ValueSource(ints = {200, 340})
+  @ValueSource(ints = {200, 340, 390})
   void bothWorkersLeaveANodeAtAQuarterOfTheSpeed(int neighborMillis) {
     loadWorkload("insurer", 1000);
     int[] millisByNode = {200, 200, 200, neighborMillis, 800};
@@ -250,6 +250,17 @@ class ReplayTest {
         assertOneAttempt(new Fault(0.1, () -> fixture.setStepMillis(node -> millisByNode[node])));
 
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
+  }
+
+  /** Node 3 starts with one worker. Only it could take the last one of node 4. */
+  @Test
+  void nodeWithBusyCoresTakesNoWorker() {
+    loadWorkload("insurer", 1000);
+    fixture.setCpuShares(node -> node == 3 ? 0.5 : 1);
+
+    Pass pass = assertOneAttempt(new Fault(0.1, () -> setStepMillis(4, 1000)));
+
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT);
   }
 
   @Test
