@@ -87,6 +87,9 @@ class BrokenLinkTest {
       Runnable loseBroadcast =
           () -> {
             network.setPartition((source, target) -> source == 23 && target == 21);
+            // Otherwise a relay can bring the repeated message before the kill.
+            network.setRequestDelays(
+                method -> Duration.ofSeconds(method.equals("exchange.repeat") ? 1 : 0));
             paused.resume();
             fixture.simulation.schedule(
                 Duration.ofSeconds(1), fixture.cluster.getProcess(23)::kill);
