@@ -66,6 +66,6 @@ is [doubtful](../measurements/compilation-in-a-pass.md), so it was not adopted. 
 
 ## Open
 
-- The goal of 250 ms holds where a starting process does not take the others' cores, and is missed on one core per node. Separate two-core machines are not measured.
+- The goal of 250 ms holds where a starting process does not take the others' cores, and is missed on one core per node. [Separate two-core machines](../measurements/rolling-restart-on-machines.md) were measured later.
 - Each start still deposes the leaders of the node's groups once.
 - The second build differs only in its version number. No format has yet been gated by the active version.

@@ -48,7 +48,7 @@ A probe read one hot row, read cold rows and wrote, ten times per second each. A
 | No concurrent refinement. Its thread spun on a lock for 4 of the merge's 80 s, probably while the low-priority holder waited for the core | The probe's p99 in the merge fell from 83 to 51 ms |
 | No class unloading in a marking cycle, which applies to all nodes; one collector thread | The mean remark pause fell from 35 to 8 ms. These two were not measured separately |
 
-**25 ms is missed.** The cause of the remaining stalls was not found. Suspects are the locks that low-priority threads hold, the reclaim that a cgroup does in the faulting thread, and the other users of the machine.
+**25 ms is missed.** [A later entry](dense-latency.md) examines the remaining stalls. Suspects are the locks that low-priority threads hold, the reclaim that a cgroup does in the faulting thread, and the other users of the machine.
 The longer pauses of the larger heap were not examined either.
 
 ## Scans behind a long merge

@@ -22,7 +22,7 @@ table's export, two logs, exceptions and next pass with those from before. All p
 In the first run, one pass did not start within 60 s, because a split held the table's lock, and another timed out while nodes kept stopping. That run waited for `cluster status` between
 two faults, which took up to 20 s, so the script now injects them from another thread.
 
-In the second, at `4ae3f7f8`, a split held the lock for over two minutes. Neither that nor the failed requests were examined. The growth counts as complete once the cluster has its new shards, so
+In the second, at `4ae3f7f8`, a split held the lock for over two minutes. Both were [examined later](../bugs/moves-beside-dead-node-hide-leader.md). The growth counts as complete once the cluster has its new shards, so
 the splits of the tables can overlap with the shrinkage.
 
 The proxies of the fault suite cannot cut off added nodes, which learn the real addresses from the shard map. So each node gets a network namespace.
