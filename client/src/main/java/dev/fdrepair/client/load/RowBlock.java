@@ -2,6 +2,7 @@ package dev.fdrepair.client.load;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
@@ -9,9 +10,6 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.ZstdFrames;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Rows for one shard in the block format of this package. Not thread-safe. */
@@ -19,9 +17,6 @@ public final class RowBlock {
   /** Only a block of one row is larger. That is never compressed. */
   static final int MAX_ORDINARY_BYTES = 256 << 10;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final int SHORT_CELL_BYTES = 3 * Long.BYTES;
   private static final int SPARE_CAPACITY_DIVISOR = 8;
   private static final int MAX_TAG_BYTES = 10;
   private static final int MAX_LENGTH_BYTES = 5;
@@ -108,40 +103,19 @@ public final class RowBlock {
     if (bytes.length - size < maxSize) {
       bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, GROWTH_FACTOR * (size + maxSize)));
     }
-    int end = writeVarint(sourceTag, size);
-    for (int cell = 0; cell < lengths.length; cell++) {
-      int length = lengths[cell];
-      int offset = offsets[cell];
-      if (length >= 0
-          && length <= SHORT_CELL_BYTES
-          && offset <= buffer.length - SHORT_CELL_BYTES
-          && end < bytes.length - SHORT_CELL_BYTES) {
-        // Copying too much is harmless, and needs no branch that depends on the length.
-        bytes[end++] = (byte) (length + 1);
-        for (int i = 0; i < SHORT_CELL_BYTES; i += Long.BYTES) {
-          WORDS.set(bytes, end + i, (long) WORDS.get(buffer, offset + i));
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes, size, maxSize);
+    try {
+      output.writeUInt64NoTag(sourceTag);
+      for (int cell = 0; cell < lengths.length; cell++) {
+        output.writeUInt32NoTag(lengths[cell] + 1);
+        if (lengths[cell] > 0) {
+          output.writeRawBytes(buffer, offsets[cell], lengths[cell]);
         }
-        end += length;
-        continue;
       }
-      end = writeVarint(Integer.toUnsignedLong(length + 1), end);
-      if (length > 0) {
-        System.arraycopy(buffer, offset, bytes, end, length);
-        end += length;
-      }
+    } catch (IOException failure) {
+      throw new IllegalStateException("the row does not fit in the block", failure);
     }
-    size = end;
-  }
-
-  /** Returns the offset after the varint. */
-  private int writeVarint(long value, int start) {
-    int offset = start;
-    long rest = value;
-    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-      bytes[offset++] = (byte) (rest | 0x80);
-    }
-    bytes[offset] = (byte) rest;
-    return offset + 1;
+    size += output.getTotalBytesWritten();
   }
 
   /** Returns a request with the block's id and rows, which retains little spare capacity. */

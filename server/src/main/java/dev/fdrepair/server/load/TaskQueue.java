@@ -10,15 +10,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Starts tasks in the order of their priorities, one per core. Thirty concurrent loads would
- * otherwise have so many runnable threads that requests wait for a core, whatever their priority.
- * Thread-safe.
+ * Starts tasks in the order of their priorities, on half of the cores, because a node has two
+ * queues. With more runnable threads, a garbage collection waits for those that have no core, and
+ * all requests with it; see journal/design/merge-latency.md. Thread-safe.
  */
 final class TaskQueue {
   /** A task that is large or blocked delays the next one by no more than this. */
   private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(10);
 
-  private final Scheduler scheduler;
+  /** With two cores, one queue may use both, because the other is often empty. */
+private static final int MIN_SLOT_COUNT = 2;
+
+private final Scheduler scheduler;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::tieBreaker));
@@ -54,7 +57,8 @@ final class TaskQueue {
 
   private synchronized CompletableFuture<Boolean> acquireSlot(long priority, long tieBreaker) {
     var slot = new CompletableFuture<Boolean>();
-    if (usedSlotCount < scheduler.getParallelism()) {
+    int coreCount = scheduler.getParallelism();
+if (usedSlotCount < Math.min(coreCount, Math.max(MIN_SLOT_COUNT, Math.ceilDiv(coreCount, 2)))) {
       usedSlotCount++;
       slot.complete(true);
     } else {
