@@ -19,9 +19,9 @@ final class TaskQueue {
   private static final Duration MAX_SLOT_DURATION = Duration.ofSeconds(10);
 
   /** With two cores, one queue may use both, because the other is often empty. */
-private static final int MIN_SLOT_COUNT = 2;
+  private static final int MIN_SLOT_COUNT = 2;
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::tieBreaker));
@@ -58,7 +58,7 @@ private final Scheduler scheduler;
   private synchronized CompletableFuture<Boolean> acquireSlot(long priority, long tieBreaker) {
     var slot = new CompletableFuture<Boolean>();
     int coreCount = scheduler.getParallelism();
-if (usedSlotCount < Math.min(coreCount, Math.max(MIN_SLOT_COUNT, Math.ceilDiv(coreCount, 2)))) {
+    if (usedSlotCount < Math.min(coreCount, Math.max(MIN_SLOT_COUNT, Math.ceilDiv(coreCount, 2)))) {
       usedSlotCount++;
       slot.complete(true);
     } else {
