@@ -48,7 +48,7 @@ A phrase in under eight groups of a text column has neither a form nor a frequen
 ## The form of a text selects no winner
 
 The word count made a newer `Broadway` lose, against the directive, and missed `Keine Angabe` among streets of two words such as `Hauptstraße 5`. It is deleted. A missing digit
-is now a third sign in `UnlistedMarkers`, and any two of the three abort the pass. Among streets, two replaced values therefore suffice, and a marker that is already common in the
+is now a third sign in `UnlistedMarkers`, and any two of the three abort the pass. Among streets, four replaced values therefore suffice ([at first two](open-variants.md#a-fourth-tester)), and a marker that is already common in the
 table is caught too. `UNK` and `Invalid Date` joined the listed words.
 
 | Option | Why not |
@@ -63,7 +63,8 @@ table is caught too. `UNK` and `Invalid Date` joined the listed words.
 | Older values | Newer value | Or |
 |---|---|---|
 | Up to seven different cities | `Santa Monica` | `Keine Angabe` |
-| One numbered street | `Broadway` | `Onbekend` |
+| Up to three numbered streets | `Broadway` | `Onbekend` |
+| Up to three short numbers | `PH` | `ND` |
 
 The same holds for a marker among cities that has most of its rows in groups without a conflict, as a city has its residents. A rule without a dictionary treats both alike, so the user's directive
 decides. `ValueFormInvariantTest.rareMarkerWinsLikeTheNameThatHasItsForm` pins that.

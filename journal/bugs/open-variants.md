@@ -39,6 +39,43 @@ Those are fixed, and are tests. The following results differ from `703d3f02` and
 
 Feeds of only `kA0` beside `ka0`, or `0"` beside `0'`, are refused as near duplicates.
 
+## A fourth tester
+
+This one wrote none of the third tester's fixes, and tried only those. Files and passes were compared with `703d3f02` and `89c09be8`.
+
+**Passes.** Seventeen feeds of 400 unchanged keys and a few changed ones ran under `prefer latest`. `703d3f02` lets the newer value win in all.
+
+| Newer value | `89c09be8` | With `fb08d7aa` | Now |
+|---|---|---|---|
+| Two customers move to `Am Markt` or `One Market Plaza`; two take `office@ex.com` among addresses with digits, or `Pixel Fold` among numbered models | Wins | **Aborts** | Wins |
+| Two move to `Broadway`; two take `XL` among sizes; three take `Remote` among rooms | Loses | **Aborts** | Wins |
+| `Am Markt 3`; `Am Markt` with other residents; a new status, tier or surname | Wins | Wins | Wins |
+| One `Keine Angabe` among streets of three words; one `ND`, `TBA` or `ERR` among quantities | Loses | Wins | Wins |
+| Two `Keine Angabe` among such streets | Loses | Aborts | Wins |
+| `One Size` among sizes | Loses | Loses | Loses |
+| A new manager takes one account from each of 20 colleagues | Aborts | Aborts | Aborts |
+
+The aborts of the first two lines were a regression. A couple that moves in together is ordinary, and every later pass aborts too until an operator lifts all rewrite limits. `UnlistedMarkers` now needs
+four replaced values. That number is a judgement, not a measurement: a feed's marker usually recurs more often, and a household is seldom formed from four. The cost is the fifth line. Four keys that take
+one new text without the usual digit still abort the pass. A revert was rejected, because `Broadway` would again lose in silence.
+
+The markers that win, and `One Size`, are limits: `Keine Angabe`, `ND` and `One Size` differ only in letters from `Santa Monica`, `PH` and `sin datos`, which need the opposite result.
+
+**Files.** PostgreSQL 15's `COPY`, polars, DuckDB and pandas in four dialects wrote 800 tables, so 5,600 files. They have 1, 3, 10 or 60 rows, two to five columns, five kinds of key, and ten kinds of multi-line cell:
+addresses of five countries, comments, letters, logs and JSON. `703d3f02` reads all of them.
+
+| Files | Result |
+|--:|---|
+| 5,563 | The same cells as with `703d3f02`. They include every address, and every file with a numeric key or five columns. `89c09be8` refused nine |
+| 36 | Refused without `--quote`, as by `89c09be8`: nine tables of 3 to 60 rows, with two or three columns, a text key, and a multi-line comment with `Paid $1,200` |
+| 1 | Refused since `bb58039e`: the only row of a file with semicolons, `Anna Meyer;"Called, no answer.⏎Shipped; tracking sent"` |
+
+Those 37 are ordinary exports. They stay refused, because their lines are also complete rows, with no space after the comma, and the message names the remedy. Of the third tester's 23 refusals, which were judged
+from their description, only a multi-line cell in a file of one column is ordinary.
+
+**Keys and suggestions.** Eight feeds of new keys loaded: subaccounts such as `40000.000002`, two of serial times, two in hexadecimal, Persian digits, seats and `7½` beside `7`. `A00007X` beside `A7X`, and Devanagari
+digits beside ASCII ones, were refused. `rules set` accepted the suggestions for columns whose names have a line break, a quote or a backslash.
+
 ## Two anomalies of the history check were its model's
 
 It had reported violations after a `reject`, and a count of 142 instead of 143 after an `--if-newer` load. Its model predated these documented rules:

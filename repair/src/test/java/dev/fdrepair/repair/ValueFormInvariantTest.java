@@ -190,13 +190,15 @@ class ValueFormInvariantTest {
     "city, Keine Angabe, 12, 12, 0, 1",
     "city, Newtown, 12, 3, 0, 0",
     "city, Newtown, 12, 12, 4, 0",
-    "street, Keine Angabe, 2, 2, 0, 1",
-    "street, sin datos de calle, 2, 2, 0, 1",
+    "street, Keine Angabe, 4, 4, 0, 1",
+    "street, sin datos de calle, 4, 4, 0, 1",
     "street, Keine Angabe, 12, 12, 40, 1",
     "street, Broadway, 1, 1, 0, 0",
-    "street, Broadway, 3, 1, 0, 0",
-    "street, Broadway, 3, 3, 4, 0",
-    "house, Rose Cottage, 3, 3, 0, 0"
+    "street, One Market Plaza, 2, 2, 0, 0",
+    "quantity, XL, 3, 3, 0, 0",
+    "street, Broadway, 5, 1, 0, 0",
+    "street, Broadway, 5, 5, 4, 0",
+    "house, Rose Cottage, 5, 5, 0, 0"
   })
   void newTextThatWouldReplaceUnrelatedValuesStopsThePass(
       String column,
@@ -224,7 +226,11 @@ class ValueFormInvariantTest {
 
   /** The tables of a pair differ only in letters, so only a dictionary would show the marker. */
   @ParameterizedTest
-  @CsvSource({"city, Santa Monica, Keine Angabe, 7", "street, Broadway, Onbekend, 1"})
+  @CsvSource({
+    "city, Santa Monica, Keine Angabe, 7",
+    "street, Broadway, Onbekend, 3",
+    "quantity, PH, ND, 3"
+  })
   void rareMarkerWinsLikeTheNameThatHasItsForm(
       String column, String name, String marker, int groupCount) {
     for (String newest : List.of(name, marker)) {

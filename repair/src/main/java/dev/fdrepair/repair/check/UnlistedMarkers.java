@@ -39,6 +39,9 @@ import java.util.stream.Stream;
  * can have them too, so only the user can decide.
  */
 public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange exchange) {
+  /** Fewer are an ordinary change, such as two customers who move to one address. */
+  private static final int MIN_SUSPECT_REPLACED_VALUE_COUNT = 4;
+
   private static final int MIN_REPLACED_VALUE_COUNT = 8;
 
   /** This many different values suffice in any number of groups. Fewer need half of the groups. */
@@ -147,7 +150,7 @@ public record UnlistedMarkers(WorkingTable table, GroupCounter counter, Exchange
    * Whether the value of {@code spread}, which {@code totalRowCount} rows have, may be a marker.
    */
   private boolean isSuspect(Spread spread, long totalRowCount) {
-    return spread.replacedHashes().size() > 1
+    return spread.replacedHashes().size() >= MIN_SUSPECT_REPLACED_VALUE_COUNT
         && Booleans.countTrue(
                 spread.replacesManyValues(),
                 totalRowCount <= 2 * spread.rowCount(),
