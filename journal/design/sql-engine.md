@@ -110,6 +110,8 @@ protocol's earlier bugs passed. On 16 cores, the four `GROUP BY` queries were 2.
 
 ## Missed goals
 
+[parallel-reads.md](parallel-reads.md) has later figures, and corrects this estimate.
+
 **A parallel read is 1.1 times as fast as PostgreSQL's with `COPY`, and 0.85 times through a `ResultSet`, not twice as fast.** On four cores, PostgreSQL and the client
 together take 570 ns per row of `COPY`, so the goal is 285. The client takes 70, and the nodes 470:
 
