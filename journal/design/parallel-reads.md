@@ -23,7 +23,7 @@ Shares of a CPU profile of four nodes during `COPY`, scaled to the measured tota
 | **The nodes** | **425** | **210** | |
 | The client | 70 | 75 | |
 
-The two columns had 8 and 90 warm-up runs. After 10 to 30 runs, the compilers of eight JVMs still take 15 to 35 ns per row, because code that runs once per page
+The two columns had about 10 and 90 warm-up runs. After 10 to 30 runs, the compilers of eight JVMs still take 15 to 35 ns per row, because code that runs once per page
 needs that long to become hot. That much of the gain is not the code's.
 
 ## Changes
@@ -33,7 +33,7 @@ needs that long to become hot. That much of the gain is not the code's.
 | **Slots.** A decoded entry lies in a fixed slot of 8 or 16 bytes, and a longer one in an overflow list. Offsets and bytes were two dependent cache misses | A microbenchmark with 48 dictionaries of 240,000 entries: from 39-58 to 8-16 ns per cell. With 2,500 entries: from 5 to 1.5-3 |
 | **One transposing loop** with a cursor per column. It overwrites each header with a neutral byte, so one search of the whole batch replaces a search per cell | From 70 to 28 ns per row. One flat loop instead of one per row: from 32 to 18-26 in a microbenchmark |
 | **Writes of 512 KiB** after the first 64 KiB, if the SQL pool has room. A write costs about 50 µs of wake-ups in a virtual machine | From 80 to 32 ns per row. The client's kernel time rose by about 5 |
-| **Four dictionary blocks per call** | The setup's share fell from 8% to 5% of the profile |
+| **Four dictionary blocks per call** | The setup fell from about 14 to 9 ns per row, by the profiles |
 | **`fdrepair.locate_split`** | Not isolated. The benchmark's round robin had already put many splits on their leaders. Its purpose is that the examples no longer send a whole table through one node |
 
 A page is still released only after its blocks have been verified again.
@@ -59,18 +59,18 @@ A page is still released only after its blocks have been verified again.
 | psycopg 3, `copy.rows()`; 3 runs | 3.15 | 3.53 | 3.28 | 1.1 | 1.1 |
 
 A `ResultSet` takes 300 to 400 ns per row, and psycopg several µs. The replay server is in Python, and its latency per fetch counts. By CPU time alone, a server that
-cost nothing would be 2.1 to 2.5 times as fast as PostgreSQL through a `ResultSet`, so the goal would leave it at most 65 ns per row, and the kernel takes 30 of those. Spark reads through a `ResultSet`, and was not timed.
+cost nothing would be 2.2 to 2.5 times as fast as PostgreSQL through a `ResultSet`, so the goal would leave it at most 80 ns per row, and the kernel takes 30 of those. Spark reads through a `ResultSet`, and was not timed.
 
 ## What stands in the way
 
-**With `COPY`, four comparisons on 16 busy cores gave 1.8, 1.8, 1.9 and 1.95.** By CPU time the factor is 1.8 to 1.9, and 2 needs 10 to 30 ns less. No step has more than a
-ninth of the time. These were not built:
+**With `COPY`, four comparisons on 16 busy cores, of which the last figure predates some changes, gave 1.8, 1.8, 1.9 and 1.95.** By CPU time the factor is 1.8 to 1.9, and 2 needs 10 to 30 ns less. No method has more than a
+tenth of the time. These were not built:
 
 - The shard could write the protocol's rows from its slots. A microbenchmark gives 10 to 15 ns per row, in place of about 40. The shards would have to know
   PostgreSQL's formats, and a resumed scan needs the keys by column.
 - A session could scan its own node's shard on its own thread, which would save about 25 ns of pages and wake-ups. It would bypass the scan's admission, priority and failover.
 
-A node's first read takes 1.4 to 1.9 s, against PostgreSQL's 0.7 to 1.2 s, because its code is not yet compiled.
+The first `COPY` of new nodes took 6.9 s against PostgreSQL's 2.3 s, on four cores beside a test, because their code was not yet compiled.
 
 ## Point reads
 
