@@ -144,7 +144,7 @@ def explain_delay(spans: list[Span]) -> list[float]:
         return last.get_number(name) - median(span.get_number(name) for span in spans)
 
     cpu = get_excess("cpu") / max(1, last.get_number("workers"))
-    lookups = get_excess("lookup_wait") + get_excess("task_wait")
+    lookups = get_excess("lookup_wait")
     return [get_excess("start"), cpu, lookups, get_excess("done") - cpu - lookups]
 
 

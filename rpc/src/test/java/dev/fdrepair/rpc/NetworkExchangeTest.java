@@ -12,7 +12,6 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.exchange.PeerRequests;
-import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -105,17 +104,12 @@ class NetworkExchangeTest {
       Function<LogicalWorker, byte[]> function =
           exchange -> {
             PeerRequests requests = exchange.getRequests();
-            requests.serveRequests(
-                Service.LOOKUPS,
-                _ -> {
-                  answerCount.incrementAndGet();
-                  return response;
-                });
+            requests.serveRequests(_ -> {
+              answerCount.incrementAndGet();
+              return response;
+            });
             if (exchange.getWorkerIndex() == 0) {
-              assertThat(
-                      requests
-                          .callWorkers(Service.LOOKUPS, Map.of(1, new byte[1], 2, new byte[1]))
-                          .values())
+              assertThat(requests.callWorkers(Map.of(1, new byte[1], 2, new byte[1])).values())
                   .hasSize(2)
                   .allMatch(bytes -> Arrays.equals(bytes, response));
             }
@@ -162,9 +156,9 @@ class NetworkExchangeTest {
             // These payloads exceed the heap of the log.
             checkRounds(exchange);
             PeerRequests requests = exchange.getRequests();
-            requests.serveRequests(Service.LOOKUPS, _ -> new byte[] {isReplay ? response : 7});
+            requests.serveRequests(_ -> new byte[] {isReplay ? response : 7});
             if (exchange.getWorkerIndex() == 0) {
-              var _ = requests.callWorkers(Service.LOOKUPS, Map.of(1, new byte[1]));
+              var _ = requests.callWorkers(Map.of(1, new byte[1]));
               hosts.getLast().close();
               isLost.set(true);
               hosts.getFirst().setMembership(Membership.INITIAL.withChange(1));
@@ -215,10 +209,10 @@ class NetworkExchangeTest {
   private static void checkRequests(Exchange exchange) {
     byte worker = (byte) exchange.getWorkerIndex();
     PeerRequests requests = exchange.getRequests();
-    requests.serveRequests(Service.LOOKUPS, request -> new byte[] {request[0], worker});
+    requests.serveRequests(request -> new byte[] {request[0], worker});
     List<Integer> workers = IntStream.range(0, exchange.getWorkerCount()).boxed().toList();
 
-    assertThat(requests.callWorkers(Service.LOOKUPS, Maps.toMap(workers, _ -> new byte[] {worker})))
+    assertThat(requests.callWorkers(Maps.toMap(workers, _ -> new byte[] {worker})))
         .hasSameSizeAs(workers)
         .allSatisfy((peer, response) -> assertThat(response).containsExactly(worker, peer));
     assertThat(exchange.sumLongs(1)).containsExactly(workers.size());

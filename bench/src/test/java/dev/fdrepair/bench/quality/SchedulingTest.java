@@ -43,62 +43,6 @@ class SchedulingTest {
     assertThat(mixed.roundCount()).isLessThan(inRounds.roundCount());
   }
 
-  /** With 0 direct calls, a thief returns its results after several rounds. */
-  @ParameterizedTest
-  @CsvSource({"insurer, 64", "claims, 0", "logistics, 64", "random, 0"})
-  void stolenTasksChangeNoRewrite(String name, int maxDirectCallCount) {
-    Workload workload = Workloads.createWorkload(name, 12_000, 3, Map.of("error-rate", "0.3"));
-    var table = new WorkloadTable(workload, 2, scheduler);
-    var theft = new CompletableFuture<Boolean>().orTimeout(30, TimeUnit.SECONDS);
-
-    var outcome =
-        table.runJob(context ->
-            runPass(
-                context.exchange().getWorkerIndex() == 0 ? delayTasks(context, theft) : context,
-                maxDirectCallCount));
-
-    assertThat(theft).isCompletedWithValue(true);
-    assertThat(outcome.results()).isEqualTo(runPass(table, maxDirectCallCount).results());
-  }
-
-  /**
-   * Returns a context with one core, whose tasks wait for {@code theft}. That completes when
-   * another thread than the worker's encodes tasks.
-   */
-  private WorkerContext delayTasks(WorkerContext context, CompletableFuture<Boolean> theft) {
-    Thread workerThread = Thread.currentThread();
-    Scheduler delaying =
-        Reflection.newProxy(
-            Scheduler.class,
-            (proxy, method, arguments) -> {
-              switch (method.getName()) {
-                case "getParallelism" -> {
-                  return 1;
-                }
-                case "yieldTask" -> scheduler.await(theft);
-                case "mapInParallel" -> {
-                  if (!Thread.currentThread().equals(workerThread)
-                      && !((List<?>) arguments[0]).isEmpty()) {
-                    theft.complete(true);
-                  }
-                }
-                default -> {}
-              }
-              return method.isDefault()
-                  ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                  : method.invoke(scheduler, arguments);
-            });
-    return new WorkerContext(
-        context.schema(),
-        context.rules(),
-        context.batches(),
-        context.exchange(),
-        delaying,
-        context.memoryBudgetBytes(),
-        context.scratchSpace(),
-        context.phaseListener());
-  }
-
   private static WorkloadTable.JobOutcome<List<List<Rewrite>>> runPass(
       WorkloadTable table, int maxDirectCallCount) {
     return table.runJob(context -> runPass(context, maxDirectCallCount));

@@ -24,16 +24,6 @@ public interface Exchange {
 
   int getWorkerCount();
 
-  /** Whether {@code worker} computes on the same cores as this one. */
-  default boolean sharesNodeWith(int worker) {
-    return worker == getWorkerIndex();
-  }
-
-  /** Whether {@code worker} does, or could after the loss of a node. */
-  default boolean mayShareNodeWith(int worker) {
-    return sharesNodeWith(worker);
-  }
-
   /**
    * Returns the instance of {@code type} that another worker of this node has created since the
    * same round, or else a new one. It is for thread-safe caches of what all workers compute alike.

@@ -200,22 +200,21 @@ public final class InMemoryCluster {
     }
 
     @Override
-    public void serveRequests(Service service, UnaryOperator<byte[]> handler) {
-      servers[workerIndex].setHandler(service, handler);
+    public void serveRequests(UnaryOperator<byte[]> handler) {
+      servers[workerIndex].setHandler(handler);
     }
 
     @Override
     public void stopServing() {
-      servers[workerIndex].removeHandlers();
+      servers[workerIndex].removeHandler();
     }
 
     @Override
-    public SortedMap<Integer, byte[]> callWorkers(
-        Service service, Map<Integer, byte[]> requestsByWorker) {
+    public SortedMap<Integer, byte[]> callWorkers(Map<Integer, byte[]> requestsByWorker) {
       int interval = servers[workerIndex].getInterval();
       SortedMap<Integer, CompletableFuture<byte[]>> calls = new TreeMap<>();
-      requestsByWorker.forEach((worker, request) ->
-          calls.put(worker, servers[worker].submitRequest(interval, service, request)));
+      requestsByWorker.forEach(
+          (worker, request) -> calls.put(worker, servers[worker].submitRequest(interval, request)));
       SortedMap<Integer, byte[]> responses = new TreeMap<>();
       requestsByWorker.forEach((worker, request) -> {
         byte[] response = scheduler.await(Objects.requireNonNull(calls.get(worker)));

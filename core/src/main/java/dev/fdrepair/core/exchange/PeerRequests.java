@@ -2,7 +2,6 @@ package dev.fdrepair.core.exchange;
 
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 
 /**
@@ -14,12 +13,6 @@ import java.util.function.UnaryOperator;
  * <p>Only the worker's task calls these methods.
  */
 public interface PeerRequests {
-  /** The independent users of requests. Each has its own handler and its own task. */
-  enum Service {
-    LOOKUPS,
-    TASKS
-  }
-
   /**
    * Answers the requests of the current interval, one at a time. Every worker that another one may
    * call in this interval must call this before its next round. When that round returns, {@code
@@ -29,23 +22,13 @@ public interface PeerRequests {
    *     worker fails with that exception. A replay repeats the requests in another order, so that
    *     order should affect neither a response nor a later message.
    */
-  void serveRequests(Service service, UnaryOperator<byte[]> handler);
+  void serveRequests(UnaryOperator<byte[]> handler);
 
   /**
-   * For a {@code handler} whose responses depend on timing. When a lost worker is replayed, {@code
-   * replayHandler} first receives each request that it had answered in the interval, with that
-   * response. It must have the same effect, and compute the same response again.
-   */
-  default void serveRequests(
-      Service service, UnaryOperator<byte[]> handler, BinaryOperator<byte[]> replayHandler) {
-    serveRequests(service, handler);
-  }
-
-  /**
-   * Waits for the end of all handlers. A failing worker calls it before it frees what they read.
+   * Waits for the end of the handler. A failing worker calls it before it frees what that reads.
    */
   void stopServing();
 
   /** Sends each request to its worker, which may be this one, and blocks for all responses. */
-  SortedMap<Integer, byte[]> callWorkers(Service service, Map<Integer, byte[]> requestsByWorker);
+  SortedMap<Integer, byte[]> callWorkers(Map<Integer, byte[]> requestsByWorker);
 }

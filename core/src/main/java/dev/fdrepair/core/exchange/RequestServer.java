@@ -8,12 +8,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.exchange.PeerRequests.Service;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -24,23 +20,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * One worker's queue of received {@link PeerRequests}. A request waits until the worker has reached
  * its interval and has a handler. Thread-safe; only the worker's task may call {@link
- * #finishInterval} and {@link #removeHandlers}, which block.
+ * #finishInterval} and {@link #removeHandler}, which block.
  */
 public final class RequestServer {
   private final Scheduler scheduler;
   private final Consumer<FdRepairException> failureListener;
   private final List<Request> queue = new ArrayList<>();
-  private final Map<Service, UnaryOperator<byte[]>> handlers = new EnumMap<>(Service.class);
+  private @Nullable UnaryOperator<byte[]> handler;
 
-  /** The end of the task of each service that has one. */
-  private final Map<Service, CompletableFuture<Boolean>> taskEnds = new EnumMap<>(Service.class);
+  /** The end of the task that answers requests, while there is one. */
+  private @Nullable CompletableFuture<Boolean> taskEnd;
 
   private int interval;
   private boolean isClosed;
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Request(
-      int interval, Service service, byte[] message, CompletableFuture<byte[]> response) {}
+  private record Request(int interval, byte[] message, CompletableFuture<byte[]> response) {}
 
   private record Call(Request request, UnaryOperator<byte[]> handler) {}
 
@@ -59,50 +54,50 @@ public final class RequestServer {
    * Yields the response. It fails with FENCED if {@code requestInterval} ends before that, and with
    * UNAVAILABLE if the worker fails.
    */
-  public synchronized CompletableFuture<byte[]> submitRequest(
-      int requestInterval, Service service, byte[] message) {
+  public synchronized CompletableFuture<byte[]> submitRequest(int requestInterval, byte[] message) {
     var response = new CompletableFuture<byte[]>();
     if (isClosed || requestInterval < interval) {
       return CompletableFuture.failedFuture(createRefusal());
     }
-    queue.add(new Request(requestInterval, service, message, response));
-    startTask(service);
+    queue.add(new Request(requestInterval, message, response));
+    startTask();
     return response;
   }
 
-  public synchronized void setHandler(Service service, UnaryOperator<byte[]> handler) {
+  public synchronized void setHandler(UnaryOperator<byte[]> newHandler) {
     if (!isClosed) {
-      checkState(handlers.put(service, handler) == null, "%s already has a handler", service);
-      startTask(service);
+      checkState(handler == null, "interval %s already has a handler", interval);
+      handler = newHandler;
+      startTask();
     }
   }
 
   /** Follows each round, after which only repeated requests of its interval can be left. */
   public void finishInterval() {
-    removeHandlers();
+    removeHandler();
     synchronized (this) {
       interval++;
     }
     failRequests(request -> request.interval < interval);
   }
 
-  /** Also waits for the end of the handlers that are running. */
-  public void removeHandlers() {
-    CompletableFuture<?>[] ends;
+  /** Also waits for the end of the handler, if it is running. */
+  public void removeHandler() {
+    CompletableFuture<Boolean> end;
     synchronized (this) {
-      handlers.clear();
-      ends = taskEnds.values().toArray(CompletableFuture<?>[]::new);
+      handler = null;
+      end = taskEnd;
     }
-    if (ends.length > 0) {
-      scheduler.await(CompletableFuture.allOf(ends));
+    if (end != null) {
+      scheduler.await(end);
     }
   }
 
-  /** Refuses all queued and later requests, and releases the handlers with their state. */
+  /** Refuses all queued and later requests, and releases the handler with its state. */
   public void close() {
     synchronized (this) {
       isClosed = true;
-      handlers.clear();
+      handler = null;
     }
     failRequests(_ -> true);
   }
@@ -116,21 +111,18 @@ public final class RequestServer {
     requests.forEach(request -> request.response.completeExceptionally(createRefusal()));
   }
 
-  private void startTask(Service service) {
-    if (!taskEnds.containsKey(service) && findRequest(service) >= 0) {
-      taskEnds.put(service, new CompletableFuture<>());
-      Callable<Object> task = Executors.callable(() -> answerRequests(service));
-      // An answer to a lookup is short, and all callers wait for the slowest one.
+  /** An answer is short, and all callers wait for the slowest one, so it has normal priority. */
+  private void startTask() {
+    if (taskEnd == null && findRequest() >= 0) {
+      taskEnd = new CompletableFuture<>();
       Futures.logFailure(
           "serving requests",
-          service == Service.LOOKUPS
-              ? scheduler.startTask("serve-requests", task)
-              : scheduler.startBackgroundTask("serve-requests", task));
+          scheduler.startTask("serve-requests", Executors.callable(this::answerRequests)));
     }
   }
 
-  private void answerRequests(Service service) {
-    for (Call call = takeCall(service); call != null; call = takeCall(service)) {
+  private void answerRequests() {
+    for (Call call = takeCall(); call != null; call = takeCall()) {
       try {
         call.request.response.complete(call.handler.apply(call.request.message));
       } catch (RuntimeException | VirtualMachineError | AssertionError failure) {
@@ -141,21 +133,20 @@ public final class RequestServer {
     }
   }
 
-  /** Returns null, and ends the service's task, if no request is ready. */
-  private synchronized @Nullable Call takeCall(Service service) {
-    int index = findRequest(service);
+  /** Returns null, and ends the task, if no request is ready. */
+  private synchronized @Nullable Call takeCall() {
+    int index = findRequest();
     if (index < 0) {
-      requireNonNull(taskEnds.remove(service)).complete(true);
+      CompletableFuture<Boolean> end = requireNonNull(taskEnd);
+      taskEnd = null;
+      end.complete(true);
       return null;
     }
-    return new Call(queue.remove(index), requireNonNull(handlers.get(service)));
+    return new Call(queue.remove(index), requireNonNull(handler));
   }
 
-  private int findRequest(Service service) {
-    return handlers.containsKey(service)
-        ? Iterables.indexOf(
-            queue, request -> request.interval == interval && request.service == service)
-        : -1;
+  private int findRequest() {
+    return handler != null ? Iterables.indexOf(queue, request -> request.interval == interval) : -1;
   }
 
   private synchronized FdRepairException createRefusal() {

@@ -28,8 +28,6 @@ public final class RoundTrace {
   public enum Counter {
     /** Nanoseconds of waiting for direct lookups. */
     LOOKUP_WAIT,
-    /** Nanoseconds of waiting for stolen tasks, or for the receipt of their results. */
-    TASK_WAIT,
     /** Direct requests. */
     CALLS,
     /** Rows whose search has started here. */
@@ -150,7 +148,7 @@ public final class RoundTrace {
       span.setField(
           Ascii.toLowerCase(counter.name()),
           switch (counter) {
-            case LOOKUP_WAIT, TASK_WAIT, PROBE_TIME -> count / workerCount / 1_000_000;
+            case LOOKUP_WAIT, PROBE_TIME -> count / workerCount / 1_000_000;
             case CALLS, ROWS, SELECTED_ROWS, KEYS, PROBES -> count;
           });
     }

@@ -60,16 +60,6 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
-  public boolean sharesNodeWith(int worker) {
-    return delegate.sharesNodeWith(worker);
-  }
-
-  @Override
-  public boolean mayShareNodeWith(int worker) {
-    return delegate.mayShareNodeWith(worker);
-  }
-
-  @Override
   public <T> T shareOnNode(Class<T> type, Supplier<T> factory) {
     return delegate.shareOnNode(type, factory);
   }

@@ -57,11 +57,6 @@ record DecisionWriter(
         phrase, List.of(rule.index()), counts.rowCount(), counts.listValueCounts());
   }
 
-  /** Returns the writer for the rows of the table of {@code otherRules}. */
-  DecisionWriter withRules(RuleIndex otherRules) {
-    return new DecisionWriter(otherRules, rewrites, losses, sample, sources);
-  }
-
   /** Records the states of the rewrites of {@code choice} for later iterations. */
   void recordStates(RowEvaluation.Choice choice, int iteration) {
     int row = choice.row().getIndex();

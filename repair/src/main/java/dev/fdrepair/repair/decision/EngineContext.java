@@ -49,21 +49,6 @@ record EngineContext(
     return rules.getMaxChainLength() + EXTRA_LOOKUP_BATCH_COUNT;
   }
 
-  /** Returns the context for the rows of the table of {@code otherRules}. */
-  EngineContext withRules(RuleIndex otherRules) {
-    return new EngineContext(
-        otherRules,
-        parameters,
-        rewrites,
-        counter,
-        exchange,
-        scheduler,
-        memory,
-        slabs,
-        memoryBudgetBytes,
-        timer);
-  }
-
   /** Returns the determinant of a group of the rules. */
   Determinant findDeterminant(GroupKey key) {
     return Iterables.find(

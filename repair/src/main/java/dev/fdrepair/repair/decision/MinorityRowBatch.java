@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The searches without a vote of the positions {@code [start, end)} of some minority cells, which
- * are this worker's own or stolen ones. Several threads may work on different positions.
+ * The searches without a vote of the positions {@code [start, end)} of some minority cells. Several
+ * threads may work on different positions.
  */
 final class MinorityRowBatch {
   /**
@@ -46,20 +46,15 @@ final class MinorityRowBatch {
 
   MinorityRowBatch(
       EngineContext context, DecisionModel model, MinorityCells cells, int start, int end) {
-    this.context = context.withRules(cells.getRules());
+    this.context = context;
     this.cells = cells;
     this.start = start;
     costs = model.costs();
-    writer = model.writer().withRules(cells.getRules());
+    writer = model.writer();
     outcomes = new Outcome[end - start];
   }
 
-  /** Returns null for a row that needs a vote, or whose search is incomplete. */
-  @Nullable Outcome findOutcome(int position) {
-    return outcomes[position - start];
-  }
-
-  void setOutcome(int position, Outcome outcome) {
+  private void setOutcome(int position, Outcome outcome) {
     outcomes[position - start] = outcome;
   }
 

@@ -35,7 +35,6 @@ final class PhaseTimer {
   private final Map<String, Usage> usagesByPhase = new LinkedHashMap<>();
   private String currentPhase = "";
   private Usage phaseStart;
-  private long stolenRowCount;
 
   PhaseTimer(Scheduler scheduler, Exchange exchange) {
     this.scheduler = scheduler;
@@ -48,10 +47,6 @@ final class PhaseTimer {
     endPhase();
     currentPhase = name;
     exchange.getTrace().startStep(name);
-  }
-
-  void countStolenRows(int rowCount) {
-    stolenRowCount += rowCount;
   }
 
   void logPhases() {
@@ -69,10 +64,7 @@ final class PhaseTimer {
                 + usage.roundCount));
     LOGGER
         .atLevel(nanos < MIN_REPORTED_DURATION.toNanos() ? Level.DEBUG : Level.INFO)
-        .log(
-            "Inference phases (ms/ms waiting/rounds): {}; rows of other nodes: {}",
-            text,
-            stolenRowCount);
+        .log("Inference phases (ms/ms waiting/rounds): {}", text);
   }
 
   private void endPhase() {

@@ -8,11 +8,11 @@ import java.util.function.Supplier;
 /**
  * Repairs the rows that lose to unread majorities by a decisive margin, which are most dirty rows.
  * It uses the engine's search and cost function, but no vote, so a row's objects live only for as
- * long as it waits for lookups. The rows are divided into tasks, which idle workers steal.
+ * long as it waits for lookups.
  */
 record UnambiguousRepairPhase(EngineContext context, DecisionModel model, MinorityCells cells) {
   /**
-   * What the phase has learned on this worker, from its own rows and the stolen ones.
+   * What the phase has learned on this worker.
    *
    * @param errorCounts the errors that its rewrites correct
    * @param groupsToLoad the groups whose majority a row has challenged
@@ -57,7 +57,7 @@ record UnambiguousRepairPhase(EngineContext context, DecisionModel model, Minori
           tasks.runTasksDuringRounds(() -> retractions.checkAllMajorities(cells));
         }
         tasks
-            .runTasks(selectedRowCount, result::addOutcome)
+            .runTasks(selectedRowCount)
             .forEachOutcome(outcome -> {
               result.addOutcome(outcome);
               byte[] rewrites = outcome.rewrites();

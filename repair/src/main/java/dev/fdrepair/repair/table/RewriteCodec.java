@@ -9,7 +9,6 @@ import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,6 @@ final class RewriteCodec {
   /** Each rewrite repeats its explanation, and staging holds about ten copies of one rewrite. */
   private static final int MAX_TOP_VALUE_BYTES = 256 << 10;
 
-  private static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
 
   /** The fields of a cause that depend on no cell, so that a pass has few combinations of them. */
   record Kind(
@@ -77,36 +75,6 @@ final class RewriteCodec {
         new Explanation(kind.phrase, kind.ruleIndexes, cellCount, Arrays.asList(topValues));
     return new RewriteCause(
         classId, kind.ruleIndex, kind.reason, explanation, decision, spreadEditTime, kind.origin);
-  }
-
-  /** Appends {@code cause} with its kind in place of the kind's index, for another instance. */
-  void exportCause(ByteSlice cause, MessageWriter writer) {
-    MessageReader reader = cause.openReader();
-    Kind kind = getKind(reader.readInt());
-    writer.writeVarint(kind.ruleIndex);
-    writer.writeVarint(REASONS.indexOf(kind.reason));
-    writer.writeByteString(kind.phrase.getBytes(StandardCharsets.UTF_8));
-    writer.writeList(kind.ruleIndexes, index -> writer.writeVarint(index));
-    writer.writeBoolean(kind.isConfirmed);
-    writer.writeBoolean(kind.spreadsEdit);
-    writer.writeValue(kind.origin);
-    writer.writeRawBytes(reader.readRemainingBytes());
-  }
-
-  /** Reverses {@link #exportCause} of any instance. */
-  void importCause(ByteSlice cause, MessageWriter writer) {
-    MessageReader reader = cause.openReader();
-    writeKindIndex(
-        new Kind(
-            reader.readInt(),
-            REASONS.get(reader.readInt()),
-            new String(reader.readByteString(), StandardCharsets.UTF_8),
-            reader.readList(reader::readInt),
-            reader.readBoolean(),
-            reader.readBoolean(),
-            reader.readValue()),
-        writer);
-    writer.writeRawBytes(reader.readRemainingBytes());
   }
 
   private void writeKindIndex(Kind kind, MessageWriter writer) {

@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -112,20 +111,6 @@ public final class WorkingTable {
     Arrays.fill(domains, ValueDomain.UNKNOWN);
 
     this.ignoredValues = Set.copyOf(ruleSet.ignoredValues());
-  }
-
-  /**
-   * Returns a table of other {@code rows}, with all that the pass has learned about the columns.
-   */
-  public WorkingTable withRows(RowBatch rows) {
-    var table = new WorkingTable(schema, ruleSet, List.of(rows));
-    table.mixedTimeColumnsByDependent.putAll(mixedTimeColumnsByDependent);
-    table.unorderedCellsByColumn.putAll(unorderedCellsByColumn);
-    System.arraycopy(domains, 0, table.domains, 0, domains.length);
-    table.realKeys = realKeys;
-    table.isolatedKeys = isolatedKeys;
-    table.latestOrder = latestOrder;
-    return table;
   }
 
   public Schema getSchema() {
@@ -269,37 +254,6 @@ public final class WorkingTable {
           reader.readEncodedValue(),
           causes.addCause(reader.readSlice(), decisionIndex));
     }
-  }
-
-  /** Converts a result of {@link #encodeRewrites} for another table. Thread-safe. */
-  public byte[] exportRewrites(byte[] rewrites) {
-    return convertRewrites(
-        0, ByteSlice.of(rewrites), changeLog.getCauses().getCodec()::exportCause);
-  }
-
-  /** Reverses {@link #exportRewrites} for {@code row} of this table. Thread-safe. */
-  public byte[] importRewrites(int row, ByteSlice rewrites) {
-    return convertRewrites(row, rewrites, changeLog.getCauses().getCodec()::importCause);
-  }
-
-  private static byte[] convertRewrites(
-      int row, ByteSlice rewrites, BiConsumer<ByteSlice, MessageWriter> causeConverter) {
-    var writer = new MessageWriter(TYPICAL_ROW_BYTES);
-    var cause = new MessageWriter(TYPICAL_ROW_BYTES / 2);
-    MessageReader reader = rewrites.openReader();
-    var _ = reader.readInt();
-    writer.writeVarint(row);
-    writer.writeBoolean(reader.readBoolean());
-    writer.writeByteString(reader.readSlice());
-    while (reader.hasRemaining()) {
-      writer.writeVarint(reader.readInt());
-      writer.writeBoolean(reader.readBoolean());
-      writer.writeRawBytes(reader.readEncodedValue());
-      cause.clear();
-      causeConverter.accept(reader.readSlice(), cause);
-      writer.writeByteString(cause);
-    }
-    return writer.toByteArray();
   }
 
   /** Returns the cells that now differ from the snapshot. */

@@ -42,8 +42,7 @@ abstract class EncodedRequests implements PeerRequests {
   }
 
   /** Yields the encoded response to each encoded request. It stays incomplete after a failure. */
-  abstract List<CompletableFuture<ByteString>> startCalls(
-      Service service, List<Integer> workers, byte[][] messages);
+  abstract List<CompletableFuture<ByteString>> startCalls(List<Integer> workers, byte[][] messages);
 
   RequestServer getServer() {
     return server;
@@ -65,23 +64,21 @@ abstract class EncodedRequests implements PeerRequests {
 
   @Override
   public void stopServing() {
-    server.removeHandlers();
+    server.removeHandler();
   }
 
   @Override
-  public SortedMap<Integer, byte[]> callWorkers(
-      Service service, Map<Integer, byte[]> requestsByWorker) {
+  public SortedMap<Integer, byte[]> callWorkers(Map<Integer, byte[]> requestsByWorker) {
     mailbox.checkOpen();
     List<Integer> workers = List.copyOf(requestsByWorker.keySet());
     byte[][] requests = encodePayloads(requestsByWorker.values().toArray(byte[][]::new));
-    List<CompletableFuture<ByteString>> calls = startCalls(service, workers, requests);
+    List<CompletableFuture<ByteString>> calls = startCalls(workers, requests);
     long startNanos = scheduler.getNanoTime();
     setWaiting(true);
     List<ByteString> encoded = mailbox.awaitConcurrently(Futures.collectResults(calls));
     long elapsedNanos = scheduler.getNanoTime() - startNanos;
     setWaiting(false);
-    trace.addCount(
-        service == Service.TASKS ? Counter.TASK_WAIT : Counter.LOOKUP_WAIT, elapsedNanos);
+    trace.addCount(Counter.LOOKUP_WAIT, elapsedNanos);
     trace.addCount(Counter.CALLS, calls.size());
     byte[][] responses =
         codec.decodePayloads(encoded.toArray(ByteString[]::new), mailbox.getMemory());

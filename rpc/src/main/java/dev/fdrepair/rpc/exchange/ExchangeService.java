@@ -6,7 +6,6 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.core.exchange.RoundTrace;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
@@ -173,10 +172,7 @@ public final class ExchangeService {
   private CompletableFuture<BytesValue> answerRequest(PeerRequest request) {
     return getMailbox(request.getExchangeId())
         .getRequestServer()
-        .submitRequest(
-            request.getInterval(),
-            PeerRequests.Service.valueOf(request.getService()),
-            request.getData().toByteArray())
+        .submitRequest(request.getInterval(), request.getData().toByteArray())
         .thenApply(response -> BytesValue.of(UnsafeByteOperations.unsafeWrap(response)));
   }
 

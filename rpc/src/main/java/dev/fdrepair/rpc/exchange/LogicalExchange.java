@@ -12,7 +12,6 @@ import dev.fdrepair.core.exchange.WorkerResources;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.WorkerCall;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,18 +182,6 @@ final class LogicalExchange implements LogicalWorker {
     return host.plan().getWorkerCount();
   }
 
-  /** A replay must get the same results, so this ignores the moves. */
-  @Override
-  public boolean sharesNodeWith(int worker) {
-    return host.plan().getInitialNode(worker) == host.plan().getInitialNode(workerIndex);
-  }
-
-  @Override
-  public boolean mayShareNodeWith(int worker) {
-    List<List<Integer>> nodesByWorker = host.plan().nodesByWorker();
-    return !Collections.disjoint(nodesByWorker.get(worker), nodesByWorker.get(workerIndex));
-  }
-
   @Override
   public <T> T shareOnNode(Class<T> type, Supplier<T> factory) {
     return type.cast(sharedObjects.computeIfAbsent(List.of(type, roundCount), _ -> factory.get()));
@@ -216,7 +203,6 @@ final class LogicalExchange implements LogicalWorker {
     RoundEntry entry = enterRound(new SharedRound.Input(outgoing, contribution, combiner), false);
     long startNanos = host.scheduler().getNanoTime();
     if (replay != null) {
-      // Idle work could include a task that an earlier instance has given to a thief.
       replayRound(replay, entry);
     } else {
       idleWork.workUntil(entry.result);

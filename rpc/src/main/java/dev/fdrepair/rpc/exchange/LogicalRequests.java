@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -76,53 +74,40 @@ final class LogicalRequests extends EncodedRequests {
   CompletableFuture<WorkerResponse> submitRequest(WorkerRequest request) {
     WorkerCall call = request.getCall();
     return getServer()
-        .submitRequest(
-            call.getInterval(), Service.valueOf(call.getService()), request.toByteArray())
+        .submitRequest(call.getInterval(), request.toByteArray())
         .thenApply(bytes ->
             Messages.parseMessage(WorkerResponse.parser(), UnsafeByteOperations.unsafeWrap(bytes)));
   }
 
   @Override
-  public void serveRequests(Service service, UnaryOperator<byte[]> handler) {
-    serveRequests(service, handler, (request, _) -> handler.apply(request));
-  }
-
-  @Override
-  public void serveRequests(
-      Service service, UnaryOperator<byte[]> handler, BinaryOperator<byte[]> replayHandler) {
+  public void serveRequests(UnaryOperator<byte[]> handler) {
     loadLoggedCalls();
-    Predicate<WorkerCall> isOfService = call -> call.getService().equals(service.name());
-    for (WorkerCall call : unservedCalls.stream().filter(isOfService).toList()) {
-      byte[] response = decodePayload(call.getResponse());
+    for (WorkerCall call : unservedCalls) {
       if (!Arrays.equals(
-          response, replayHandler.apply(decodePayload(call.getRequest()), response))) {
-        throw createMismatch("gives another response of the service " + service);
+          decodePayload(call.getResponse()), handler.apply(decodePayload(call.getRequest())))) {
+        throw createMismatch("gives another response");
       }
     }
-    unservedCalls.removeIf(isOfService);
-    getServer()
-        .setHandler(service, message -> host.log().trackAnswer(() -> answerCall(handler, message)));
+    unservedCalls.clear();
+    getServer().setHandler(message -> host.log().trackAnswer(() -> answerCall(handler, message)));
   }
 
   @Override
-  List<CompletableFuture<ByteString>> startCalls(
-      Service service, List<Integer> workers, byte[][] messages) {
+  List<CompletableFuture<ByteString>> startCalls(List<Integer> workers, byte[][] messages) {
     var batch = new CallBatch(host);
     List<CompletableFuture<ByteString>> responses = new ArrayList<>();
     for (int index = 0; index < messages.length; index++) {
-      responses.add(callWorker(workers.get(index), service, messages[index], batch));
+      responses.add(callWorker(workers.get(index), messages[index], batch));
     }
     batch.sendCalls();
     return responses;
   }
 
-  private CompletableFuture<ByteString> callWorker(
-      int callee, Service service, byte[] message, CallBatch batch) {
+  private CompletableFuture<ByteString> callWorker(int callee, byte[] message, CallBatch batch) {
     loadLoggedCalls();
     WorkerCall call =
         WorkerCall.newBuilder()
             .setInterval(getServer().getInterval())
-            .setService(service.name())
             .setCaller(worker)
             .setCallee(callee)
             .setRequest(UnsafeByteOperations.unsafeWrap(message))

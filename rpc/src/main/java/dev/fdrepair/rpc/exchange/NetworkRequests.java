@@ -39,24 +39,20 @@ final class NetworkRequests extends EncodedRequests {
   }
 
   @Override
-  public void serveRequests(Service service, UnaryOperator<byte[]> handler) {
+  public void serveRequests(UnaryOperator<byte[]> handler) {
     getServer()
-        .setHandler(
-            service,
-            request ->
-                encodePayload(
-                    handler.apply(decodePayload(UnsafeByteOperations.unsafeWrap(request)))));
+        .setHandler(request ->
+            encodePayload(handler.apply(decodePayload(UnsafeByteOperations.unsafeWrap(request)))));
   }
 
   @Override
-  List<CompletableFuture<ByteString>> startCalls(
-      Service service, List<Integer> workers, byte[][] messages) {
+  List<CompletableFuture<ByteString>> startCalls(List<Integer> workers, byte[][] messages) {
     return IntStream.range(0, messages.length)
-        .mapToObj(index -> callWorker(workers.get(index), service, messages[index]))
+        .mapToObj(index -> callWorker(workers.get(index), messages[index]))
         .toList();
   }
 
-  private CompletableFuture<ByteString> callWorker(int worker, Service service, byte[] message) {
+  private CompletableFuture<ByteString> callWorker(int worker, byte[] message) {
     RequestServer server = getServer();
     WorkerGroup workers = sender.getWorkers();
     var response = new CompletableFuture<ByteString>();
@@ -64,14 +60,13 @@ final class NetworkRequests extends EncodedRequests {
       // A failure of the handler closes the mailbox, which the caller then reports.
       var _ =
           server
-              .submitRequest(server.getInterval(), service, message)
+              .submitRequest(server.getInterval(), message)
               .thenAccept(bytes -> response.complete(UnsafeByteOperations.unsafeWrap(bytes)));
     } else {
       var request =
           PeerRequest.newBuilder()
               .setExchangeId(workers.exchangeId())
               .setInterval(server.getInterval())
-              .setService(service.name())
               .setData(UnsafeByteOperations.unsafeWrap(message));
       sendRequest(worker, request.build(), response);
     }

@@ -22,15 +22,13 @@ import java.util.TreeMap;
 
 /**
  * Translates a pass's options for the repair module. The tuning keys are {@code
- * split-heavy-groups}, {@code balance}, {@code use-cpu-shares}, {@code move}, {@code broadcast} and
- * {@code foreground}, each true or false, and the numbers {@code max-direct-call-count}, {@code
- * victim-count}, {@code min-witness-cell-count}, {@code max-idle-task-count} and {@code
- * max-foreground-row-count}.
+ * split-heavy-groups}, {@code balance}, {@code use-cpu-shares}, {@code move} and {@code broadcast},
+ * each true or false, and the numbers {@code max-direct-call-count}, {@code min-witness-cell-count}
+ * and {@code max-idle-task-count}.
  */
 final class EngineOptions {
   private static final String BALANCE_KEY = "balance";
   private static final String CPU_SHARES_KEY = "use-cpu-shares";
-  private static final String FOREGROUND_KEY = "foreground";
   private static final String MOVE_KEY = "move";
   private static final String BROADCAST_KEY = "broadcast";
 
@@ -45,15 +43,6 @@ final class EngineOptions {
   static boolean usesCpuShares(PassOptions options) {
     return removeChoice(new TreeMap<>(options.getTuningMap()), CPU_SHARES_KEY, List.of(true, false))
         .orElse(true);
-  }
-
-  /**
-   * Whether each worker's own task has the priority of client requests throughout. That is off,
-   * because it delays the requests; see journal/design/pass-priority.md.
-   */
-  static boolean runsInForeground(PassOptions options) {
-    return removeChoice(new TreeMap<>(options.getTuningMap()), FOREGROUND_KEY, List.of(true, false))
-        .orElse(false);
   }
 
   /** Whether workers may move from a node that becomes slow during the pass. */
@@ -110,13 +99,10 @@ final class EngineOptions {
     parameters =
         applyChoice(
             parameters, Parameter.MAX_DIRECT_CALL_COUNT, tuning, List.of(0, 16, 64, 256, 1024));
-    parameters = applyChoice(parameters, Parameter.VICTIM_COUNT, tuning, List.of(0, 1, 3, 7));
     parameters = applyChoice(parameters, Parameter.MIN_WITNESS_CELL_COUNT, tuning, List.of(0));
     parameters = applyChoice(parameters, Parameter.MAX_IDLE_TASK_COUNT, tuning, List.of(0));
-    parameters = applyChoice(parameters, Parameter.MAX_FOREGROUND_ROW_COUNT, tuning, List.of(0));
     var _ = removeChoice(tuning, BALANCE_KEY, List.of(true, false));
     var _ = removeChoice(tuning, CPU_SHARES_KEY, List.of(true, false));
-    var _ = removeChoice(tuning, FOREGROUND_KEY, List.of(true, false));
     var _ = removeChoice(tuning, MOVE_KEY, List.of(true, false));
     var _ = removeChoice(tuning, BROADCAST_KEY, List.of(true, false));
     if (!tuning.isEmpty()) {

@@ -148,13 +148,7 @@ public final class RepairWorker {
               // A replay can fail, and would then end one attempt after another.
               /* hedges= */ parameters.getOperation().getAttempt() == 1
                   && EngineOptions.allowsMoves(parameters.getOptions())),
-          (part, local) -> {
-            Supplier<PassStatistics> worker =
-                () -> repairShare(parameters, local, indexFinder.apply(part));
-            return EngineOptions.runsInForeground(parameters.getOptions())
-                ? scheduler.callInForeground("logical-worker", worker)
-                : worker.get();
-          });
+          (part, local) -> repairShare(parameters, local, indexFinder.apply(part)));
     } catch (FdRepairException failure) {
       throw MemoryBudget.isJobFailure(failure)
           ? new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure)

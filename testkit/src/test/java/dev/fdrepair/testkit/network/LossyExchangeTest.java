@@ -8,7 +8,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.exchange.PeerRequests.Service;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -103,7 +102,6 @@ class LossyExchangeTest {
                 exchange
                     .getRequests()
                     .serveRequests(
-                        Service.LOOKUPS,
                         _ -> {
                           throw failure;
                         });
@@ -115,7 +113,7 @@ class LossyExchangeTest {
               List.of(0, 1),
               1,
               (exchange, _) ->
-                  exchange.getRequests().callWorkers(Service.LOOKUPS, Map.of(0, new byte[1])));
+                  exchange.getRequests().callWorkers(Map.of(0, new byte[1])));
 
       simulation.runUntil(server::isDone, Duration.ofSeconds(1));
 
@@ -193,13 +191,13 @@ class LossyExchangeTest {
       scheduler.sleep(Duration.ofSeconds(worker == 0 ? 5 : 0));
       exchange
           .getRequests()
-          .serveRequests(Service.LOOKUPS, request -> Bytes.concat(request, suffix));
+          .serveRequests(request -> Bytes.concat(request, suffix));
       Map<Integer, byte[]> requests = new TreeMap<>();
       for (int peer = 0; worker > 0 && peer < exchange.getWorkerCount(); peer++) {
         requests.put(peer, new byte[2000 + peer]);
       }
       Map<Integer, byte[]> responses =
-          exchange.getRequests().callWorkers(Service.LOOKUPS, requests);
+          exchange.getRequests().callWorkers(requests);
       assertThat(responses.keySet()).isEqualTo(requests.keySet());
       responses.forEach((peer, response) ->
           assertThat(response).hasSize(2002 + peer).endsWith(peer.byteValue(), suffix[1]));

@@ -14,7 +14,7 @@ class PlantedReplayBugTest {
   @ParameterizedTest
   @CsvSource({
     "REPLAY_IN_REPLICA_ORDER, nodeIsReplayedInAFullPass",
-    "REPLAY_WITHOUT_LOGGED_CALLS, stolenTasksAreReplayed"
+    "REPLAY_WITHOUT_LOGGED_CALLS, nodeIsReplayedInAFullPass"
   })
   void bugCostsAnAttempt(PlantedBug bug, String testName) throws ReflectiveOperationException {
     Class<?> testClass =

@@ -183,10 +183,10 @@ class ReplayTest {
     fixture.simulation.runFor(Duration.ofSeconds(10));
   }
 
-  /** The slow node has given tasks away when it or one of its thieves is lost. */
+  /** The slow node, or one of its neighbors, is lost while it runs its many searches. */
   @Test
-  void stolenTasksAreReplayed() {
-    loadTasksToSteal();
+  void slowNodeIsReplayed() {
+    loadManySearches();
 
     for (int lostNode : new int[] {SLOW_NODE, SLOW_NODE - 1, SLOW_NODE - 2}) {
       for (double share : new double[] {0.55, 0.9}) {
@@ -198,8 +198,8 @@ class ReplayTest {
 
   /** The slow node has adopted a neighbor's worker, and has the only log of their calls. */
   @Test
-  void stolenTasksAreReplayedAfterTheLossOfAnAdopter() {
-    loadTasksToSteal();
+  void slowAdopterIsReplayed() {
+    loadManySearches();
     setStepMillis(SLOW_NODE, 50);
 
     Pass pass =
@@ -212,16 +212,10 @@ class ReplayTest {
     assertThat(readLog(pass)).isEqualTo(expectedLog);
   }
 
-  /** Checks that a slow node then runs fewer of its own tasks. */
-  private void loadTasksToSteal() {
+  private void loadManySearches() {
     fixture.loadDirtyTable(14_000);
     fixture.awaitRetainedIndex();
     runReferencePasses();
-    int equalStepCount = passStepCount;
-    setStepMillis(SLOW_NODE, 50);
-    var _ = runPass(DRY_RUN.toBuilder().putTuning("move", "false"));
-    setStepMillis(SLOW_NODE, 0);
-    assertThat(passStepCount).as("steps without the stolen tasks").isLessThan(equalStepCount);
   }
 
   /** A step that is long on every node is no reason for a move. */
@@ -293,9 +287,9 @@ class ReplayTest {
   /** {@code -Dfdrepair.replay.passes} runs more of them. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void randomSlowdownsAndALossCostNoAttempt(boolean hasTasksToSteal) {
-    if (hasTasksToSteal) {
-      loadTasksToSteal();
+  void randomSlowdownsAndALossCostNoAttempt(boolean hasManySearches) {
+    if (hasManySearches) {
+      loadManySearches();
     } else {
       loadWorkload("insurer", 1000);
     }

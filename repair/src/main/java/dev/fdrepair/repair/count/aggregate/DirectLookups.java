@@ -3,7 +3,6 @@ package dev.fdrepair.repair.count.aggregate;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.PeerRequests;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
@@ -119,7 +118,7 @@ final class DirectLookups {
       context
           .exchange()
           .getRequests()
-          .callWorkers(PeerRequests.Service.LOOKUPS, requests)
+          .callWorkers(requests)
           .forEach((worker, response) -> readResponse(worker, response, active));
     }
     var summaries = new @Nullable GroupSummary[keys.size()];

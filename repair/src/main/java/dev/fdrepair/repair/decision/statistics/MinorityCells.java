@@ -102,10 +102,6 @@ public final class MinorityCells {
                 IntStream.range(task * ROWS_PER_TASK, rows.size()).limit(ROWS_PER_TASK).toArray()));
   }
 
-  public RuleIndex getRules() {
-    return rules;
-  }
-
   /** Returns the position of a row of the working table, which is negative if it has no entry. */
   public int findPosition(int row) {
     return Arrays.binarySearch(rows.elements(), 0, rows.size(), row);
