@@ -23,6 +23,7 @@ The second was estimated with the [model of the placement](placement-by-availabi
 |---|---|
 | **Short steps run on threads of normal priority:** the transfers, the answers to lookups and the small iterations | Chosen. A process may not raise a thread's priority, so the step moves to another thread |
 | **The compiler runs at nice 19 during a large pass,** if the process may undo that | Chosen. The systemd unit grants the right |
+| Each worker's own thread at normal priority throughout | No gain in two [dry runs on 64 machines](../measurements/second-night-on-64-machines.md#the-switches). `30562b40` has it as a switch |
 | The compiler at a low priority for good, which needs no right | Under an overload of requests it would get about 1% of a core, and the node would stay slow |
 | Excluding methods from compilation by a directive | The JVM would then never compile them |
 

@@ -53,6 +53,10 @@ Four local nodes of one core with 4 million rows, and a process of normal priori
 | `use-cpu-shares=false` | 3.07, 2.68, 3.53, 2.85 |
 | Default | 2.47, 2.15, 2.21, 2.96 |
 
+On [64 machines](../measurements/second-night-on-64-machines.md), adopters took 1.4 to 1.8 times as long as their peers, and one needed 2.5 s more to open its files. A moved worker therefore counts as 1.5, not 1.2. With a true cost of 1.4
+in the model, assumed costs of 1.2 and 1.6 give 19.4 and 19.4 s for the earlier nightly pass on 64 machines, 19.1 and 18.3 s for that run's (20.3 s without a move), and 41.8 and 43.9 s on 400.
+In that run's first pass the correlation was only 0.56, and the model has the moves losing: 62.5 s against 57.3 s. Its nodes' times were scaled to two workers, which overrates those that had one.
+
 ## Not built
 
 **Handing over leaders by the same share, for the merge.** The 30 s before a merge predict it badly. The slowest sweeps took 7.7 and 13.9 times the median, on machines whose shares had been only 1.5 and 1.2

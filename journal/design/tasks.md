@@ -135,6 +135,9 @@ Four local nodes with 4 million rows, one of them stopped for 30 of every 39 ms,
 **The gain is about a sixth, not the expected three quarters.** The searches have become cheaper, and shipping a row reads all of its rule columns, so it now costs over half as much as running it.
 With stolen tasks, the rewrite logs of nightly passes over `insurer`, `claims`, `logistics` and `random` tables on those nodes equalled the logs without.
 
+**On [64 machines](../measurements/second-night-on-64-machines.md#the-switches) it gained nothing, and stealing was deleted.** There a shipped row is also compressed and sent, and cost as much as its search.
+`12963771` has the task queue, the codecs and their tests. The figures above for stealing describe that code.
+
 ## Rounds for the first batches
 
 The first use of a route and each broadcast need rounds. Searches that wait for those start only after the direct lookups of all others, so the first vote runs two chains of calls: 2.6 and 1.0 s on 64 machines.

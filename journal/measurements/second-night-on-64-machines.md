@@ -10,3 +10,83 @@ priority, stealing works on large tables, and replays no longer depend on a node
 3. How do the merge and the pass compare with `703d3f02` on the same machines?
 
 The tail needs many machines: on 24, a pass had a third of it. 64 is the size of the earlier figures.
+
+## The night
+
+One run of `401d5168` under 3,200 writes/s and 800 reads/s, whose checks passed. The earlier figures are from other machines, so the difference includes that of the hosts, which took 8% of the CPU time here and 10% there.
+
+| Seconds | `02d6793b` | `401d5168` |
+|---|--:|--:|
+| Load | 183 | 158 |
+| First pass | 121 | 72 |
+| Merge | 43 | 38 |
+| **Nightly pass** | **43** | **33.7** |
+| Night | 91 | 75 |
+
+The nightly pass's limit is 2.1 s, counted as [on 400 machines](time-on-400-machines.md): 0.9 s of CPU, 0.9 s for 87 MB, and 0.3 s for 77 barriers. The columns are as there. A takeover by a standby ends every node's
+time in its round, which inflates "half" and "90%" in the difference and the inference.
+
+| Phase | Rounds | Half, s | 90%, s | Last, s | With the transfer, s | Computing | Compiler and collector | Sending | Requests | Disk | Stolen | Waiting |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Open | 2 | 0.1 | 0.2 | 1.2 | 1.2 | 16% | 13% | 11% | 3% | 1% | 7% | 49% |
+| Difference | 2 | 2.0 | 2.0 | 2.9 | 2.9 | 27% | 5% | 11% | 3% | 1% | 6% | 47% |
+| Count | 6 | 1.7 | 2.7 | 5.2 | 5.8 | 39% | 9% | 16% | 3% | 0% | 6% | 26% |
+| Inference | 61 | 8.0 | 13.6 | 18.9 | 20.2 | 17% | 7% | 16% | 5% | 1% | 9% | 44% |
+| Stage | 5 | 0.3 | 0.5 | 1.1 | 1.0 | 35% | 11% | 13% | 3% | 1% | 9% | 29% |
+| Recheck | 1 | 1.1 | 1.4 | 2.0 | 2.0 | 32% | 9% | 19% | 10% | 0% | 10% | 20% |
+| **All rounds** | **77** | **13.1** | **20.4** | **31.3** | **33.1** | **22%** | **8%** | **16%** | **5%** | **1%** | **8%** | **40%** |
+
+| Why the last machines were last | Seconds | At `02d6793b` |
+|---|--:|--:|
+| Their threads did not run | 11.2 | 15.9 |
+| They needed more CPU time | 4.4 | 5.7 |
+| They received the previous round late | 1.5 | 4.7 |
+| They waited for lookups or thieves | 1.6 | |
+
+No machine caused more than 2.5 s of the tail, against 7.7 s before. Reads had a median of 6.4 ms and a p99 of 43 ms during the pass, and writes 7.8 and 57 ms; without a job the p99s were 30 and 37 ms.
+
+| What the rounds are | Rounds | Seconds |
+|---|--:|--:|
+| Opening and the difference | 4 | 4.1 |
+| First count | 6 | 5.8 |
+| Statistics | 4 | 1.5 |
+| Retraction check, with most of the first searches | 12 | 3.0 |
+| The other searches without a vote, and their lookups | 1 | 7.0 |
+| The first vote: count and support; searches | 7; 7 | 2.4; 4.5 |
+| Four later iterations | 30 | 1.9 |
+| Stage and recheck | 6 | 3.0 |
+
+- **A moved worker costs more than the model assumed.** Two moved at the start. Their adopters read 0.8 and 2.2 GB, and one of them delayed the first four rounds by about 2.5 s. The other then took 1.8 times as long as its peers in the count.
+  A move now counts as 1.5 times the work, not 1.2.
+- **The longest round was that of the stolen tasks.** A standby took a worker back to the slow node that had given it away, and ran all of its searches again while seven thieves waited for 5.2 s.
+
+## The switches
+
+Dry runs of the same pass under requests, in this order. The hosts' load changed more than any setting did: **the same setting took 19.6 and 30.2 s,** so only the steps that a setting affects can be compared.
+
+| Setting | Seconds | Searches without a vote | First vote's searches | Later iterations | Write p99, ms |
+|---|--:|--:|--:|--:|--:|
+| Default | 19.6 | 4.8 | 2.6 | 1.3 | 43 |
+| Whole workers at normal priority | 27.8 | 5.2 | 4.7 | 1.3 | 80 |
+| No hedging | 27.2 | 6.1 | 3.6 | 1.5 | 76 |
+| No placement by free cores | 29.7 | 7.4 | 4.0 | 2.3 | 191 |
+| Lookups in rounds, which adds 47 | 22.9 | 4.3 | 3.5 | 1.3 | 55 |
+| Default | 30.2 | 7.7 | 3.8 | 2.5 | 77 |
+| No stealing, and the later iterations at low priority | 25.3 | 4.4 | 4.6 | 3.0 | 75 |
+| No hedging | 21.7 | 3.6 | 3.1 | 1.9 | 59 |
+| Whole workers at normal priority | 27.9 | 3.8 | 4.0 | 1.9 | 70 |
+
+| Mechanism | Evidence | Decision |
+|---|---|---|
+| Stealing | Without it, the slowest node ran 101,000 rows in 2.7 s. With it, such nodes ran 42,000 to 72,000 in 1.9 to 3.9 s, and shipped the rest. Its thieves waited for up to 3.7 s before their own lookups | **Deleted.** `12963771` still has it |
+| Whole workers at normal priority | No gain in two runs | Deleted |
+| The later iterations at normal priority | 1.3 to 2.5 s with it, and 3.0 s in the one run without | Kept, without a switch |
+| Placement by free cores | One run cannot show it. The nightly pass moved 2 workers, and the first pass 12 | Kept, on [the model and the local runs](../design/placement-by-availability.md) |
+| Direct lookups | Rounds were no slower here, and slower by 3 to 4 s [at `e39ed568`](../design/tasks.md#on-64-machines) | Kept |
+
+### What stands in the way of 13 s
+
+- A node's background threads use 11.4 CPU-seconds, and its requests, packets, compiler and collector take a further half core. So even the median node computes for about 8 s.
+- A quarter of the machines get under 0.6 of their cores, and the slowest of them differs from second to second. Moving a whole worker is too coarse and too costly for that, and shipping a row costs as much as searching it.
+- The lookups are chains of about 16 dependent hops, each of which waits for nearly every node: 1.3 to 2 s after the slowest node's searches, and 3.2 s in the first vote.
+- Fusing further rounds would gain an estimated 0.1 to 0.3 s each. The 30 rounds of the later iterations are 6% of the pass.

@@ -2,7 +2,6 @@ package dev.fdrepair.bench.quality;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
 import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
@@ -15,11 +14,8 @@ import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.pass.RepairPass;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.registry.Workloads;
-import java.lang.reflect.InvocationHandler;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

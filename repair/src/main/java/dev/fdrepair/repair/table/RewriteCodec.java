@@ -24,7 +24,6 @@ final class RewriteCodec {
   /** Each rewrite repeats its explanation, and staging holds about ten copies of one rewrite. */
   private static final int MAX_TOP_VALUE_BYTES = 256 << 10;
 
-
   /** The fields of a cause that depend on no cell, so that a pass has few combinations of them. */
   record Kind(
       int ruleIndex,

@@ -101,10 +101,9 @@ class LossyExchangeTest {
               (exchange, _) -> {
                 exchange
                     .getRequests()
-                    .serveRequests(
-                        _ -> {
-                          throw failure;
-                        });
+                    .serveRequests(_ -> {
+                      throw failure;
+                    });
                 var _ = exchange.sumLongs(1);
               });
       var _ =
@@ -112,8 +111,7 @@ class LossyExchangeTest {
               simulation,
               List.of(0, 1),
               1,
-              (exchange, _) ->
-                  exchange.getRequests().callWorkers(Map.of(0, new byte[1])));
+              (exchange, _) -> exchange.getRequests().callWorkers(Map.of(0, new byte[1])));
 
       simulation.runUntil(server::isDone, Duration.ofSeconds(1));
 
@@ -189,15 +187,12 @@ class LossyExchangeTest {
     for (int interval = 0; interval < 5; interval++) {
       byte[] suffix = {(byte) worker, (byte) interval};
       scheduler.sleep(Duration.ofSeconds(worker == 0 ? 5 : 0));
-      exchange
-          .getRequests()
-          .serveRequests(request -> Bytes.concat(request, suffix));
+      exchange.getRequests().serveRequests(request -> Bytes.concat(request, suffix));
       Map<Integer, byte[]> requests = new TreeMap<>();
       for (int peer = 0; worker > 0 && peer < exchange.getWorkerCount(); peer++) {
         requests.put(peer, new byte[2000 + peer]);
       }
-      Map<Integer, byte[]> responses =
-          exchange.getRequests().callWorkers(requests);
+      Map<Integer, byte[]> responses = exchange.getRequests().callWorkers(requests);
       assertThat(responses.keySet()).isEqualTo(requests.keySet());
       responses.forEach((peer, response) ->
           assertThat(response).hasSize(2002 + peer).endsWith(peer.byteValue(), suffix[1]));
