@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Times dry runs of a nightly pass on a local cluster whose last node is killed, paused or slowed. Linux only.
+"""Times dry runs of an indexed pass on a local cluster whose last node is killed, paused or slowed. Linux only.
 
 Each fault comes at a share of the time of the preceding pass without one. In the cases "restart" and
 "crash", all nodes get SIGTERM or SIGKILL in turn instead. The script fails if a rewrite log differs from the first.
 """
 
 import argparse
+import datetime
 import functools
 import hashlib
 import os
@@ -23,6 +24,7 @@ from slow_nodes import pin_nodes, run_command, start_cluster, throttle_process
 TABLE = "faults"
 SLOW_SPEED = 0.25
 PAUSE_SECONDS = 15
+LOG_TIMEOUT_SECONDS = 600
 Fault = Callable[[Path, list[int], threading.Event], None]
 
 
@@ -96,12 +98,32 @@ def hash_log(launcher: Path, pass_number: int) -> str:
         ).hexdigest()
 
 
+def wait_for_log_line(launcher: Path, text: str, needs_all_nodes: bool) -> None:
+    """Waits until the running process of each node, or of any, has logged text."""
+
+    def has_logged(node: Any) -> bool:
+        start_time = Path(f"{node['data_directory']}.pid").stat().st_mtime
+        return any(
+            datetime.datetime.fromisoformat(line.split()[0]).timestamp() > start_time
+            for line in Path(f"{node['data_directory']}.log").read_text().splitlines()
+            if text in line
+        )
+
+    nodes = run_command(launcher, "cluster status")["nodes"]
+    deadline = time.monotonic() + LOG_TIMEOUT_SECONDS
+    while not (all if needs_all_nodes else any)(map(has_logged, nodes)):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"no line {text!r} after {LOG_TIMEOUT_SECONDS} s")
+        time.sleep(1)
+
+
 def run_cases(launcher: Path, options: argparse.Namespace) -> None:
     log_hashes = set()
     for case in options.cases * options.repeats:
         name, _, share = case.partition("@")
         run_command(launcher, "cluster start")
         pids = pin_nodes(launcher, options.cores)
+        wait_for_log_line(launcher, "The warm-up is complete", needs_all_nodes=True)
         for _ in range(options.warmups + 1):
             reference, command_seconds = run_pass(launcher, pids, options.full)
         delay = command_seconds - (1 - float(share)) * reference["seconds"]
@@ -132,6 +154,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--cores", type=int, default=2, help="per node")
     parser.add_argument("--rows", type=int, default=24_000_000)
+    parser.add_argument("--error-rate", type=float, default=0.04)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--memory", default="3g")
     parser.add_argument(
@@ -142,14 +165,14 @@ def main() -> None:
     os.environ["FDREPAIR_NODE_JAVA_OPTS"] = f"-XX:ActiveProcessorCount={options.cores}"
     for launcher in options.launchers:
         with start_cluster(launcher, options):
-            report = run_command(
+            run_command(
                 launcher,
-                f"bench --nightly --table {TABLE} --rows {options.rows} --seed {options.seed}"
-                " --write-time 1s --warmup-time 1s --idle-time 1s --write-rate 100 --read-rate 10"
+                f"bench --table {TABLE} --rows {options.rows} --seed {options.seed}"
+                f" -P error-rate={options.error_rate} --warmup-time 1s --idle-time 1s --write-rate 100 --read-rate 10"
                 " --skip-checks",
             )
-            pass_number = report["nightly_pass"]["pass"]["pass"]
-            run_command(launcher, f"undo {TABLE} --pass {pass_number}")
+            run_command(launcher, f"undo {TABLE} --pass 1")
+            wait_for_log_line(launcher, "Built the index", needs_all_nodes=False)
             run_cases(launcher, options)
 
 
