@@ -145,3 +145,45 @@ node. At 1% dirty rows, the first and the nightly pass took one attempt each.
 - A paused process serves no log, so it is not hedged, and counts as lost only after 8 s.
 - Nodes that share a machine's cores have no idle time of their own, and the rule does not know that.
 - An adopter reads its second copy from the disk if the page cache has dropped it.
+
+## A rule that needs three late rounds
+
+[The second night on 64 machines](../measurements/second-night-on-64-machines.md) ran the rule above, with replays that no longer [differed](../bugs/passes-that-lost-an-attempt.md). It showed no gain, and four defects:
+
+| Defect | Evidence | Change |
+|---|---|---|
+| One stall started a standby | The first pass used up all eight within 0.3 s, after its first round. Most others started in the one long interval, in which fast workers have already run their searches | A round counts for at most a third of the required delay |
+| A node took back the worker that it had been relieved of | Its neighbor had three workers, and so looked late. The round took 7.0 s in place of about 4.2 | A host below 0.75 of the median speed does not hedge |
+| The mean included the late host | On five nodes, one at a quarter of its speed raised the limit to 4.2 times the others' time. No completed round counted as late | The mean omits it |
+| A node's last worker stayed | With one worker, it takes only twice as long | The lower gain applies once a worker has left |
+
+A model applied each rule to the traced busy times of ten passes on 64 machines. A hedging host takes 1.2 times as long, a replay 1.3 times, and a switch 150 ms. These are **estimates** of the sum
+of the rounds' maxima, in seconds; the model starts about half as many standbys as the real passes did. "Slow" slows one node to a quarter after a quarter of the pass.
+
+| Gain; late rounds | Nightly, first night | First pass, first night | Nightly, second night | First pass, second night | The same four with a slow node |
+|---|--:|--:|--:|--:|---|
+| No hedging | 35.8 | 101.6 | 32.1 | 58.8 | 47.8, 137.7, 44.7, 97.3 |
+| 1.75; 1, as before | 35.1 | 101.2 | 30.8 | 58.8 | 42.3, 111.5, 35.8, 75.1 |
+| 1.75; 3 | 35.8 | 101.2 | 32.1 | 58.8 | 45.7, 117.4, 38.4, 88.0 |
+| 1.35; 2 | 29.7 | 92.4 | 32.1 | 58.8 | 40.0, 100.0, 36.3, 80.1 |
+| **1.35; 3** | 30.9 | 92.8 | 32.1 | 58.8 | 41.5, 100.8, 37.2, 83.2 |
+| 1.15; 3 | 28.8 | 100.8 | 32.1 | 58.8 | 40.6, 107.1, 37.1, 81.6 |
+
+Six later dry runs, which had no part in the choice, took 18.6, 30.6, 29.7, 22.4, 17.4 and 22.1 s without hedging. The chosen rule gives 18.6, 30.7, 27.0, 21.9, 17.4 and 19.8 s with at most four standbys,
+and the old one 18.6, 30.9, 29.9, 22.4, 18.8 and 19.4 s.
+
+Deleting hedging was the alternative. It stays because the model never loses over 0.1 s with it, and because nothing else relieves a node that slows on otherwise quiet machines.
+**The price:** a step that is half of the pass runs at the slow node's pace. [Benchmarks](../../docs/benchmarks.md#faults-during-a-pass) has the result, which misses the goal of 25%.
+
+## Direct lookups and the slowest machine
+
+In the first night's traces, the mean worker waited long for its lookups, but the worker that ended each interval did not. So most of that time would otherwise be spent at the next barrier.
+
+| Intervals with lookups | Their last nodes' time | Wait of the mean worker | Wait of the last node's workers | Calls per node |
+|---|--:|--:|--:|--:|
+| First pass | 31.9 s | 7.4 s | 1.8 s | 5,600 |
+| Nightly pass | 10.2 s | 1.7 s | 1.0 s | 3,800 |
+
+The figures of 14.7 and 3.5 s in [that entry](../measurements/hedging-on-machines.md) are the sums of a node's two workers. Letting each search continue as its answers arrive would make the calls depend on timing, which a replay
+forbids, and could gain only the fourth column. What a slow node can save is the calls' own cost, so the calls to one node's workers now share a message: 76 in place of 111 in a simulated pass on five nodes. That
+has no time of its own on real machines.
