@@ -82,6 +82,17 @@ second, with the nodes' CPU µs per request:
 | Reads | 9.4 (8.0-13.6); 343 | 9.9 (8.3-15.3); 324 |
 | Writes | 4.7 (3.1-5.8); 624 | 5.1 (4.5-5.7); 573 |
 
+On 16 busy cores, `AccessBenchmark` gave these ranges, over two runs of `703d3f02` and the first of two of `6a9c1d18`. The second fell to a tenth during a period in which other guests took
+CPU time, and a later one agreed with the first.
+
+| Thousands per second | `703d3f02` | `6a9c1d18` |
+|---|---|---|
+| Java client: reads; writes | 40-53; 18-21 | 49-51; 19-21 |
+| pgjdbc: reads; writes | 26-29; 12-17 | 28; 12-16 |
+| pgjdbc: rows of one scan | 700-970 | 1,140-1,490 |
+
+Its `COPY FROM` of a million rows was slower: 8.7 to 10.6 s, against 6.1 and 7.2. The cause was not examined.
+
 About 45% of a read's CPU time is in the kernel, mostly for the four wake-ups between the listener, the session and the RPC thread. No Java method has over 1%. Closing the gap to the Java
 client would need a session that runs retained plans on the listener's thread, without blocking. It was not built.
 
