@@ -90,3 +90,21 @@ Dry runs of the same pass under requests, in this order. The hosts' load changed
 - A quarter of the machines get under 0.6 of their cores, and the slowest of them differs from second to second. Moving a whole worker is too coarse and too costly for that, and shipping a row costs as much as searching it.
 - The lookups are chains of about 16 dependent hops, each of which waits for nearly every node: 1.3 to 2 s after the slowest node's searches, and 3.2 s in the first vote.
 - Fusing further rounds would gain an estimated 0.1 to 0.3 s each. The 30 rounds of the later iterations are 6% of the pass.
+
+## Hedging and faults
+
+Single dry runs of `401d5168` on the same machines. Each took one attempt and the indexed plan, and no replay differed.
+
+| Fault | Hedging | Seconds | Standbys; moves |
+|---|---|--:|--:|
+| None, under requests | On | 19.6, 30.2 | 7; 1 and 8; 5 |
+| None, under requests | Off | 27.2, 21.7 | |
+| None | On | 29.0 | 8; 6 |
+| One machine throttled after 8 s | On | 28.9 | 8; 6 |
+| Another machine throttled after 8 s | Off | 26.6 | |
+| One node killed after 16 s | On | 42.8 | 4; 2 |
+
+- **Hedging gained nothing.** It spent its standbys on the hosts' stalls: of the eight beside the throttled machine, one was for that machine. The rule has [changed since](../design/hedging.md#a-rule-that-needs-three-late-rounds).
+- **The throttled machine vanished in the noise,** also without hedging. It did have workers, and took 3.3 times as long as most.
+- **The kill added about 14 s, and misses the goal of 25%.** The loss was noticed at once, in round 31. Both replays then took 13.2 s, in which their hosts' background threads used 5.1 and 6.9 CPU-seconds. The two wait
+  for each other in every round, and one host was itself slow. How much of the rest is the disk was not measured.
