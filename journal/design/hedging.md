@@ -139,9 +139,6 @@ node. At 1% dirty rows, the first and the nightly pass took one attempt each.
 
 - **25% for a slow node, if the nodes are busy.** Its two neighbors do 1.5 times the whole pass's work, whenever it slows. Splitting to four shards per node should halve that; it is not measured.
 - A late loss costs the detection and one worker's whole CPU time. No standby starts before the loss is declared, because the two workers' messages to each other are lost with the node.
-- The batches of the searches, the ranges of the aggregations and decisions, and the sample's rounds depend on the free memory. A replay on a crowded host can differ, which costs the attempt
-  once the standby has been promoted.
-- A pass that outlasts a SIGKILL of every node in turn has run only in the simulator.
 - A paused process serves no log, so it is not hedged, and counts as lost only after 8 s.
 - Nodes that share a machine's cores have no idle time of their own, and the rule does not know that.
 - An adopter reads its second copy from the disk if the page cache has dropped it.
@@ -173,7 +170,8 @@ Six later dry runs, which had no part in the choice, took 18.6, 30.6, 29.7, 22.4
 and the old one 18.6, 30.9, 29.9, 22.4, 18.8 and 19.4 s.
 
 Deleting hedging was the alternative. It stays because the model never loses over 0.1 s with it, and because nothing else relieves a node that slows on otherwise quiet machines.
-**The price:** a step that is half of the pass runs at the slow node's pace. [Benchmarks](../../docs/benchmarks.md#faults-during-a-pass) has the result, which misses the goal of 25%.
+**The price:** a step that is half of the pass runs at the slow node's pace. [Benchmarks](../../docs/benchmarks.md#faults-during-a-pass) has the result, which misses the goal of 25%:
+21.5 s against 7.8, and 18.5 against 6.8 while searches were still stolen. The standbys started after 15 s. With a gain of 1.75 and no minimum of rounds, they had started only in the last second of a pass of 20.3 s against 9.3.
 
 ## Direct lookups and the slowest machine
 
