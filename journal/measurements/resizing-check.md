@@ -27,6 +27,9 @@ the splits of the tables can overlap with the shrinkage.
 
 The proxies of the fault suite cannot cut off added nodes, which learn the real addresses from the shard map. So each node gets a network namespace.
 
+After those fixes, at `25162183`, seed 90077 grew in 164 s and shrank in 177 s, under 33 faults. All promises held, and the second table was unchanged. None of 61,849 writes and 86,631 reads failed, and the slowest write took 8.7 s.
+The three splits held their locks for about 60, 88 and 50 s, and no pass gave up on a lock. At `89c09be8` they had taken 63, 125 and over 200 s. Each is one run on saturated cores. The 2,000 seeds were not repeated; 33 new ones passed.
+
 ## A pass after growth
 
 Six nodes with 1.5 million `insurer` rows, on four cores of a busy machine. One cluster had grown from three, and the other was created at that size. Their full dry runs alternated, and each had 24,167 rewrites.
@@ -38,10 +41,19 @@ Six nodes with 1.5 million `insurer` rows, on four cores of a busy machine. One 
 
 The difference is 4%. In the first six it is 18%; only the created cluster's nodes had all run a pass with rewrites before.
 
+At `25162183`, with 1 million rows and a machine load that fell from 85 to 47:
+
+| Cluster | Directly after the growth, s | After a restart of both, s |
+|---|---|---|
+| Grown | 12.47, 6.13, 4.71, 3.97, 3.30, 3.42, 3.60, 2.96, 3.81, 2.11, 2.01, 2.21 | 17.06, 6.48, 4.74, 4.42, 3.41, 3.16, 2.75 |
+| Created | 8.90, 6.56, 4.85, 3.41, 3.60, 3.25, 2.49, 2.81, 2.36, 1.87, 1.72, 1.73 | 17.05, 6.38, 4.93, 4.78, 3.25, 2.79, 2.47 |
+
+The first series differs by 16%, and its last six runs by 29%. In it the grown cluster always ran first, and three of its nodes had missed the first pass. The second, with equally cold nodes and a balanced order, differs by 1%.
+
 ## Earlier outages
 
-At `80c78e6f`, the reproductions of these pass: a slow disk that kept its leaders, a certificate that does not match its key, an expired one, and alerts that missed a total outage. That of the expired certificate
+At `80c78e6f` and `25162183`, the reproductions of these pass: a slow disk that kept its leaders, a certificate that does not match its key, an expired one, and alerts that missed a total outage. That of the expired certificate
 needs an `openssl` that accepts `-days -1`, as 3.0.19 does. `CredentialsTest` covers the same case without one.
 
-Those of a power loss with a dead member of the controller, and of a member's restart while a zone is down, still fail. The model checker found
+Those of a power loss with a dead member of the controller, and of a member's restart while a zone is down, still failed at the former. The model checker found
 [two new counterexamples](../design/partial-reports.md) to the proposed remedy, and `cluster declare-lost` ends both waits.

@@ -28,7 +28,7 @@ The requests that waited 284 ms were those of one shard, and ended together. Its
 The first read of a section verifies all of it, and a follower reads none. No profile confirms this. But the later rounds had no such delay at their stops, and their followers had all read their replicas after a restart.
 
 So a stopping node now asks the next node of each large shard that it leads to run that warm-up, for at most 3 s, and hands over afterwards. Keeping all followers warm was rejected: it would
-triple the verified and cached sections of a dense node. A failover, `cluster maintenance` and a move still give a cold follower its first requests.
+triple the verified and cached sections of a dense node. A failover, `cluster maintenance` and a move still give a cold follower its first requests. **The change has no measurement of its own.**
 
 ## After the round
 
