@@ -37,3 +37,7 @@ Requests of 130 to 252 ms also occurred 30 to 60 s after each round, when all si
 ## On one machine
 
 Three nodes with two pinned cores each and 2.5 million rows had slowest requests of 152 and 196 ms. Both were writes, at a time without an election, while a starting node used the same disk.
+
+## Question for a second run
+
+Does the successors' warm-up keep the first restart after a load below 250 ms? That round alone has cold followers, and one machine's shared disk hides the answer.
