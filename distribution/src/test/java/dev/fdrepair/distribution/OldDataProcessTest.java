@@ -60,7 +60,8 @@ class OldDataProcessTest {
         "06095eaa",
         "45a04ebf",
         "f46f5f96",
-        "703d3f02"
+        "703d3f02",
+        "0.3.0"
       })
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
@@ -102,7 +103,8 @@ class OldDataProcessTest {
         "06095eaa",
         "45a04ebf",
         "f46f5f96",
-        "703d3f02"
+        "703d3f02",
+        "0.3.0"
       })
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
@@ -122,7 +124,16 @@ class OldDataProcessTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa", "45a04ebf", "f46f5f96", "703d3f02"})
+      strings = {
+        "bac4071",
+        "87a2dff",
+        "c930cca9",
+        "06095eaa",
+        "45a04ebf",
+        "f46f5f96",
+        "703d3f02",
+        "0.3.0"
+      })
   void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
