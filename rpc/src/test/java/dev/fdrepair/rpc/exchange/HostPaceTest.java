@@ -40,8 +40,10 @@ class HostPaceTest {
 
   @Test
   void fastRoundCancelsAnEarlierDelay() {
-    recordRounds(9 * SECOND, 9 * SECOND, 9 * SECOND, SECOND);
+    recordRounds(9 * SECOND, 9 * SECOND, 9 * SECOND);
+    assertThat(isLate(0, List.of())).isTrue();
 
+    recordRounds(SECOND);
     assertThat(isLate(0, List.of())).isFalse();
   }
 
