@@ -37,7 +37,11 @@ class LossyPassTest {
         runNight(
             NODE_COUNT,
             fixture -> {
-              fixture.cluster.getProcess(SLOW_NODE).getScheduler().setTaskDuration(SLOW_TASK_DURATION);
+              fixture
+                  .cluster
+                  .getProcess(SLOW_NODE)
+                  .getScheduler()
+                  .setTaskDuration(SLOW_TASK_DURATION);
               fixture.simulation.getNetwork().setLossRate(0.05);
             });
 
