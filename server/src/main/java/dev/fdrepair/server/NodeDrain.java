@@ -5,7 +5,7 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig.NodeState;
 import dev.fdrepair.server.raft.GroupStatus;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;

@@ -5,7 +5,7 @@ import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.warmup.ReadWarmUp;
 import dev.fdrepair.storage.TableStore;
 import java.time.Duration;

@@ -27,7 +27,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.proto.NodeStart;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

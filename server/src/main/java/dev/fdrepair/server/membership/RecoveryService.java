@@ -21,7 +21,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import dev.fdrepair.server.raft.Placement;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -14,7 +14,7 @@ import dev.fdrepair.server.controller.proto.NodesChange;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.Placement;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

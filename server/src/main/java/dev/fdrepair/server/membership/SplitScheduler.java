@@ -21,7 +21,7 @@ import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.raft.GroupId;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.storage.split.TableSplitter;
 import java.time.Duration;
 import java.util.Comparator;

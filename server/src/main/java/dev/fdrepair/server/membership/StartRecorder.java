@@ -10,7 +10,7 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.controller.proto.NodeStart;
 import dev.fdrepair.server.raft.MembershipView;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,10 @@
 /**
  * Raft groups. This is the only package that sees MicroRaft.
  *
- * <p>{@code RaftService} has one {@code GroupHost} per group, which knows the group's placement and
- * has a {@code Replica} while the local node holds one. A replica runs one {@code RaftInstance} at
- * a time, and replaces it after a failure. All of a group's objects belong to the group's serial
- * executor unless they say otherwise.
+ * <p>{@link dev.fdrepair.server.raft.RaftService} has one {@code GroupHost} per group, which knows
+ * the group's placement and has a {@code Replica} while the local node holds one. A replica runs
+ * one {@code RaftInstance} at a time, and replaces it after a failure. All of a group's objects
+ * belong to the group's serial executor unless they say otherwise.
  *
  * <h2>Old disks and fences</h2>
  *

@@ -10,7 +10,7 @@ import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftOptions;
-import dev.fdrepair.server.raft.lifecycle.RaftService;
+import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;

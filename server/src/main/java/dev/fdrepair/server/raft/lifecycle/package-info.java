@@ -1,5 +1,2 @@
-/**
- * Assembles the Raft packages. Starts, stops and maintains the replicas of a node, and serves their
- * requests.
- */
+/** Starts, stops and maintains the replicas of a node, and serves their requests. */
 package dev.fdrepair.server.raft.lifecycle;

@@ -1,4 +1,4 @@
-package dev.fdrepair.server.raft.lifecycle;
+package dev.fdrepair.server.raft;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -12,13 +12,6 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.files.FileService;
-import dev.fdrepair.server.raft.GroupId;
-import dev.fdrepair.server.raft.GroupStatus;
-import dev.fdrepair.server.raft.MembershipView;
-import dev.fdrepair.server.raft.Placement;
-import dev.fdrepair.server.raft.RaftOptions;
-import dev.fdrepair.server.raft.StateMachine;
-import dev.fdrepair.server.raft.WitnessSelector;
 import dev.fdrepair.server.raft.fence.FenceOwner;
 import dev.fdrepair.server.raft.group.FailureDetector;
 import dev.fdrepair.server.raft.group.FenceServices;
@@ -27,6 +20,8 @@ import dev.fdrepair.server.raft.group.GroupContext;
 import dev.fdrepair.server.raft.group.Peers;
 import dev.fdrepair.server.raft.group.RaftMethods;
 import dev.fdrepair.server.raft.instance.RaftInstance;
+import dev.fdrepair.server.raft.lifecycle.GroupHost;
+import dev.fdrepair.server.raft.lifecycle.Replica;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Fence;
 import dev.fdrepair.server.raft.proto.Report;
