@@ -9,3 +9,5 @@
 | Keep it | Chosen. A safety check that others wrote is worth more than a rule without an exemption |
 
 The move was a mistake of ours: nobody had written down why the exemption existed, and the project's own tests passed.
+
+The scenario also calls the constructor without a `MembershipView`, which `3a23ee12` had deleted as unused. It is back for the same reason.

@@ -57,6 +57,15 @@ public final class RaftService {
   private volatile BooleanSupplier slowdownDetector = () -> false;
   private volatile BooleanSupplier startDetector = () -> false;
 
+  /** Creates a service whose groups have no shard map, so that no node is ever replaced. */
+  public RaftService(
+      Environment environment,
+      Transport transport,
+      RaftOptions options,
+      WitnessSelector witnessSelector) {
+    this(environment, transport, options, witnessSelector, _ -> 0);
+  }
+
   public RaftService(
       Environment environment,
       Transport transport,
