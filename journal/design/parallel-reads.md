@@ -100,3 +100,8 @@ client would need a session that runs retained plans on the listener's thread, w
 
 At `6a9c1d18`, 10,000 random queries (seed 584203) had no difference from PostgreSQL and no refusal. Spark 4.1.2 read the table in 16 tasks, and its counts equalled those of a `GROUP BY`.
 A lookup sent two requests on 8 and on 64 simulated nodes. Simulator seeds 731001 to 731040 passed before a rebase onto the predicted dictionary offsets.
+
+## On idle cores
+
+Three new clusters at `10645981`, each with seven alternating runs after 60 that warmed it up. The medians of pgjdbc's `COPY` were 0.244, 0.256 and 0.237 s, and PostgreSQL's 0.539, 0.583 and 0.497 s:
+2.2, 2.3 and 2.1 times as fast. The first run of each cluster took 0.99, 1.16 and 1.84 s, and PostgreSQL's 0.59, 0.64 and 0.46 s.

@@ -16,3 +16,28 @@ comparisons, so only neighboring rows compare. The first comparison had `--write
 
 The nightly pass is 1.5 times as fast and the merge 1.6 times, against goals of 3 and 5. Two costs rose: the write p99 during the merge, from about 19 ms to 62 to 84 ms,
 and the CPU time of the whole run by a fifth, probably through the longer warm-up and the index's second copy.
+
+## The release beside 703d3f02
+
+Alternating runs of `bench --nightly --nodes 8 --rows 10000000 --write-time 5s` on an idle guest with 32 cores. **`05595f80` passed all of the benchmark's checks** three times. The host took CPU time from the first run of `703d3f02`.
+
+| | `703d3f02` | `05595f80` |
+|---|---|---|
+| Load, s | 14.6, 7.1, 7.0 | 6.6, 6.6, 7.4 |
+| First pass, s | 12.7, 7.3, 6.4 | 7.0, 6.5, 7.2 |
+| Merge, s | 7.1, 5.8, 5.4 | 2.4, 2.2, 2.6 |
+| Nightly pass, s | 2.20, 1.88, 1.85 | 1.34, 1.26, 1.31 |
+| Night, s | 9.7, 7.9, 7.4 | 4.0, 3.7, 4.1 |
+| Write p99 in the merge, ms | 19, 18, 17 | 40, 40, 47 |
+| Write p99 in the first pass, ms | 672, 51, 51 | 79, 87, 91 |
+
+The medians give 1.4 for the nightly pass, 2.4 for the merge and 2.0 for the night. The first pass on eight nodes has gained nothing, and both p99s are worse.
+
+The first pass of one node on 16 cores, with its checks, on two such guests:
+
+| Guest | Seconds |
+|---|---|
+| First | `703d3f02`: 6.64, 5.86, 6.24. `a1f42d76`: 4.44, 4.15, 4.50. DuckDB's first repair, after each: 8.23 to 9.18, median 8.78 |
+| Second | `89c09be8`: 4.95, 4.81, and 6.86 on a contended host. `10645981`: 3.98, 4.35, 4.07 |
+
+That is 2.0 times DuckDB on one guest, and 2.2 across the two for the later build.

@@ -41,3 +41,15 @@ Three nodes with two pinned cores each and 2.5 million rows had slowest requests
 ## Question for a second run
 
 Does the successors' warm-up keep the first restart after a load below 250 ms? That round alone has cold followers, and one machine's shared disk hides the answer.
+
+## Result of the second run
+
+Other machines, and the same commands at `05595f80`. The idle requests before the restart took up to 159 ms.
+
+| | Slowest read, ms | Slowest write, ms | Failed or lost |
+|---|--:|--:|--:|
+| First restart after the load | 166 | 218 | 0 |
+| Upgrade | 193 | **298** | 0 |
+| Back | 247 | **310** | 0 |
+
+The first restart stayed below 250 ms, but the other two rounds did not, so **the goal is missed**. The cause of those two writes was not examined.

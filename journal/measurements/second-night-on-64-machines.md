@@ -108,3 +108,39 @@ Single dry runs of `401d5168` on the same machines. Each took one attempt and th
 - **The throttled machine vanished in the noise,** also without hedging. It did have workers, and took 3.3 times as long as most.
 - **The kill added about 14 s, and misses the goal of 25%.** The loss was noticed at once, in round 31. Both replays then took 13.2 s, in which their hosts' background threads used 5.1 and 6.9 CPU-seconds. The two wait
   for each other in every round, and one host was itself slow. How much of the rest is the disk was not measured.
+
+## The release beside 703d3f02
+
+Three runs on the same machines with one seed, in this order, within an hour. All checks passed. The machines cost about 155 core-hours, dry runs included.
+
+| Seconds | `401d5168` | `703d3f02` | `05595f80` |
+|---|--:|--:|--:|
+| Load | 158 | 187 | 144 |
+| First pass | 72 | 77 | 87 |
+| Index build | 44 | 26 | 54 |
+| Merge | 38 | 87 | 42 |
+| **Nightly pass** | **33.7** | **28.8** | **26.9** |
+| ... rounds | 80 | 216 | 75 |
+| Night | 75 | 121 | 72 |
+| Slowest write between the first pass and the merge | 6.7 | 0.5 | 0.3 |
+
+- **The pass is no faster than `703d3f02`'s.** Its times differ by less than the same setting's did. A third of the rounds did not help, because the time is in a few long rounds, whose end one slow machine sets.
+  Every earlier comparison at this size was across machines, and the fall from 43 to 34 s above is probably theirs.
+- **The night is 1.7 times as fast,** all of it from the merge.
+- **The index build takes twice as long.** It now saves the index so that it survives a restart, and pauses while it does; their shares were not measured. The stall of 6.7 s did not recur in this one run.
+
+The release's nightly pass, against a limit of about 2.1 s. Standbys' rounds overlap the others, so "last" exceeds the time until the release of the rounds.
+
+| Phase | Rounds | Half, s | 90%, s | Last, s | Until the release, s | Computing | Compiler and collector | Sending | Requests | Disk | Stolen | Waiting |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Open | 2 | 0.1 | 0.3 | 0.5 | 0.5 | 10% | 10% | 12% | 4% | 1% | 10% | 55% |
+| Difference | 2 | 0.7 | 1.2 | 1.9 | 1.8 | 49% | 10% | 10% | 3% | 0% | 7% | 21% |
+| Count | 6 | 1.9 | 3.0 | 4.2 | 4.9 | 37% | 9% | 15% | 3% | 0% | 8% | 27% |
+| Inference | 60 | 5.9 | 14.0 | 20.6 | 16.7 | 21% | 9% | 16% | 5% | 1% | 8% | 42% |
+| Stage | 5 | 0.2 | 0.8 | 1.2 | 0.8 | 27% | 11% | 11% | 4% | 1% | 5% | 41% |
+| Recheck | 1 | 1.0 | 1.3 | 1.8 | 1.8 | 33% | 9% | 19% | 11% | 0% | 7% | 20% |
+| **All rounds** | **76** | **9.9** | **20.6** | **30.1** | **26.6** | **26%** | **9%** | **15%** | **5%** | **0%** | **8%** | **37%** |
+
+The last machines started late for 9.7 s, did not run for 8.6 s, and needed 2.9 s more CPU time. Two machines caused 6.6 s of the tail.
+
+We did not run 400 machines again: nothing at this size suggests that the answer has changed.
