@@ -16,6 +16,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The class stage of policy `guarded`](design/class-stage.md)
 - [Client failover and retried writes](design/client-failover.md)
 - [The commit quorum](design/commit-quorum.md)
+- [Smaller histories and dictionaries](design/compact-columns.md)
 - [Least odds for each kind of repair](design/confidence-floors.md)
 - [The controller's state](design/controller-catalog.md)
 - [One cost function per row](design/cost-function.md)
@@ -25,6 +26,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [One decision engine](design/decision-engine.md)
 - [A night on a dense node](design/dense-nodes.md)
 - [Failed fsyncs, unreadable pages, DNS and clocks](design/device-errors.md)
+- [How many chunks a download keeps in flight](design/download-window.md)
 - [Draining a node](design/draining.md)
 - [A retained index that survives its process](design/durable-index.md)
 - [Bounding the priors, and telling loads from changes](design/evidence-invariants.md)
@@ -47,20 +49,25 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Logical workers, copies of the index, and replay](design/logical-workers.md)
 - [Lookups without a broadcast, and bounded rounds](design/lookup-routing.md)
 - [One memory budget per node](design/memory-budget.md)
+- [The request latency during a merge](design/merge-latency.md)
 - [Loads and Parquet exports on all cores](design/multi-core-loads.md)
 - [Writes of several shards](design/multi-shard-transactions.md)
 - [Near duplicates in place of key spellings](design/near-duplicates.md)
 - [Merging a night's feeds in one sweep](design/one-sweep-merge.md)
 - [Online backup and restore](design/online-backup.md)
 - [Files that exceed the memory](design/page-faults.md)
+- [Parallel reads through SQL](design/parallel-reads.md)
 - [Parquet in and out](design/parquet.md)
 - [Restarting without the reports of all voters](design/partial-reports.md)
 - [Coordinating a pass](design/pass-coordination.md)
+- [The priorities of a pass's threads](design/pass-priority.md)
 - [Continuing without nodes that never return](design/permanent-loss.md)
+- [Placing a pass's workers by the cores that are free](design/placement-by-availability.md)
 - [Point reads of whole rows](design/point-reads.md)
 - [Reads and writes on a prepared shard](design/prepared-shards.md)
 - [Purging a row](design/purge.md)
 - [How much of MicroRaft to use](design/raft-adapter.md)
+- [The package of RaftService](design/raft-service-package.md)
 - [The model of random passes](design/random-pass-model.md)
 - [Verifying what was read](design/read-verification.md)
 - [Adding and removing nodes](design/resizing.md)
@@ -101,22 +108,28 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 ## Measurements
 
 - [Costs that grew with the number of passes](measurements/ageing.md)
+- [Backups on separate machines](measurements/backup-on-machines.md)
 - [The baseline, v0.1.0](measurements/baseline.md)
 - [Compilation during a pass](measurements/compilation-in-a-pass.md)
 - [The cost of the fixes after 06095eaa](measurements/cost-of-fixes.md)
 - [CPU and memory of the count](measurements/count-speed.md)
 - [The CPU time of a dirty row](measurements/cpu-per-dirty-row.md)
+- [What a dense node's slow requests wait for](measurements/dense-latency.md)
 - [The dense night, with row copies](measurements/dense-night.md)
 - [The speed figures of 0.2.0](measurements/figures-0.2.0.md)
+- [Serial steps and profiled code in a first pass](measurements/first-pass-on-many-cores.md)
 - [Fuzzing the exchange messages](measurements/fuzzing.md)
 - [Finding allocations outside the budget](measurements/heap-limits.md)
 - [Hedging on separate machines](measurements/hedging-on-machines.md)
 - [The cost of inference](measurements/inference-cost.md)
 - [The rounds of the inference](measurements/inference-rounds.md)
 - [Removing work from the nightly inference](measurements/inference-work.md)
+- [Where the merge's time goes on 64 machines](measurements/merge-on-64-machines.md)
 - [The load and the merge on two cores, and on 24 machines](measurements/merge-on-two-cores.md)
 - [The night on one machine, beside the last release](measurements/night-on-one-machine.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
+- [What a nightly pass does per changed cell](measurements/operations-per-changed-cell.md)
+- [Packing the retained index](measurements/packed-index.md)
 - [The CPU time of a pass on real nodes](measurements/pass-cpu-on-real-nodes.md)
 - [Checking the promises on separate machines](measurements/promise-check.md)
 - [Quality after the fixes of markers and transcodings](measurements/quality-after-marker-fixes.md)
@@ -126,8 +139,10 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [The night on 64 machines, with replay and one sweep](measurements/replay-on-64-machines.md)
 - [The CPU cost and the latency of a few requests](measurements/request-cost.md)
 - [Checking growth and shrinkage](measurements/resizing-check.md)
+- [Rolling restarts and upgrades on separate machines](measurements/rolling-restart-on-machines.md)
 - [The runs on separate machines](measurements/scale-runs.md)
 - [Bytes shipped by the screen](measurements/screen-bytes.md)
+- [Placement, priorities and hedging on 64 machines](measurements/second-night-on-64-machines.md)
 - [Method profiles in the start-up cache](measurements/startup-cache-profiles.md)
 - [Start-up time](measurements/startup.md)
 - [The controller at 1,000 nodes](measurements/thousand-nodes.md)
@@ -302,6 +317,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [A copy at a retired address acknowledged the original's writes](bugs/moved-copy-accepts-outdated-clients.md)
 - [A moved disk of an earlier release marked its cluster as restored](bugs/moved-disk-counts-as-restore.md)
 - [A node whose configured peers had all moved never joined](bugs/moved-peers-isolate-node.md)
+- [One killed node made a shard unreachable during a resize](bugs/moves-beside-dead-node-hide-leader.md)
 - [Valid files with two-line addresses were refused](bugs/multiline-addresses-refused.md)
 - [A TSV cell of two lines is refused before empty columns](bugs/multiline-cell-before-empty-columns.md)
 - [Nested builder permits deadlocked](bugs/nested-builder-permits-deadlock.md)
@@ -342,6 +358,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [Passes grew a row until its compaction ended nodes](bugs/pass-grows-row.md)
 - [A pass on a wide table after an upsert aborted or ended its node](bugs/pass-on-wide-upserts-ends-node.md)
 - [repairTable threw UNAVAILABLE and its pass committed](bugs/pass-reports-unavailable-and-commits.md)
+- [Four ways in which a pass lost its attempt or its index](bugs/passes-that-lost-an-attempt.md)
 - [A deposed controller leader released versions that clients still pinned](bugs/paused-leader-releases-pinned-version.md)
 - [After a restore at other addresses, `pgpass` named the former ones](bugs/pgpass-after-restore.md)
 - [A proxy lost its `pgpass` lines when a node moved (partly fixed)](bugs/pgpass-loses-proxy-lines.md)
@@ -424,6 +441,7 @@ credits the sources of ideas. `journal/write-index.sh` writes this index.
 - [An upsert of one row kept a scan from resuming](bugs/single-row-upsert-fails-scan.md)
 - [A follower with a full disk could not fetch the snapshot that would free it](bugs/snapshot-does-not-fit.md)
 - [A feed that a spreadsheet had saved duplicated every row](bugs/spreadsheet-keys-duplicate-rows.md)
+- [Functions whose answers differed from PostgreSQL's](bugs/sql-function-differences.md)
 - [Four wrong answers through SQL](bugs/sql-wrong-answers.md)
 - [A fence that outlived a run with `--trust-disk` lost writes](bugs/stale-fence-after-trust-disk.md)
 - [The first statement after a table was created again failed](bugs/stale-schema-after-replacement.md)
