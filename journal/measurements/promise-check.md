@@ -100,3 +100,53 @@ result for a row that has changed. The run's trace shows that five is right. Bef
 the first five changes, in order. The same five changes after a new dry run give five skipped cells, while a write of another column and one that repeats the determinant each keep their exception.
 
 Not covered: disk faults, power loss, `--on-nodes`, a loading client that dies, and whether a purged value has left the files.
+
+## Release 0.3.0, at `00c9d65d` and `05595f80`
+
+Replay, hedging, placement, the packed index, the transfers and the segment formats had changed, and `05595f80` no longer steals tasks. A tester who wrote none of it repeated
+the recorders above with their models unchanged, and added one for what they lacked. No run found a broken promise. The machine was overloaded, so no time is a measurement.
+
+The new recorder uses only the command line and SQL, and keeps the exact table as its model. A command meets one fault at a random time, which sometimes falls just after its end.
+Meanwhile a connection to each node updates one or two rows per transaction, except during the dry runs. Each node has its own ext4 file system on a loop device, which can be
+filled or frozen. A power loss shuts it down without flushing its journal, and so drops unsynced writes.
+
+| Promise | Check |
+|---|---|
+| P1, and atomic writes | After each step, the export equals the model. A transaction is whole or absent, and present if it was acknowledged |
+| P3 and P4 | The snapshot equals the model with the earlier writes, and the log is its difference from the repaired snapshot. That satisfies the rules, and with the later writes equals the live table |
+| P2 and P5 | A dry run under a fault has the log of a full one without a fault, in every column. Only the other recorders check concurrent reads |
+| Feeds | A load is whole or absent, also with `--on-nodes` and after its client is killed or paused. Repeated under its id, it has one record with exact counts. `changes` reproduces the table |
+| Backup | The restored table is a cut that respects real time, and has the same log |
+| Resizing | The rows and the last log are the same after nodes are added, shards split, and a node is removed |
+| Recovery | After a power loss of all nodes and the loss of one, `declare-lost` loses nothing. After the loss of two, `recover` reports the risk, loses only the last 0.5 s, and expires cursors |
+| Purge | No snapshot or log has the value. A text search finds it in 9 to 26 files before, and in none after at most 108 s. It would miss a compressed copy |
+
+*Low* thresholds are those of the previous section. The seeds 730107 and 730108 ran at `dbb2ddbb`, whose code equals that of `05595f80`.
+
+| Commit | Recorder | Thresholds | Seed | Faults | Checked |
+|---|---|---|---|--:|---|
+| `05595f80` | New, 3.5 million rows on 4 nodes | Default | 840201 | 19 | 13,778 transactions; 4 passes, with 3,668 rewrites of cells that were written later; 9 dry runs, 6 of them indexed; 2 undos; 4 loads; 5 killed or paused clients; a backup and its restore |
+| | The same, from 4 to 6 to 5 nodes | Default | 840206 | 6 | 6,417 transactions; a split from 8 to 16 shards; 2 passes; an undo |
+| | New, 300,000 rows | Default | 840207 | 6 | 4,791 transactions; 2 purges; 2 passes; 2 undos |
+| | The same, from 5 to 7 to 6 nodes | Low | 840205 | 16 | 23,334 transactions; both recoveries; a split; 4 passes; 3 dry runs; 3 loads; a backup and its restore |
+| | Exact model of two tables | Low | 840203 | 11 | 35 logs; 24,508 register calls |
+| | Concurrent loads | Low | 840204 | 9 | 123 loads, of which 85 shared a commit; 6 undos |
+| | Insurer with `balance=true`, 8 nodes | Low | 840202 | 15 | 84 logs; 10 replays by a standby |
+| | The same | Default | 730107 | 10 | 112 logs; 13 replays by a standby |
+| | `fault.HistoryMain` | Low | 730108 | 6 | All six checks, over 61,621 writes and 1,027 transactions of several shards |
+| `00c9d65d` | New, 3.5 million rows, from 4 to 6 to 5 nodes | Default | 730104 | 29 | 28,049 transactions; 8 passes; 9 dry runs; 8 loads; 7 killed or paused clients; a backup and its restore |
+| | New, 300,000 rows on 5 nodes | Default | 730106 | 10 | 13,132 transactions; both recoveries; 2 purges |
+| | Exact model of two tables | Low | 730101 | 17 | 94 logs; 60,660 register calls |
+| | Concurrent loads | Low | 730105 | 17 | 394 loads; 17 undos; 8 purges |
+| | Insurer with `balance=true`, 8 nodes | Low | 730102 | 15 | 46 logs; 19 replays by a standby |
+
+The faults were kills, SIGTERM, pauses, slow nodes and partitions; power losses of one node and of all; and disks that were full, hung, empty, old or corrupt, or lacked files.
+
+| Finding | Cause |
+|---|---|
+| Seed 840205: after two lost disks and `recover --accept-data-loss`, four transactions of two rows were half applied | They were of the last 0.5 s, and all four missing rows are in one promoted shard, whose survivor lagged. The promises cover one lost disk at a time, but [recovery.md](../../docs/operators/recovery.md#after-a-promotion) named only loads and passes as partial. It now names transactions too. The check is unchanged and fails for this run |
+| Seed 730104: after three killed clients of `load --on-nodes`, the next load took 58 s | It committed 0.2 s after an abandoned load was aborted, so it probably waited for the table's lock. The result was right |
+| Seed 730103: a node refused to start after the first power loss, because its identity file was corrupt | The recorder had copied the directory to the loop device without syncing it. It now does |
+
+Not covered: separate machines and a slow network, so the download window ran only on loopback; TLS; clock skew; S3; `export --on-nodes`; a replacement at another address; upgrades;
+and a restart within a purge's 5 minutes.
