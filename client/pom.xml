@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.fdrepair</groupId>
     <artifactId>fdrepair-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>fdrepair-client</artifactId>
   <description>The Java client.</description>

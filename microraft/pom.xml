@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.fdrepair</groupId>
     <artifactId>fdrepair-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
   </parent>
   <artifactId>microraft</artifactId>
   <description>The classes of MicroRaft, patched to commit only with a majority.</description>

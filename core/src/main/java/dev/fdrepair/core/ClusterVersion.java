@@ -21,10 +21,12 @@ public enum ClusterVersion {
   /** 703d3f02. */
   V7(7),
   /** 0.3.0. */
-  V8(8);
+  V8(8),
+  /** 0.3.1. */
+  V9(9);
 
   /** The newest version that this build can run. */
-  public static final ClusterVersion LATEST = V8;
+  public static final ClusterVersion LATEST = V9;
 
   /**
    * The oldest version that this build can run. It opens the data of earlier ones after a full

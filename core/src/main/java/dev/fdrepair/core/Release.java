@@ -9,8 +9,12 @@ import java.util.concurrent.atomic.AtomicReference;
  * previous release's, until an operator finalizes the upgrade. Thread-safe.
  */
 public final class Release {
+  /** Tests of a single component have no cluster that raises the version, so they set this. */
+  private static final String INITIAL_VERSION_PROPERTY = "fdrepair.test.version";
+
   private static final AtomicReference<ClusterVersion> ACTIVE_VERSION =
-      new AtomicReference<>(ClusterVersion.MINIMUM);
+      new AtomicReference<>(
+          ClusterVersion.toRunnable(Integer.getInteger(INITIAL_VERSION_PROPERTY, 0)));
 
   private Release() {}
 

@@ -18,6 +18,7 @@ import dev.fdrepair.client.table.ReviewReader;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -316,7 +317,9 @@ class OldDataProcessTest {
   private LocalCluster restoreCluster(String release) throws IOException {
     ClusterDirectory created =
         LocalCluster.create(directory, 3, OptionalInt.empty()).getDirectory();
-    created.writeConfig(ClusterConfig.of(FIXTURE_CLUSTER_ID, created.readConfig().nodes()));
+    created.writeConfig(
+        ClusterConfig.of(FIXTURE_CLUSTER_ID, created.readConfig().nodes())
+            .withFoundingVersion(ClusterVersion.MINIMUM));
     LocalCluster cluster = LocalCluster.open(directory);
     try (var archive =
         new ZipInputStream(getClass().getResourceAsStream("/data-" + release + ".zip"))) {

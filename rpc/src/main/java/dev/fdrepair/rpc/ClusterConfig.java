@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.ArrayList;
@@ -14,9 +15,14 @@ import java.util.stream.IntStream;
  * @param nodes the nodes, indexed by node id
  * @param foundingNodeCount the number of nodes with which the cluster was created. They have the
  *     lowest ids, and determine the initial placement.
+ * @param foundingVersion the cluster version at the creation, below which no node has ever run
  */
 public record ClusterConfig(
-    String clusterId, int shardCount, List<NodeConfig> nodes, int foundingNodeCount) {
+    String clusterId,
+    int shardCount,
+    List<NodeConfig> nodes,
+    int foundingNodeCount,
+    ClusterVersion foundingVersion) {
   /** The limit of the nodes that are not removed. */
   public static final int MAX_NODE_COUNT = 1_000;
 
@@ -40,7 +46,7 @@ public record ClusterConfig(
   }
 
   public ClusterConfig(String clusterId, int shardCount, List<NodeConfig> nodes) {
-    this(clusterId, shardCount, nodes, nodes.size());
+    this(clusterId, shardCount, nodes, nodes.size(), ClusterVersion.LATEST);
   }
 
   /** Returns a configuration with the default shard count. */
@@ -93,7 +99,11 @@ public record ClusterConfig(
   }
 
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-    return new ClusterConfig(clusterId, shardCount, newNodes, foundingNodeCount);
+    return new ClusterConfig(clusterId, shardCount, newNodes, foundingNodeCount, foundingVersion);
+  }
+
+  public ClusterConfig withFoundingVersion(ClusterVersion version) {
+    return new ClusterConfig(clusterId, shardCount, nodes, foundingNodeCount, version);
   }
 
   /** A node's part in the cluster. */

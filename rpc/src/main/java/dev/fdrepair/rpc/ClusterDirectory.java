@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc;
 
 import com.google.common.base.Splitter;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
@@ -52,6 +53,10 @@ public record ClusterDirectory(Path path) {
   private static final String REPLACEMENT_COUNT_SUFFIX = ".replacement_count";
   private static final String STATE_SUFFIX = ".state";
   private static final String FOUNDING_NODE_COUNT = "founding_node_count";
+
+  /** A cluster that 0.3.0 or an earlier build created lacks this property. */
+  private static final String FOUNDING_VERSION = "founding_version";
+
   private static final int PASSWORD_BYTES = 24;
   private static final int CLUSTER_ID_BYTES = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -104,7 +109,9 @@ public record ClusterDirectory(Path path) {
           Integer.parseInt(getProperty(properties, "shard_count")),
           nodes,
           Integer.parseInt(
-              properties.getProperty(FOUNDING_NODE_COUNT, Integer.toString(nodeCount)).strip()));
+              properties.getProperty(FOUNDING_NODE_COUNT, Integer.toString(nodeCount)).strip()),
+          ClusterVersion.toRunnable(
+              Integer.parseInt(properties.getProperty(FOUNDING_VERSION, "0").strip())));
     } catch (IOException | IllegalArgumentException failure) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, getConfigFile() + ": " + failure.getMessage(), failure);
@@ -121,6 +128,10 @@ public record ClusterDirectory(Path path) {
     properties.setProperty("cluster_id", config.clusterId());
     properties.setProperty("shard_count", Integer.toString(config.shardCount()));
     properties.setProperty("node_count", Integer.toString(config.getNodeCount()));
+    if (config.foundingVersion() != ClusterVersion.V8) {
+      properties.setProperty(
+          FOUNDING_VERSION, Integer.toString(config.foundingVersion().getNumber()));
+    }
     if (config.foundingNodeCount() != config.getNodeCount()) {
       properties.setProperty(FOUNDING_NODE_COUNT, Integer.toString(config.foundingNodeCount()));
     }

@@ -70,6 +70,7 @@ final class DataDirectory {
   /** Continues at the version that the directory has reached, so that a restart never lowers it. */
   static void activateVersion(Disk disk, NodeOptions options) {
     Release.raiseActiveVersion(ClusterVersion.toRunnable(readVersion(disk, options)));
+    Release.raiseActiveVersion(options.config().foundingVersion());
   }
 
   /**

@@ -202,6 +202,7 @@ public final class Node implements AutoCloseable {
       NodeOptions options,
       long rowHashSecret) {
     RaftLibraryCheck.checkCommitQuorum();
+    DataDirectory.activateVersion(environment.disk(), options);
     DataDirectory.claimDirectory(environment.disk(), options);
     var node = new Node(environment, transport, dispatcher, options, rowHashSecret);
     node.transport.registerHandlers(dispatcher);

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Node 0 is a mock that opens each connection as the releases with protocol version 1 do. */
 class PeerVersionTest {
   private static final String MISMATCH =
-      "node 0 has protocol version 1, but this process has protocol version 9";
+      "node 0 has protocol version 1, but this process has protocol version 10";
 
   @TempDir Path directory;
   private ServerSocket oldNode;

@@ -87,7 +87,8 @@ public final class ShardMap {
 
   /** Returns the version whose formats and features all nodes may use. */
   public ClusterVersion getClusterVersion() {
-    return ClusterVersion.toRunnable(changes.getClusterVersion());
+    return ClusterVersion.toRunnable(
+        Math.max(changes.getClusterVersion(), config.foundingVersion().getNumber()));
   }
 
   public long getEpoch() {

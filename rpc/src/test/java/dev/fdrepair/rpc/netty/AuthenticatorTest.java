@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthenticatorTest {
   @ParameterizedTest
-  @CsvSource({"0, 8, false", "9, 9, true", "9, 10, true", "10, 11, false", "0, 10, false"})
+  @CsvSource({"0, 9, false", "10, 10, true", "10, 11, true", "11, 12, false", "0, 11, false"})
   void peerIsCompatibleIfItsRangeIncludesThisVersion(
       int minVersion, int maxVersion, boolean isCompatible) {
     assertThat(Authenticator.hasCommonVersion(minVersion, maxVersion)).isEqualTo(isCompatible);

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * table's version.
  */
 public record Catalog(CatalogState state) {
-  /** That of a cluster that has finalized no upgrade. */
+  /** The lowest version that a catalog has after it was read or changed. */
   static final int FORMAT_VERSION = FormatVersion.CATALOG.getNumber(ClusterVersion.MINIMUM);
 
   public static final Catalog EMPTY =
@@ -42,9 +42,13 @@ public record Catalog(CatalogState state) {
             .build());
   }
 
-  /** Returns the version whose formats and features all nodes may use. Commands carry it. */
+  /**
+   * Returns the version whose formats and features all nodes may use. Commands carry it, and a
+   * cluster that has finalized no upgrade learns its founding version from them.
+   */
   public ClusterVersion getClusterVersion() {
-    return ClusterVersion.toRunnable(state.getShardMap().getClusterVersion());
+    return ClusterVersion.toRunnable(
+        Math.max(state.getShardMap().getClusterVersion(), state.getFormatVersion()));
   }
 
   /**

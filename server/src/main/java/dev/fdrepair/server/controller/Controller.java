@@ -172,7 +172,7 @@ public final class Controller {
   public CompletableFuture<Catalog> executeCommand(
       CatalogCommand.Builder command, List<String> files) {
     command
-        .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
+        .setFormatVersion(getShardMap().getClusterVersion().getNumber())
         .setTimeMillis(scheduler.getCurrentTimeMillis());
     if (command.hasDecide()) {
       command.getDecideBuilder().setLogicalTime(reserveTimes(command.getDecide().getOperationId()));
@@ -209,7 +209,7 @@ public final class Controller {
   /** Returns the command with which the log of a promoted replica continues. */
   public ByteString encodePromotionCommand(ShardMapChanges newestMap) {
     return CatalogCommand.newBuilder()
-        .setFormatVersion(getLocalCatalog().getClusterVersion().getNumber())
+        .setFormatVersion(getShardMap().getClusterVersion().getNumber())
         .setTimeMillis(scheduler.getCurrentTimeMillis())
         .setResumeAfterPromotion(newestMap)
         .build()

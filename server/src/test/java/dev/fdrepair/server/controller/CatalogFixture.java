@@ -24,7 +24,7 @@ final class CatalogFixture {
 
   private Catalog catalog = Catalog.EMPTY;
   private long position;
-  private int formatVersion = Catalog.FORMAT_VERSION;
+  private int formatVersion = FormatVersion.CATALOG.getCurrent();
 
   /** Sets the format version of the following commands. */
   void setFormatVersion(int version) {

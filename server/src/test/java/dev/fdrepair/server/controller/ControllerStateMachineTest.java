@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.core.ClusterVersion;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.raft.Checkpoint;
@@ -37,8 +39,15 @@ class ControllerStateMachineTest {
   }
 
   @Test
+  void catalogOfANewClusterTakesItsVersionFromTheCommands() {
+    changeAddress(1, ClusterVersion.LATEST.getNumber());
+
+    assertThat(watch.getCatalog().getClusterVersion()).isEqualTo(ClusterVersion.LATEST);
+  }
+
+  @Test
   void commandOfAnotherFormatVersionStopsTheReplica() {
-    assertThatThrownBy(() -> changeAddress(1, Catalog.FORMAT_VERSION + 1))
+    assertThatThrownBy(() -> changeAddress(1, FormatVersion.CATALOG.getLatest() + 1))
         .hasMessageContaining("format version");
   }
 
