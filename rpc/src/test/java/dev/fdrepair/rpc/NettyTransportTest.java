@@ -3,6 +3,7 @@ package dev.fdrepair.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fdrepair.core.ErrorCode;
@@ -83,6 +84,30 @@ class NettyTransportTest {
       assertFailure(refusedCall, ErrorCode.OVERLOADED);
     }
     assertThat(client.call(0, ECHO, largeRequest, TIMEOUT).join()).isEqualTo(largeRequest);
+  }
+
+  @Test
+  void incompleteHandshakesAreBounded() throws IOException {
+    startCluster("127.0.0.1");
+    int port = cluster.directory.readConfig().getNode(0).address().port();
+    byte[] partialFrame = ByteBuffer.allocate(8_000).putInt(65_000).array();
+    try (var sockets = Closer.create()) {
+      Socket oldestSocket = sockets.register(new Socket(InetAddress.getLoopbackAddress(), port));
+      // Without the bound, only the login's timeout of 20 s would close the socket.
+      oldestSocket.setSoTimeout(15_000);
+      oldestSocket.getOutputStream().write(partialFrame);
+      assertThat(oldestSocket.getInputStream().read()).isNotNegative();
+      for (int index = 0; index < 600; index++) {
+        sockets
+            .register(new Socket(InetAddress.getLoopbackAddress(), port))
+            .getOutputStream()
+            .write(partialFrame);
+      }
+
+      assertThat(oldestSocket.getInputStream().readAllBytes()).isNotEmpty();
+      assertThat(cluster.connectClient(Role.WRITER).call(0, ECHO, REQUEST, TIMEOUT).join())
+          .isEqualTo(REQUEST);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
@@ -85,6 +86,34 @@ class EndpointsProcessTest {
     assertThat(sendRequest(openHttpSocket(CLUSTER.getDirectory()), path, "wrong"))
         .startsWith("HTTP/1.1 401");
     assertThat(requestAsReader(CLUSTER.getDirectory(), path)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void pipelinedExpectationsGetOneResponse() throws IOException {
+    try (Socket socket = openHttpSocket(CLUSTER.getDirectory())) {
+      socket
+          .getOutputStream()
+          .write("POST /health HTTP/1.1\r\nExpect: x\r\n\r\n".repeat(10).getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsOnlyOnce("HTTP/1.1 417");
+    }
+  }
+
+  @Test
+  void idleSocketsWithoutAPasswordExcludeNoClient() throws Exception {
+    NodeAddress address = CLUSTER.getDirectory().readConfig().getNode(0).address();
+    try (var sockets = Closer.create()) {
+      for (int index = 0; index < 600; index++) {
+        sockets.register(new Socket(InetAddress.getLoopbackAddress(), address.getHttpPort()));
+        sockets.register(new Socket(InetAddress.getLoopbackAddress(), address.getSqlPort()));
+      }
+
+      assertThat(requestAsReader(CLUSTER.getDirectory(), "/health")).startsWith("HTTP/1.1 200");
+      try (SqlClient sql = SqlClient.connect(CLUSTER.getDirectory(), 0, Role.READER)) {
+        assertThat(sql.selectRows("SELECT current_user")).containsExactly("reader");
+      }
+    }
   }
 
   /** One failed thread creation would disable the scheduler of virtual threads until a restart. */

@@ -20,9 +20,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +29,15 @@ import org.slf4j.event.Level;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
-  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
   /** Nearly all callers have equal lists, whose size is proportional to the node count. */
   private static final Interner<AddressList> ADDRESS_LISTS = Interners.newWeakInterner();
 
-  /** A refused caller connects again for every retry. */
+  /** A refused caller connects again for every retry, and must not fill the disk with warnings. */
   private static final Cache<String, Boolean> LOGGED_REFUSALS =
-      CacheBuilder.newBuilder().maximumSize(100).expireAfterWrite(Duration.ofMinutes(1)).build();
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  private static final int MAX_LOGGED_REFUSALS = 100;
 
   private final ChannelResources resources;
   private final Authenticator authenticator;
@@ -50,7 +48,6 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   /** Holds a client's incomplete request and its unsent responses. */
   private final MemoryAccount memory;
 
-  private @Nullable Future<?> handshakeTimer;
   private @Nullable Role role;
   private Hello callerHello = Hello.getDefaultInstance();
   private @Nullable ClusterOrigin checkedOrigin;
@@ -76,10 +73,6 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    handshakeTimer =
-        context
-            .executor()
-            .schedule(() -> context.close(), HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     context.channel().closeFuture().addListener(_ -> memory.close());
     context.writeAndFlush(Frame.encodeHandshake(challenge));
   }
@@ -113,9 +106,14 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof FdRepairException failure) {
-      boolean isRepeated =
+      String refusal =
           failure.getCode() == ErrorCode.UNAVAILABLE
-              && LOGGED_REFUSALS.asMap().putIfAbsent(failure.toString(), true) != null;
+              ? failure.toString()
+              : failure + " " + context.channel().remoteAddress();
+      LOGGED_REFUSALS.cleanUp();
+      boolean isRepeated =
+          LOGGED_REFUSALS.size() >= MAX_LOGGED_REFUSALS
+              || LOGGED_REFUSALS.asMap().putIfAbsent(refusal, true) != null;
       LOGGER
           .atLevel(isRepeated ? Level.DEBUG : Level.WARN)
           .log(
@@ -157,7 +155,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     callerHello =
         hello.toBuilder().setAddresses(ADDRESS_LISTS.intern(hello.getAddresses())).build();
     chargesResponses = role != Role.NODE || trafficClass == TrafficClass.INTERACTIVE;
-    Objects.requireNonNull(handshakeTimer).cancel(false);
+    PendingLogins.completeLogin(channel);
     channel.pipeline().get(FrameDecoder.class).allowLargeFrames();
     if (role != Role.NODE) {
       channel.pipeline().get(FrameDecoder.class).setMemory(memory.openChild());

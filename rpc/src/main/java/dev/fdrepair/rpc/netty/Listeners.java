@@ -62,7 +62,7 @@ public final class Listeners implements AutoCloseable {
   public void startTls(Channel channel) {
     SslHandler handler = credentials.getServerContext().newHandler(channel.alloc());
     handler.setWrapDataSize(MAX_TLS_RECORD_BYTES);
-    channel.pipeline().addFirst(handler);
+    PendingLogins.addTlsHandler(channel, handler);
   }
 
   @Override

@@ -37,6 +37,14 @@ public final class NettyTransport implements Transport {
   private static final WriteBufferWaterMark RESPONSE_BUFFER_LIMITS =
       new WriteBufferWaterMark(4 << 20, 8 << 20);
 
+  /** An incomplete login holds about a sixteenth of this. */
+  private static final long HEAP_BYTES_PER_LOGIN = 128 << 10;
+
+  private static final long HEAP_BYTES_PER_TLS_LOGIN = 512 << 10;
+
+  /** Every node of a large cluster may connect at once, for each traffic class. */
+  private static final long MAX_LOGIN_COUNT = 8_192;
+
   private final ChannelResources resources;
   private final Authenticator authenticator;
   private final Credentials credentials;
@@ -183,12 +191,17 @@ public final class NettyTransport implements Transport {
   private void startListening(int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
     resources.startThreads();
     NodeAddress address = addresses.getAddress(nodeId);
-
+    long bytesPerLogin = address.requiresTls() ? HEAP_BYTES_PER_TLS_LOGIN : HEAP_BYTES_PER_LOGIN;
+    var logins =
+        new PendingLogins(
+            Math.min(MAX_LOGIN_COUNT, memory.getHeapBytes() / bytesPerLogin),
+            memory.getHeapBytes());
     ChannelResources.bindPort(
         resources.getGroup(TrafficClass.BULK),
         address.getBindAddress(address.port()),
         channel -> {
           channel.config().setWriteBufferWaterMark(RESPONSE_BUFFER_LIMITS);
+          logins.addChannel(channel);
           resources.initializePipeline(
               channel, new TrafficCounter(), resources.getServerTlsContext(address));
           channel

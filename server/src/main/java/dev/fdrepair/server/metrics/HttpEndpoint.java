@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.Listeners;
+import dev.fdrepair.rpc.netty.PendingLogins;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
 /** Answers one authenticated HTTP request and closes the connection. Runs on the Netty thread. */
 public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
-  private static final int MAX_CONNECTIONS = 64;
+  private static final int MAX_RUNNING_REQUESTS = 64;
+  private static final int MAX_PENDING_LOGINS = 256;
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(20);
 
   /** A form may wait a minute for a table's lock. */
@@ -50,11 +52,16 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
   private final Listeners listeners;
   private final Metrics metrics;
   private final Map<String, WebPage> pagesByPath;
+  private final Semaphore requestPermits;
   private volatile boolean isServingPage;
-  private CompletableFuture<?> response = CompletableFuture.completedFuture(null);
   private boolean hasRequest;
 
-  private HttpEndpoint(Listeners listeners, Metrics metrics, Map<String, WebPage> pagesByPath) {
+  private HttpEndpoint(
+      Listeners listeners,
+      Metrics metrics,
+      Map<String, WebPage> pagesByPath,
+      Semaphore requestPermits) {
+    this.requestPermits = requestPermits;
     this.pagesByPath = pagesByPath;
     this.listeners = listeners;
     this.metrics = metrics;
@@ -65,15 +72,13 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
    * pagesByPath} is thread-safe, and may grow later.
    */
   public static void start(Listeners listeners, Metrics metrics, Map<String, WebPage> pagesByPath) {
-    var permits = new Semaphore(MAX_CONNECTIONS);
+    var requestPermits = new Semaphore(MAX_RUNNING_REQUESTS);
+    var logins = new PendingLogins(MAX_PENDING_LOGINS, Runtime.getRuntime().maxMemory());
     listeners.bindPort(
         listeners.getAddress().getHttpPort(),
         channel -> {
-          if (!permits.tryAcquire()) {
-            var _ = channel.close();
-            return;
-          }
-          new HttpEndpoint(listeners, metrics, pagesByPath).serveChannel(channel, permits::release);
+          logins.addChannel(channel);
+          new HttpEndpoint(listeners, metrics, pagesByPath, requestPermits).serveChannel(channel);
           if (listeners.getAddress().requiresTls()) {
             listeners.startTls(channel);
           }
@@ -82,23 +87,57 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest received) {
-    if (!hasRequest) {
-      hasRequest = true;
-      // Netty releases the received buffer when this method returns.
-      FullHttpRequest request =
-          received.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(received.content())));
-      request.setDecoderResult(received.decoderResult());
-      response =
-          CompletableFuture.supplyAsync(
-                  () -> handleRequest(request), task -> Listeners.startThread("http-request", task))
-              .exceptionally(failure -> {
-                LOGGER.error("An HTTP request failed", failure);
-                return createResponse(
-                    HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log\n");
-              })
-              .thenAccept(message ->
-                  context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE));
+    if (hasRequest) {
+      return;
     }
+    hasRequest = true;
+    // Further input is discarded undecoded, because the aggregator answers some requests itself.
+    context.pipeline().get(HttpServerCodec.class).removeInboundHandler();
+    Optional<Login> login = findLogin(received.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
+    if (received.decoderResult().isFailure()) {
+      sendResponse(context, createResponse(HttpResponseStatus.BAD_REQUEST, "malformed request\n"));
+    } else if (login.isEmpty()) {
+      FullHttpResponse challenge =
+          createResponse(
+              HttpResponseStatus.UNAUTHORIZED,
+              "expected the user reader and the password in reader.password\n");
+      challenge.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"fdrepair\"");
+      sendResponse(context, challenge);
+    } else if (requestPermits.tryAcquire()) {
+      startRequest(context, received, login.get());
+    } else {
+      sendResponse(
+          context,
+          createResponse(
+              HttpResponseStatus.SERVICE_UNAVAILABLE,
+              "the node is already serving %d HTTP requests\n".formatted(MAX_RUNNING_REQUESTS)));
+    }
+  }
+
+  /** Releases the request's permit once it has ended and its connection is closed. */
+  private void startRequest(ChannelHandlerContext context, FullHttpRequest received, Login login) {
+    PendingLogins.completeLogin(context.channel());
+    // Netty releases the received buffer when channelRead0 returns.
+    FullHttpRequest request =
+        received.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(received.content())));
+    var _ =
+        CompletableFuture.completedFuture(request)
+            .thenApplyAsync(
+                _ -> handleRequest(request, login),
+                task -> Listeners.startThread("http-request", task))
+            .exceptionally(failure -> {
+              LOGGER.error("An HTTP request failed", failure);
+              return createResponse(
+                  HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log\n");
+            })
+            .thenAccept(message -> {
+              context.channel().closeFuture().addListener(_ -> requestPermits.release());
+              sendResponse(context, message);
+            });
+  }
+
+  private static void sendResponse(ChannelHandlerContext context, FullHttpResponse message) {
+    context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
   }
 
   @Override
@@ -106,8 +145,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
     var _ = context.close();
   }
 
-  /** {@code endAction} runs once the connection is closed and its request is no longer running. */
-  private void serveChannel(Channel channel, Runnable endAction) {
+  private void serveChannel(Channel channel) {
     List<Future<?>> timeouts =
         List.of(
             channel
@@ -122,30 +160,16 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
                     () -> channel.close().isDone(),
                     PAGE_TIMEOUT.toMillis(),
                     TimeUnit.MILLISECONDS));
-    channel
-        .closeFuture()
-        .addListener(_ -> {
-          timeouts.forEach(timeout -> timeout.cancel(false));
-          var _ = response.whenComplete((_, _) -> endAction.run());
-        });
+    channel.closeFuture().addListener(_ -> timeouts.forEach(timeout -> timeout.cancel(false)));
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_BODY_BYTES), this);
+        .addLast(
+            new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES, /* closeOnExpectationFailed= */ true),
+            this);
   }
 
-  private FullHttpResponse handleRequest(FullHttpRequest request) {
-    if (request.decoderResult().isFailure()) {
-      return createResponse(HttpResponseStatus.BAD_REQUEST, "malformed request\n");
-    }
-    Optional<Login> login = findLogin(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
-    if (login.isEmpty()) {
-      FullHttpResponse challenge =
-          createResponse(
-              HttpResponseStatus.UNAUTHORIZED,
-              "expected the user reader and the password in reader.password\n");
-      challenge.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"fdrepair\"");
-      return challenge;
-    }
+  private FullHttpResponse handleRequest(FullHttpRequest request, Login login) {
     String path = new QueryStringDecoder(request.uri()).rawPath();
     WebPage page = pagesByPath.get(path);
     boolean isRead =
@@ -155,8 +179,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
     }
     if (page != null) {
       isServingPage = true;
-      return new PageHandler(page, login.get().role(), login.get().password())
-          .handleRequest(request);
+      return new PageHandler(page, login.role(), login.password()).handleRequest(request);
     }
     return switch (path) {
       case "/metrics" -> createResponse(HttpResponseStatus.OK, metrics.formatMetrics());

@@ -4,6 +4,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.netty.IdleClientHandler;
+import dev.fdrepair.rpc.netty.PendingLogins;
 import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -80,6 +81,7 @@ final class SqlConnection implements Runnable {
   private void serveSession(Session session, StartupRequest request) {
     long cancelKey = server.registerSession(session);
     try (session) {
+      PendingLogins.completeLogin(channel);
       channel.closeFuture().addListener(_ -> session.getCancellation().cancelStatement());
       session.setProcessId((int) (cancelKey >>> Integer.SIZE));
       new QueryLoop(server, session, input, output, request.isFromJdbcDriver())

@@ -5,6 +5,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.RequestObserver;
 import dev.fdrepair.rpc.netty.Listeners;
+import dev.fdrepair.rpc.netty.PendingLogins;
 import dev.fdrepair.sql.engine.Engine;
 import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.fragment.FragmentService;
@@ -16,7 +17,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** A node's SQL endpoint: what its connections share. Thread-safe. */
@@ -46,7 +46,8 @@ public final class SqlServer {
           MAX_SESSION_LIMIT);
 
   /** Exceeds the session limit, so that a full server can still refuse or cancel with a message. */
-  private final Semaphore socketPermits = new Semaphore(2 * sessionLimit);
+  private final PendingLogins logins =
+      new PendingLogins(2L * sessionLimit, Runtime.getRuntime().maxMemory());
 
   private final Map<Long, Session> sessionsByCancelKey = new HashMap<>();
 
@@ -107,11 +108,7 @@ public final class SqlServer {
   }
 
   private void acceptConnection(Channel channel) {
-    if (!socketPermits.tryAcquire()) {
-      var _ = channel.close();
-      return;
-    }
-    channel.closeFuture().addListener(_ -> socketPermits.release());
+    logins.addChannel(channel);
     Listeners.startThread("sql-session", new SqlConnection(this, channel));
   }
 }
