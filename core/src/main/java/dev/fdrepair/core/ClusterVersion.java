@@ -96,6 +96,28 @@ public enum ClusterVersion {
     return isAtLeast(V7);
   }
 
+  /** Whether shards know which columns are committed, and a recovery adopts those. */
+  public boolean tracksCommittedColumns() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether a restore shifts the logical time of its tables instead of the cluster's. */
+  public boolean hasTableTimeOffsets() {
+    return isAtLeast(V9);
+  }
+
+  /**
+   * Whether one command decides all tables of a backup or a restore, whose records can be large.
+   */
+  public boolean hasJointBackupDecisions() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether no writer of backups uses a key of another attempt, an expiry or a cluster's copy. */
+  public boolean hasUniqueBackupKeys() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a delete leaves a tombstone. */
   public boolean hasTombstones() {
     return isAtLeast(V8);

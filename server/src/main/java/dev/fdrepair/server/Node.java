@@ -35,6 +35,7 @@ import dev.fdrepair.server.operation.LoadStager;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
+import dev.fdrepair.server.operation.RecoveryStager;
 import dev.fdrepair.server.operation.RetentionPublisher;
 import dev.fdrepair.server.operation.SplitStager;
 import dev.fdrepair.server.operation.Stager;
@@ -387,7 +388,8 @@ public final class Node implements AutoCloseable {
           case RESTORE -> new RestoreStager(controller);
           case SPLIT -> new SplitStager(environment.scheduler(), participants);
           case PURGE -> purgeStager;
-          case CREATE, DROP, APPLY, BACKUP, RECOVER -> Stager.NOTHING;
+          case RECOVER -> new RecoveryStager(controller, participants);
+          case CREATE, DROP, APPLY, BACKUP -> Stager.NOTHING;
           case LOAD -> new LoadStager(environment.scheduler(), controller);
           case REPAIR -> repairStager;
           case UNDO -> reviewStager;

@@ -113,6 +113,7 @@ public record Catalog(CatalogState state) {
       case RESUME_AFTER_PROMOTION ->
           RecoveryTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
       case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
+      case RECONCILE_TABLE -> RecoveryTransitions.reconcileTable(base, command.getReconcileTable());
       case BEGIN_SPLIT -> SplitTransitions.beginSplit(base, command.getBeginSplit());
       case BEGIN_PURGE -> PurgeTransitions.beginPurge(base, command.getBeginPurge());
       case REDACT_PASSES -> PurgeTransitions.redactPasses(base, command.getRedactPasses());

@@ -62,7 +62,9 @@ final class LoadTransitions {
             .setRulesVersion(operation.getTable().getRulesVersion())
             .clearUndos()
             .setTimeMillis(operation.getDecision().getTimeMillis())
-            .setLogicalTime(operation.getDecision().getLogicalTime())
+            .setLogicalTime(
+                operation.getDecision().getLogicalTime()
+                    + operation.getTable().getTimeOffsetMillis())
             .setTableVersion(operation.getDecision().getTableVersion())
             .build());
     long byteCount = loads.stream().mapToLong(LoadRecord::getSerializedSize).sum();

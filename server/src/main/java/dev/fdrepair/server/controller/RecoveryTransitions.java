@@ -4,9 +4,11 @@ import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.ReconcileTable;
 import dev.fdrepair.server.controller.proto.TableRecord;
 
 /**
@@ -65,9 +67,25 @@ final class RecoveryTransitions {
                 catalog,
                 table,
                 OperationRecord.newBuilder()
-                    .setKind(OperationKind.RECOVER)
+                    .setKind(
+                        table.getIsDroppedOnShards() ? OperationKind.DROP : OperationKind.RECOVER)
                     .setRestoredVersion(table.getRecoveryVersion())
                     .setScheduled(true)))
         .orElse(catalog);
+  }
+
+  /** A shard applies only committed changes, so the catalog adopts them instead of undoing them. */
+  static Catalog reconcileTable(Catalog catalog, ReconcileTable change) {
+    OperationRecord.Builder recovery = catalog.getOperation(change.getOperationId()).toBuilder();
+    PassTransitions.checkPrecondition(!recovery.hasDecision(), "the recovery has ended");
+    TableRecord.Builder table = catalog.getTable(recovery.getTable().getName()).toBuilder();
+    TableSchema.Builder schema = table.getTableBuilder().getSchemaBuilder();
+    change.getTable().getColumnNamesList().stream()
+        .skip(schema.getColumnNamesCount())
+        .forEach(schema::addColumnNames);
+    recovery.getTableBuilder().setSchema(schema.build());
+    return catalog
+        .withTable(table.setIsDroppedOnShards(change.getTable().getIsDropped()).build())
+        .withOperation(recovery.build());
   }
 }

@@ -84,6 +84,9 @@ final class TableTransitions {
     OperationRecord.Builder operation =
         opened.getOperation(catalog.state().getPosition()).toBuilder();
     TableSchema.Builder schema = operation.getTableBuilder().getSchemaBuilder();
+    if (catalog.getClusterVersion().tracksCommittedColumns()) {
+      operation.setCommittedColumnCount(schema.getColumnNamesCount());
+    }
     List<String> names =
         ColumnNames.appendMissingNames(
             List.copyOf(schema.getColumnNamesList()), request.getAddedColumnsList());

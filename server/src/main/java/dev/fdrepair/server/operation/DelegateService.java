@@ -9,6 +9,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.operation.proto.StepRequest;
 import dev.fdrepair.server.shard.ShardOperations;
 import dev.fdrepair.server.shard.proto.OperationCounts;
+import dev.fdrepair.server.shard.proto.RecoveredTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,9 @@ public final class DelegateService {
   static OperationCounts sumCounts(List<OperationCounts> counts) {
     OperationCounts.Builder sum = OperationCounts.newBuilder();
     for (OperationCounts shard : counts) {
+      if (shard.hasRecoveredTable()) {
+        mergeRecoveredTable(sum.getRecoveredTableBuilder(), shard.getRecoveredTable());
+      }
       if (shard.hasLoadUndo()) {
         LoadUndoCounts rows = shard.getLoadUndo();
         LoadUndoCounts.Builder total = sum.getLoadUndoBuilder();
@@ -46,6 +50,13 @@ public final class DelegateService {
         .setRestoredCells(counts.stream().mapToLong(OperationCounts::getRestoredCells).sum())
         .setSkippedCells(counts.stream().mapToLong(OperationCounts::getSkippedCells).sum())
         .build();
+  }
+
+  private static void mergeRecoveredTable(RecoveredTable.Builder merged, RecoveredTable shard) {
+    if (shard.getColumnNamesCount() > merged.getColumnNamesCount()) {
+      merged.clearColumnNames().addAllColumnNames(shard.getColumnNamesList());
+    }
+    merged.setIsDropped(merged.getIsDropped() || shard.getIsDropped());
   }
 
   private CompletableFuture<OperationCounts> runStep(StepRequest request) {

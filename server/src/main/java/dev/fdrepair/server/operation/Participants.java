@@ -15,6 +15,7 @@ import dev.fdrepair.server.shard.proto.FinishStep;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.OperationCounts;
+import dev.fdrepair.server.shard.proto.RecoveredTable;
 import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.SplitRequest;
@@ -71,12 +72,20 @@ public final class Participants {
         .setAttempt(operation.getAttempt())
         .setNewShardCount(operation.getNewShardCount())
         .setSourceOperationId(operation.getSourceOperationId())
+        .setCommittedColumnCount(operation.getCommittedColumnCount())
+        .setTimeOffsetMillis(operation.getTable().getTimeOffsetMillis())
         .build();
   }
 
   /** Appends the marker, and creates the table if it is new. */
   void beginAll(OperationRecord operation, Cancellation cancellation) {
     appendStep(createStep(operation).setBegin(operation.getTable().getSchema()), cancellation);
+  }
+
+  /** Repeats the marker of a RECOVER, and returns what the shards have of its table. */
+  RecoveredTable readRecoveredTable(OperationRecord recovery, Cancellation cancellation) {
+    return appendStep(createStep(recovery).setBegin(recovery.getTable().getSchema()), cancellation)
+        .getRecoveredTable();
   }
 
   void stageUndoAll(OperationRecord operation, Cancellation cancellation) {

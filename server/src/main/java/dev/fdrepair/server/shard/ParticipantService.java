@@ -15,6 +15,7 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.OperationProgress;
+import dev.fdrepair.server.shard.proto.RecoveredTable;
 import dev.fdrepair.server.shard.proto.StageUndoRequest;
 import dev.fdrepair.server.shard.state.CommandResult;
 import dev.fdrepair.server.shard.state.ShardReplica;
@@ -91,11 +92,14 @@ final class ParticipantService {
     OperationCommand step = request.getCommand().getOperation();
     Supplier<CompletableFuture<CommandResult>> proposal =
         () -> replica.proposeCommand(request.getCommand().toBuilder(), List.of());
-    CompletableFuture<CommandResult> applied =
-        step.hasBegin() && step.getOperation().getKind() == OperationKind.RECOVER
-            ? resolvePreparedOperation(replica, step.getOperation().getTableId())
-                .thenCompose(_ -> proposal.get())
-            : proposal.get();
+    if (step.hasBegin() && step.getOperation().getKind() == OperationKind.RECOVER) {
+      long tableId = step.getOperation().getTableId();
+      return resolvePreparedOperation(replica, tableId)
+          .thenCompose(_ -> proposal.get())
+          .thenCompose(_ -> describeRecoveredTable(replica, tableId))
+          .thenApply(table -> OperationCounts.newBuilder().setRecoveredTable(table).build());
+    }
+    CompletableFuture<CommandResult> applied = proposal.get();
     if (!hasCounts(step) || step.getFinish().getPrecedesRecovery()) {
       return applied.thenApply(_ -> OperationCounts.getDefaultInstance());
     }
@@ -113,6 +117,23 @@ final class ParticipantService {
   private static CompletableFuture<Boolean> resolvePreparedOperation(
       ShardReplica replica, long tableId) {
     return replica.readLiveTable(tableId, _ -> true).exceptionally(_ -> false);
+  }
+
+  /** The marker creates a missing table, unless the shard has dropped it. */
+  private static CompletableFuture<RecoveredTable> describeRecoveredTable(
+      ShardReplica replica, long tableId) {
+    return replica
+        .readLiveTable(
+            tableId,
+            table ->
+                RecoveredTable.newBuilder()
+                    .addAllColumnNames(table.getCommittedSchema().columnNames())
+                    .build())
+        .exceptionallyCompose(failure ->
+            FdRepairException.from(failure).getCode() == ErrorCode.TABLE_NOT_FOUND
+                ? CompletableFuture.completedFuture(
+                    RecoveredTable.newBuilder().setIsDropped(true).build())
+                : CompletableFuture.failedFuture(failure));
   }
 
   private static boolean hasCounts(OperationCommand step) {

@@ -117,7 +117,7 @@ final class RowService {
             ? cutRows
             : table.openSnapshot(request.getView());
     GetResponse.Builder response =
-        GetResponse.newBuilder().setTableColumnCount(schema.getColumnCount());
+        GetResponse.newBuilder().setTableColumnCount(table.getCommittedSchema().getColumnCount());
     var cells = new CellWriter();
     Function<RowCells, CellWriter> reader =
         row -> {

@@ -78,6 +78,21 @@ class AddColumnsTest {
     assertThat(altered.count(Filter.isNull("third"))).isEqualTo(109);
   }
 
+  @Test
+  void columnsOfAFailedLoadAreInvisibleToReadsAndChecks() {
+    fixture.loadDirtyTable(20);
+    List<String> row = List.of("0", "x");
+    assertThatThrownBy(() -> loadRows(List.of("id", "email"), List.of(row, row)))
+        .hasMessageContaining("duplicate key");
+    Table table = fixture.client.openTable(TABLE);
+    IntStream.range(0, 20)
+        .forEach(id -> table.put(Key.of("new" + id), Map.of("zip", "zip0", "city", "city0")));
+
+    assertThat(table.get(Key.of("0"))).isPresent();
+    assertThat(table.hasAddedColumns()).isFalse();
+    assertThat(fixture.passes.checkTable(TABLE, _ -> {}).getViolations()).isPositive();
+  }
+
   @CanIgnoreReturnValue
   private LoadResult loadRows(List<String> columns, List<List<String>> rows) {
     return fixture.client.getLoader().loadRows(REQUEST, new ListRowSource(columns, rows), _ -> {});

@@ -205,7 +205,9 @@ final class FingerprintScan {
 
   /** Whether correcting the stored sums costs less than hashing the columns of {@code spec}. */
   private boolean isCheaper(RowHashes storedHashes, IndexSpec spec, RowBatch batch) {
+    // A job without the table's lock may meet the columns of a later or an aborted load.
     if (!spec.findsDuplicates()
+        || storedHashes.getColumns().length() > context.table().getSchema().getColumnCount()
         || storedHashes.getSeed() != context.hasher().getFingerprintSeed()) {
       return false;
     }

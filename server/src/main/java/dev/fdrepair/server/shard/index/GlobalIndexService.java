@@ -155,7 +155,7 @@ public final class GlobalIndexService {
           response.setState(GlobalIndexResponse.State.UNKNOWN_KEY).build());
     }
     response
-        .setTableColumnCount(table.getSchema().getColumnCount())
+        .setTableColumnCount(table.getCommittedSchema().getColumnCount())
         .setVersion(table.selectCurrentVersion(request.getView().getTableId()));
     long version = response.getVersion().getVersion();
     GlobalIndexPart part;

@@ -47,22 +47,24 @@ public record RowHistoryService(
         .readInTask(
             ShardReplica.selectLiveTable(request.getTableId(), request.getShardCount()),
             table -> {
-              Schema schema = table.getSchema();
+              Schema schema = table.getCommittedSchema();
               List<Value> key = CellReader.decodeKey(request.getKey(), schema.keyColumns().size());
               RowChangeLog changes = table.store().openChangeLog();
-              return () -> describeRow(changes, schema, key, request.getLoadOperationIdsList());
+              return () ->
+                  describeRow(changes, schema, key, request.getLoadOperationIdsList())
+                      .setLogicalTime(table.participant().toTableTime(clock.getTime()))
+                      .build();
             });
   }
 
-  private RowHistoryResponse describeRow(
+  private RowHistoryResponse.Builder describeRow(
       RowChangeLog changes, Schema schema, List<Value> key, List<Long> loadIds) {
     RowHistoryResponse.Builder response =
-        RowHistoryResponse.newBuilder()
-            .setLogicalTime(clock.getTime())
-            .setTimeMillis(scheduler.getCurrentTimeMillis());
+        RowHistoryResponse.newBuilder().setTimeMillis(scheduler.getCurrentTimeMillis());
+
     MergedRow row = changes.openSnapshot().findRowWithHistory(key);
     if (row == null) {
-      return response.build();
+      return response;
     }
     Map<Long, RowChange> changesByTime = findLoadChanges(changes, key, loadIds);
     for (int column = 0; column < schema.getColumnCount(); column++) {
@@ -75,7 +77,7 @@ public record RowHistoryService(
       }
       response.addCells(cell);
     }
-    return response.build();
+    return response;
   }
 
   /** Omits the loads whose changes have expired. */

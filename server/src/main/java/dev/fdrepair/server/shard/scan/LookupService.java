@@ -78,6 +78,7 @@ public final class LookupService {
           ShardRows header =
               ShardRows.newBuilder()
                   .setShard(shard)
+                  .setTableColumnCount(table.getCommittedSchema().getColumnCount())
                   .setVersion(table.selectCurrentVersion(scan.getView().getTableId()))
                   .setTransactionPosition(
                       replica.getTransactionPosition(scan.getView().getTableId()))
@@ -115,7 +116,7 @@ public final class LookupService {
         matchingBatches.add(batch);
       }
     }
-    ShardRows.Builder result = header.toBuilder().setTableColumnCount(schema.getColumnCount());
+    ShardRows.Builder result = header.toBuilder();
     if (matchingBatches.isEmpty()) {
       return Optional.of(result.build());
     }

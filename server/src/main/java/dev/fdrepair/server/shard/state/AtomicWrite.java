@@ -33,9 +33,12 @@ final class AtomicWrite {
    * Applies the write if its conditions hold. Of a transaction's prepare step it applies nothing.
    */
   static WriteResponse executeWrite(
-      ShardTable table, WriteCommand command, long position, ClusterVersion commandVersion) {
+      ShardTable table,
+      WriteCommand command,
+      List<DecodedMutation> mutations,
+      long position,
+      ClusterVersion commandVersion) {
     Schema schema = table.getSchema();
-    List<DecodedMutation> mutations = DecodedMutation.decodeCommitted(command.getRequest(), schema);
     WriteResponse.Builder response = WriteResponse.newBuilder().setPosition(position);
     if (!Iterables.all(mutations, DecodedMutation::isUnconditional)) {
       mutations = new AtomicWrite(table.store(), schema, mutations).selectMutations(response);
@@ -81,23 +84,14 @@ final class AtomicWrite {
       long position,
       ClusterVersion commandVersion) {
     int storageVersion = FormatVersion.STORAGE_FILE.getNumber(commandVersion);
+    long time = table.participant().toTableTime(command.getTimeMillis());
     for (DecodedMutation mutation : mutations) {
       if (mutation.kind() == Kind.DELETE) {
         table
             .store()
-            .deleteRow(
-                mutation.key(),
-                position,
-                commandVersion.hasTombstones() ? command.getTimeMillis() : 0);
+            .deleteRow(mutation.key(), position, commandVersion.hasTombstones() ? time : 0);
       } else {
-        table
-            .store()
-            .putRow(
-                mutation.key(),
-                mutation.cells(),
-                position,
-                command.getTimeMillis(),
-                storageVersion);
+        table.store().putRow(mutation.key(), mutation.cells(), position, time, storageVersion);
       }
     }
     // Only release 0.2.0 set no limit. Other replicas may have this write without its old values.

@@ -44,16 +44,19 @@ record DecodedMutation(
   }
 
   /**
-   * Decodes the mutations of a committed write. One of very many cells is decoded at each access.
+   * Decodes the mutations of a committed write, or throws like {@link #checkMutations}. One of very
+   * many cells is decoded at each access.
    */
   static List<DecodedMutation> decodeCommitted(WriteRequest request, Schema schema) {
     long cellCount = 0;
     for (RowMutation message : request.getMutationsList()) {
       cellCount += message.getColumnsCount();
     }
-    return cellCount <= MAX_DECODED_CELL_COUNT
-        ? decodeAll(request, schema)
-        : Lists.transform(request.getMutationsList(), message -> decodeMutation(message, schema));
+    if (cellCount <= MAX_DECODED_CELL_COUNT) {
+      return decodeAll(request, schema);
+    }
+    checkMutations(request, schema);
+    return Lists.transform(request.getMutationsList(), message -> decodeMutation(message, schema));
   }
 
   private static DecodedMutation decodeMutation(RowMutation message, Schema schema) {

@@ -67,6 +67,13 @@ public final class OperationParticipant {
     return retained;
   }
 
+  /**
+   * Returns the time that the table's cells get at {@code logicalTime} of the cluster. Thread-safe.
+   */
+  public long toTableTime(long logicalTime) {
+    return logicalTime + latest.getTimeOffsetMillis();
+  }
+
   public boolean hasBegun(long operationId) {
     return getLatestId() >= operationId;
   }
@@ -247,6 +254,8 @@ public final class OperationParticipant {
             .setOperation(operation)
             .setPhase(Phase.OPEN)
             .setShardCount(operation.getShardCount())
+            .setCommittedColumnCount(operation.getCommittedColumnCount())
+            .setTimeOffsetMillis(operation.getTimeOffsetMillis())
             .build();
     if (hasOwnPatch(operation)) {
       store.addMarker(operation.getOperationId(), position);
@@ -385,7 +394,7 @@ public final class OperationParticipant {
           handler.getStagingOperationId(operation),
           decision.getTableVersion(),
           position,
-          decision.getLogicalTime());
+          toTableTime(decision.getLogicalTime()));
     }
     if (startsVersion) {
       retained.recordStartTime(operation, decision, hasOwnPatch(operation));
@@ -397,6 +406,9 @@ public final class OperationParticipant {
             .setPhase(Phase.FINISHED)
             .clearSplit()
             .clearStagedMemberIds();
+    if (isCommitted) {
+      finished.clearCommittedColumnCount();
+    }
     if (isCommitted && replacesStore(operation)) {
       finished.setShardCount(operation.getNewShardCount());
     }
@@ -418,7 +430,7 @@ public final class OperationParticipant {
           committedIds.get(number - 1),
           version,
           position + number,
-          decision.getLogicalTime() + number);
+          toTableTime(decision.getLogicalTime()) + number);
       retained.recordStartTime(
           first, decision.toBuilder().setTableVersion(version).build(), /* hasSnapshot= */ false);
     }

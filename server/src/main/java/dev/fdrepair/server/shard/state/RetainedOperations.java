@@ -143,7 +143,11 @@ public final class RetainedOperations {
     globalIndexes = retention.getGlobalIndexesList();
     announcedIndexes =
         Stream.concat(announcedIndexes.stream(), globalIndexes.stream()).distinct().toList();
-    store.setIndexedColumns(retention.getIndexedColumnsList());
+    // A promoted survivor may lack a column until its RECOVER, whose decision repeats the
+    // retention.
+    int columnCount = store.getFiles().getSchema().getColumnCount();
+    store.setIndexedColumns(
+        retention.getIndexedColumnsList().stream().filter(column -> column < columnCount).toList());
     store.releaseVersionsBefore(
         retention.getOldestVersion(), Longs.toArray(retention.getPinnedVersionsList()));
     startTimesByVersion

@@ -278,7 +278,8 @@ final class ShardState implements AutoCloseable {
       return CommandResult.ACCEPTED;
     }
     if (droppedTableIds.contains(tableId)) {
-      return command.hasFinish() || command.getOperation().getKind() == OperationKind.DROP
+      return command.hasFinish()
+              || OperationHandler.of(command.getOperation()).acceptsLaggingShards()
           ? CommandResult.ACCEPTED
           : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
     }
@@ -315,9 +316,10 @@ final class ShardState implements AutoCloseable {
       table = dropRowsOfOtherShards(table, command, position);
     }
     boolean wasOpen = table.participant().isCurrent(command.getOperation());
+    Schema committedSchema = table.getCommittedSchema();
     CommandResult result = table.participant().applyStep(command, position);
-    if (command.hasBegin() && !wasOpen && !(result instanceof Rejected)) {
-      adoptSchema(tableId, table, Schemas.fromMessage(command.getBegin()));
+    if (command.hasBegin() && !(result instanceof Rejected)) {
+      adoptSchema(table, command, committedSchema, wasOpen);
     }
     if (wasOpen && !(result instanceof Rejected)) {
       positionOffset += command.getFinish().getDecision().getMemberOperationIdsCount();
@@ -333,11 +335,20 @@ final class ShardState implements AutoCloseable {
 
   /**
    * A load that adds columns begins with them. Clients learn of them only from its commit, so after
-   * an abort they are NULL, and the next operation removes them again.
+   * an abort they are NULL, and the next operation removes them again. A marker that was based on
+   * an earlier version, or that is repeated, may lack committed columns, so it removes none of
+   * those.
    */
-  private void adoptSchema(long tableId, ShardTable table, Schema schema) {
+  private void adoptSchema(
+      ShardTable table, OperationCommand begin, Schema committedSchema, boolean isRepeated) {
+    Schema schema = Schemas.fromMessage(begin.getBegin());
+    boolean mayBeOutdated =
+        isRepeated || begin.getOperation().getBaseVersion() < table.store().getVersion();
+    if (mayBeOutdated && schema.getColumnCount() < committedSchema.getColumnCount()) {
+      schema = committedSchema;
+    }
     if (!schema.equals(table.getSchema())) {
-      tables.put(tableId, table.reopenWithSchema(schema));
+      tables.put(begin.getOperation().getTableId(), table.reopenWithSchema(schema));
       table.store().close();
     }
   }
@@ -374,7 +385,10 @@ final class ShardState implements AutoCloseable {
       // The new files lack the row, so this only records the change.
       table
           .store()
-          .deleteRow(deletedKey.stream().map(Messages::decodeValue).toList(), position, latestTime);
+          .deleteRow(
+              deletedKey.stream().map(Messages::decodeValue).toList(),
+              position,
+              table.participant().toTableTime(latestTime));
     }
     if (command.getOperation().getKind() == OperationKind.PURGE) {
       purgePosition = position - positionOffset;
@@ -427,7 +441,11 @@ final class ShardState implements AutoCloseable {
     stored.getSchemaBuilder().setRowHashSeed(emptyTable.schemaSeed());
     tables.put(tableId, tableOpener.apply(stored.build()));
     emptyTable.store().close();
-    continueAfter(cut, position);
+    long offsetChange =
+        emptyTable.participant().getLatest().getTimeOffsetMillis()
+            - cut.getTable().getLatestOperation().getTimeOffsetMillis();
+    continueAfter(
+        cut.toBuilder().setLogicalTime(cut.getLogicalTime() - offsetChange).build(), position);
   }
 
   /** Whether the command commits a drop, or aborts the operation that was to create the table. */
@@ -455,6 +473,7 @@ final class ShardState implements AutoCloseable {
 
   private void removeTable(long tableId) {
     transactions.removeTable(tableId);
+    splitCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     backupCuts.releaseCutBefore(tableId, Long.MAX_VALUE);
     ShardTable table = tables.remove(tableId);
     if (table != null) {

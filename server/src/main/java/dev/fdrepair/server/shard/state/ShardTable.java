@@ -95,6 +95,18 @@ public record ShardTable(
     return files.getSchema();
   }
 
+  /** Returns the schema without the columns of a load that is open or has aborted. Thread-safe. */
+  public Schema getCommittedSchema() {
+    Schema schema = getSchema();
+    int columnCount = participant.getLatest().getCommittedColumnCount();
+    return columnCount == 0 || columnCount >= schema.getColumnCount()
+        ? schema
+        : new Schema(
+            schema.columnNames().subList(0, columnCount),
+            schema.keyColumns(),
+            schema.partitionColumns());
+  }
+
   /** Returns the selector of the current version. Thread-safe. */
   public ViewSelector selectCurrentVersion(long tableId) {
     ViewSelector.Builder view =

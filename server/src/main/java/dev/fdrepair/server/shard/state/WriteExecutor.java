@@ -6,6 +6,7 @@ import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationProgress;
 import dev.fdrepair.server.shard.proto.OperationProgress.Phase;
@@ -57,6 +58,13 @@ record WriteExecutor(
     if (versionError.isPresent()) {
       return versionError.get();
     }
+    List<DecodedMutation> mutations;
+    try {
+      mutations = DecodedMutation.decodeCommitted(request, table.getCommittedSchema());
+    } catch (FdRepairException failure) {
+      // The leader has accepted the write under a schema that may have had an open load's columns.
+      return new Rejected(failure.getCode(), failure.getMessage());
+    }
     List<Part> lockHolders =
         transactions.findLockHolders(
             request.getTableId(), table.getSchema(), ShardTransactions.listKeys(request));
@@ -68,7 +76,7 @@ record WriteExecutor(
     } else if (!lockHolders.isEmpty()) {
       return new CommandResult.Blocked(ShardTransactions.combineReleases(lockHolders));
     } else {
-      response = executeWrite(table, command, position, commandVersion);
+      response = executeWrite(table, command, mutations, position, commandVersion);
     }
     recordResponse(request.getId(), response, commandVersion);
     return new CommandResult.Written(response);
@@ -142,9 +150,14 @@ record WriteExecutor(
   }
 
   private WriteResponse executeWrite(
-      ShardTable table, WriteCommand command, long position, ClusterVersion commandVersion) {
+      ShardTable table,
+      WriteCommand command,
+      List<DecodedMutation> mutations,
+      long position,
+      ClusterVersion commandVersion) {
     WriteRequest request = command.getRequest();
-    WriteResponse response = AtomicWrite.executeWrite(table, command, position, commandVersion);
+    WriteResponse response =
+        AtomicWrite.executeWrite(table, command, mutations, position, commandVersion);
     boolean isApplied = response.getStatus() == WriteResponse.Status.APPLIED;
     if (isApplied) {
       announcements.addWrite(table, request, position);

@@ -65,7 +65,14 @@ class UpgradeCompactionTest {
     WriteCommand command = WriteCommand.newBuilder().setMaxRowBytes(maxRowBytes).build();
 
     try (TableStore store = table.store()) {
-      assertThat(AtomicWrite.executeWrite(table, command, 1, ClusterVersion.LATEST).getPosition())
+      assertThat(
+              AtomicWrite.executeWrite(
+                      table,
+                      command,
+                      DecodedMutation.decodeCommitted(command.getRequest(), table.getSchema()),
+                      1,
+                      ClusterVersion.LATEST)
+                  .getPosition())
           .isEqualTo(1);
       assertThat(store.isCompacting()).isEqualTo(expectsCompaction);
     }
@@ -109,7 +116,12 @@ class UpgradeCompactionTest {
 
     try (TableStore store = table.store()) {
       assertThat(
-              AtomicWrite.executeWrite(table, command.build(), 1, ClusterVersion.LATEST)
+              AtomicWrite.executeWrite(
+                      table,
+                      command.build(),
+                      DecodedMutation.decodeCommitted(command.getRequest(), table.getSchema()),
+                      1,
+                      ClusterVersion.LATEST)
                   .getPosition())
           .isEqualTo(1);
       assertThat(firstSampleBytes.get() - initialBytes).isLessThan(40 << 20);
