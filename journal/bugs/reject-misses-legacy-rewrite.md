@@ -1,5 +1,7 @@
 # After an upgrade, `reject` missed a later rewrite of a determinant
 
+**Status.** Since `d34e9346`, `reject` refuses the cases that this entry calls open.
+
 **Found by** the tester of the review fixes, with twin tables of which `06095eaa` compacted one.
 
 **Symptom.** A pass rewrote a determinant and its dependent, and was undone. A later pass repeated both rewrites. After the upgrade, a load

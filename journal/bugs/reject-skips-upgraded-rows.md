@@ -1,5 +1,7 @@
 # After an upgrade, `reject` skipped cells in rows that the earlier release had compacted
 
+**Status.** Since `d34e9346`, `reject` refuses the cases that this entry calls open.
+
 **Found by** the tester of the review fixes, as a lead. Twin tables had the same history, and the earlier release compacted one of them.
 After the upgrade, a reject of an old pass gave different results in 7 of 600 rows.
 

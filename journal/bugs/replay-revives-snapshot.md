@@ -1,5 +1,7 @@
 # After an upgrade, the controller claimed a snapshot that the shards had released
 
+**Status.** `2deb4999` fixed what this entry calls open.
+
 **Found by** the tester of upgrades.
 
 **Symptom.** Under 06095eaa, five rejects release the snapshot of a repair. After the upgrade, `report` of that pass failed, as it read the snapshot.

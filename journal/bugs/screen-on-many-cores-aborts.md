@@ -1,4 +1,6 @@
-# A full pass aborts on a small heap with many cores (open)
+# A full pass aborts on a small heap with many cores
+
+**Status.** Fixed by `34810ee1`, after this entry was written.
 
 **Found by** the developers, while they repeated the fix for long values on a larger table.
 

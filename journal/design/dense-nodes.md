@@ -37,7 +37,7 @@ The fallback of `verify` at first took the scopes in each worker's own order of 
 ## Open
 
 - Each request for the rows after a pass creates its own stack, and so its own merge of the patch. A scan retries every 15 s, and gives up after 60. The
-  retries must share one merge. That ends the benchmark's audit.
+  retries must share one merge. That ends the benchmark's audit. (`9c77951d` has since fixed this.)
 - After a restart, the first read of a section verifies all of it, so reads wait until the whole table has been read.
 - A load waits 30 s for its sweep, so the rest counts as the pass's time.
 - The pass should fetch a dirty row's cells once, in row order, instead of in each round.

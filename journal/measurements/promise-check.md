@@ -72,7 +72,7 @@ A fourth independent recorder and judge ran under two power losses, a pause, a p
 168,328 acknowledged writes, 324,751 reads and 23 commits, of which five used the indexed plan and three were undos. SQL transactions
 were included. The slowest acknowledged write took 10.7 s.
 
-Simulator seed 8972 fails at this commit: no scheduled pass commits within five minutes. The cause is unknown.
+Simulator seed 8972 fails at this commit: no scheduled pass commits within five minutes. [The cause](../bugs/worker-started-twice.md) was found later.
 
 ## Five processes at `220a2d69` and `02d6793b`
 
