@@ -128,6 +128,11 @@ public enum ClusterVersion {
     return isAtLeast(V8);
   }
 
+  /** Whether the token of a parallel read's split has the position of its shard's latest write. */
+  public boolean hasWritePositionsInSplits() {
+    return isAtLeast(V9);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }
