@@ -133,6 +133,27 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /**
+   * Whether a load keeps the events of one key until its commit. Otherwise it combines them when it
+   * is staged.
+   */
+  public boolean appliesEventsAtCommit() {
+    return isAtLeast(V9);
+  }
+
+  /**
+   * Whether a load records the writes and the tombstones that it replaces, and its undo has entries
+   * that change no cell.
+   */
+  public boolean recordsReplacedWrites() {
+    return isAtLeast(V9);
+  }
+
+  /** Whether a table's history of loads may use the space that those of the others leave. */
+  public boolean sharesLoadHistoryByUse() {
+    return isAtLeast(V9);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }
