@@ -21,7 +21,7 @@ import java.util.function.BinaryOperator;
  * }</pre>
  *
  * <p>A batch for one table and shard is a single write. Any other is a {@link TransactionCommit}.
- * Not thread-safe.
+ * The batch copies the mutations that it gets. Not thread-safe.
  */
 public final class WriteBatch {
   private final List<TableMutations> groups = new ArrayList<>();
@@ -61,14 +61,8 @@ public final class WriteBatch {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(true, List.of()));
     }
-    // The caller may change the lists, which a split makes this batch read again.
-    List<TableMutations> copies =
-        groups.stream()
-            .map(group ->
-                new TableMutations(
-                    group.table(), group.requiredView(), List.copyOf(group.mutations())))
-            .toList();
-    return commitGroups(copies);
+    // The caller may add further groups, which a split makes this commit read again.
+    return commitGroups(List.copyOf(groups));
   }
 
   private static CompletableFuture<WriteResult> commitGroups(List<TableMutations> groups) {
@@ -101,7 +95,9 @@ public final class WriteBatch {
   private WriteBatch addAll(
       TableContext table, ViewSelector requiredView, List<Mutation> mutations) {
     if (!mutations.isEmpty()) {
-      groups.add(new TableMutations(table, requiredView, mutations));
+      groups.add(
+          new TableMutations(
+              table, requiredView, mutations.stream().map(Mutation::copyMutation).toList()));
     }
     return this;
   }
