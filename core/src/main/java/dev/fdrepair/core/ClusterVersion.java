@@ -118,6 +118,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether the decision of a purge redacts the passes, so that an aborted one changes nothing. */
+  public boolean redactsPassesAtCommit() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a delete leaves a tombstone. */
   public boolean hasTombstones() {
     return isAtLeast(V8);
