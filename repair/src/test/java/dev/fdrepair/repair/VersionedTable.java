@@ -68,14 +68,17 @@ public final class VersionedTable {
   @CanIgnoreReturnValue
   public VersionedTable addRows(String... lines) {
     for (String line : lines) {
-      rows.add(
-          Splitter.on(' ')
-              .splitToStream(rows.size() + " " + line)
-              .map(VersionedTable::parseCell)
-              .toArray(Value[]::new));
-      histories.add(RowHistory.ofInsert(CellOrigin.LOAD, time));
+      addRow(Splitter.on(' ').splitToList(line));
     }
     return this;
+  }
+
+  void addRow(List<String> cells) {
+    rows.add(
+        Stream.concat(Stream.of(Integer.toString(rows.size())), cells.stream())
+            .map(VersionedTable::parseCell)
+            .toArray(Value[]::new));
+    histories.add(RowHistory.ofInsert(CellOrigin.LOAD, time));
   }
 
   @CanIgnoreReturnValue
@@ -128,12 +131,13 @@ public final class VersionedTable {
 
   /** Writes {@code assignments}, such as "zip=10001 city=Oslo", to one row. */
   public void writeCells(CellOrigin origin, int row, String assignments) {
+    writeCells(origin, row, Splitter.on(' ').withKeyValueSeparator('=').split(assignments));
+  }
+
+  void writeCells(CellOrigin origin, int row, Map<String, String> cellsByColumn) {
     time += WRITE_INTERVAL_MILLIS;
-    Splitter.on(' ')
-        .withKeyValueSeparator('=')
-        .split(assignments)
-        .forEach((column, cell) ->
-            changeCell(row, schema.columnNames().indexOf(column), parseCell(cell), origin, time));
+    cellsByColumn.forEach((column, cell) ->
+        changeCell(row, schema.columnNames().indexOf(column), parseCell(cell), origin, time));
   }
 
   /** Sets {@code column} of several rows in one load. */

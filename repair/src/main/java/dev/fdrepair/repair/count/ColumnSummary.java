@@ -35,6 +35,12 @@ public record ColumnSummary(
   /** The edits between two passes do not explain a group with more distinct values. */
   private static final int MAX_EDITED_VALUE_COUNT = 32;
 
+  /** A plurality is clear with more than this multiple of the next value's weight. */
+  private static final int CLEAR_PLURALITY_RATIO = 3;
+
+  /** Fewer rows are as probably the largest of several entities that share a key. */
+  private static final int MIN_CLEAR_PLURALITY_ROW_COUNT = 8;
+
   public ColumnSummary {
     topValues = List.copyOf(topValues);
   }
@@ -84,6 +90,22 @@ public record ColumnSummary(
     }
     counts.sort(Comparator.comparingLong(value -> -value.count()));
     return counts;
+  }
+
+  /**
+   * Whether several values compete for the group: there are more than two, and none is preferred,
+   * has most votes, or is far ahead of the next.
+   */
+  public boolean isContested() {
+    return distinctCount > 2 && !hasDominantValue(0.5) && !hasClearPlurality();
+  }
+
+  /** Whether one non-NULL value has many rows, and is far ahead of the next. */
+  public boolean hasClearPlurality() {
+    return !topValues.isEmpty()
+        && topValues.getFirst().rowCount() >= MIN_CLEAR_PLURALITY_ROW_COUNT
+        && (topValues.size() == 1
+            || topValues.getFirst().weight() > CLEAR_PLURALITY_RATIO * topValues.get(1).weight());
   }
 
   /** Whether a directive prefers a value, or one has over {@code share} of the non-NULL weight. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.count.ValueAggregate;
@@ -40,6 +41,9 @@ record Confidence(RuleIndex rules, CostFunction costs) {
   /** The other rows may repeat one error. The odds are this multiple of the ratio of the rows. */
   private static final double MIN_REPEATED_ERROR_ODDS = 0.06;
 
+  /** A directive selects typos and lossy copies as readily as real changes. */
+  private static final double MIN_SELECTED_VARIANT_ERROR_ODDS = 0.5;
+
   /**
    * Returns the probability that {@code row} was right, instead of or beside the other rows.
    *
@@ -51,6 +55,8 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     Conflict lastBounded = null;
     for (CellRepair repair : best.repairs()) {
       odds = Math.max(odds, boundThirdValueOdds(repair));
+      odds = Math.max(odds, boundDirectiveOdds(row, repair));
+      odds = Math.max(odds, boundConsequenceOdds(row, best, repair));
       if (repair.time() != Recency.NONE
           && rules.getTable().hasUnknownTime(row.getIndex(), repair.column())) {
         // The row may as well be the newer one.
@@ -75,6 +81,66 @@ record Confidence(RuleIndex rules, CostFunction costs) {
               + (mayBeException(best) ? StrictMath.exp(best.exceptionGap()) : 0);
     }
     return 1 - 1 / (1 + odds);
+  }
+
+  /**
+   * Brings a decision into review if it overrules a directive, or if only a directive speaks for
+   * it.
+   */
+  private double boundDirectiveOdds(ViolatingRow row, CellRepair repair) {
+    int column = repair.column();
+    Value oldValue = repair.oldValue();
+    Value newValue = repair.newValue();
+    boolean isTrusted = repair.getNewSupport().isMoreTrustedThan(repair.support());
+    if (!(isTrusted || rules.prefersNewest(column))
+        || oldValue == null
+        || NullMarkers.isAbsent(rules.getTable(), column, oldValue)
+        || rules.findReferenceValue(repair.conflict().group(), repair.conflict().column())
+            != null) {
+      return 0;
+    }
+    if (rules.prefersNewest(column)
+        && (((repair.time() == Recency.NONE || repair.support().isDegraded())
+                && Iterables.any(
+                    row.getViolations(),
+                    violation -> rules.isPreferredValue(violation.getGroup(), column, oldValue)))
+            || NullMarkers.isMissingValue(rules.getTable(), column, oldValue))) {
+      return 1;
+    }
+    boolean isSelected =
+        isTrusted
+            ? repair.getNewSupport().rowCount() <= repair.support().rowCount()
+            : repair.time() != Recency.NONE && rules.prefersLatest(column);
+    return isSelected && newValue != null && mayBeDamagedCopy(column, newValue, oldValue)
+        ? MIN_SELECTED_VARIANT_ERROR_ODDS
+        : 0;
+  }
+
+  /** Whether {@code value} may be an error made from {@code original}, and not the reverse. */
+  private boolean mayBeDamagedCopy(int column, Value value, Value original) {
+    ValueModel values = costs.getErrorModel().getValueModel(column);
+    return values.isMalformed(value)
+        || costs.getErrorModel().getLossyCopies().isCopyOfOlderValue(column, value, original)
+        || (ValueSimilarity.isSpellingVariant(value, original)
+            && !ValueSimilarity.isReformatted(value, original)
+            && (values.getAnomalyCost(value, true) > values.getAnomalyCost(original, true)
+                || (ValueSimilarity.mayBeTypo(value, original)
+                    && values.getAnomalyCost(original, true) == 0
+                    && !values.isEstablished(value))));
+  }
+
+  /**
+   * A certain repair of a key does not show that a plausible value which follows from it was wrong.
+   */
+  private double boundConsequenceOdds(ViolatingRow row, RepairPlan best, CellRepair repair) {
+    if (repair.conflict().violation() != null || repair.isStale()) {
+      return 0;
+    }
+    CellRepair first = best.repairs().getFirst();
+    boolean isIndependent =
+        NullMarkers.isAbsent(rules.getTable(), first.column(), first.oldValue())
+            || row.getTimeline().findPreviousValue(repair.column()) != null;
+    return isIndependent && hasPlausibleOldValue(repair, true) ? MIN_LOADED_VALUE_ERROR_ODDS : 0;
   }
 
   /** An edit explains the violation of an exact rule, however many rows have yet to follow it. */
@@ -121,12 +187,17 @@ record Confidence(RuleIndex rules, CostFunction costs) {
 
   /** Whether only the other rows, and nothing about the old value itself, show that it is wrong. */
   private boolean replacesPlausibleValue(CellRepair repair) {
+    return repair.conflict().violation() != null
+        && !repair.conflict().getViolation().isPrescribed()
+        && hasPlausibleOldValue(repair, repair.support().loadedRowCount() > 0);
+  }
+
+  /** A value that {@code mayBeNew} is plausible even with a trait that no sampled value has. */
+  private boolean hasPlausibleOldValue(CellRepair repair, boolean mayBeNew) {
     Value oldValue = repair.oldValue();
     Value newValue = repair.newValue();
     if (oldValue == null
         || newValue == null
-        || repair.conflict().violation() == null
-        || repair.conflict().getViolation().isPrescribed()
         || repair.support().isDegraded()
         || !NullMarkers.isRealValue(rules.getTable(), repair.column(), oldValue)) {
       return false;
@@ -137,7 +208,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     }
     ValueModel values = costs.getErrorModel().getValueModel(repair.column());
     return values.getSimilarityCost(oldValue, newValue) < ValueSimilarity.MIN_VARIANT_SIMILARITY
-        && (repair.support().loadedRowCount() > 0 || values.getAnomalyCost(oldValue) == 0);
+        && (mayBeNew || values.getAnomalyCost(oldValue) == 0);
   }
 
   private double boundPlausibleValueOdds(ViolatingRow row, CellRepair repair) {

@@ -20,6 +20,7 @@ import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.Sources;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -245,9 +246,13 @@ record DecisionWriter(
         && !repair.isStale()
         && repair.oldValue() != null
         && repair.newValue() != null
+        && !NullMarkers.isAbsent(rules.getTable(), repair.column(), repair.oldValue())
         && repair.conflict().conflicting().support().readRowCount() > 0
-        && sample.getModel(repair.column()).getSimilarityCost(repair.oldValue(), repair.newValue())
-            == 0;
+        && (sample.getModel(repair.column()).isEstablished(repair.oldValue())
+            || sample
+                    .getModel(repair.column())
+                    .getSimilarityCost(repair.oldValue(), repair.newValue())
+                == 0);
   }
 
   /** The group of a restored row's previous version has not been looked up. */

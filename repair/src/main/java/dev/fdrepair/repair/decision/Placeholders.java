@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Condition;
@@ -15,6 +16,7 @@ import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.placeholder.DefaultKeyDetector;
 import dev.fdrepair.repair.placeholder.KeyLists;
 import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -49,6 +51,9 @@ final class Placeholders {
   /** The indexes in {@link #groups} of those that may be a placeholder's, ascending. */
   private final IntArrayList dispersedIndexes = new IntArrayList();
 
+  /** The indexes of the other groups with a dispersed column. */
+  private final IntArrayList undecidedIndexes = new IntArrayList();
+
   private final Map<Integer, BitSet> rowsByKeyColumn = new TreeMap<>();
 
   /** Takes the groups that {@link RowSelection#MINORITY_OR_DISPERSED} has selected. */
@@ -62,9 +67,21 @@ final class Placeholders {
         GROUPS_PER_TASK,
         index -> isDispersed[index] = groups.get(index).summary().hasDispersedColumn());
     for (int index = 0; index < groups.size(); index++) {
-      if (!isDispersed[index]) {
-        continue;
+      if (isDispersed[index]) {
+        undecidedIndexes.add(index);
       }
+    }
+    selectPlaceholders();
+  }
+
+  /**
+   * Takes the undecided groups whose keys are placeholders as far as the known domains show, and
+   * returns whether there were any.
+   */
+  @CanIgnoreReturnValue
+  boolean selectPlaceholders() {
+    int previousCount = dispersedIndexes.size();
+    for (int index : undecidedIndexes.toIntArray()) {
       GroupRows group = groups.get(index);
       List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
       if (table.isRewritable(keyColumns.getFirst()) && !listDispersedRules(group).isEmpty()) {
@@ -74,6 +91,9 @@ final class Placeholders {
                 rowsByKeyColumn.computeIfAbsent(keyColumns.getFirst(), _ -> new BitSet())::set);
       }
     }
+    undecidedIndexes.removeIf(getDispersedIndexes()::get);
+    dispersedIndexes.sort(null);
+    return dispersedIndexes.size() > previousCount;
   }
 
   /** A key that a reference table lists is real. */
@@ -164,7 +184,11 @@ final class Placeholders {
     }
     return group.determinant().rules().stream()
         .filter(rule -> mayHavePlaceholder(table, group, rule))
-        .filter(rule -> defaultKeys.isPlaceholder(group, rule))
+        .filter(rule ->
+            defaultKeys.isPlaceholder(group, rule)
+                || (summary.isDispersed(rule.dependent())
+                    && NullMarkers.isAbsent(
+                        table, rule.determinant().getFirst(), group.key().values().getFirst())))
         .toList();
   }
 

@@ -15,13 +15,16 @@ import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.ViolatingRow;
 import dev.fdrepair.repair.decision.model.Violation;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.NullMarkers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +62,10 @@ final class RowEvaluation {
   private final int maxLookupBatchCount;
   private final long maxUnsampledRowCount;
   private List<Conflict> conflicts;
+
+  /** The violations in which the row's value and the conflicting one identify two entities. */
+  private List<Violation> separatingViolations = List.of();
+
   private double[] leads;
   private List<Group> requests = List.of();
   private boolean isComplete;
@@ -89,7 +96,7 @@ final class RowEvaluation {
     this.maxLookupBatchCount = maxLookupBatchCount;
     maxUnsampledRowCount =
         MajoritySamples.getMaxUnsampledRowCount(context.counter().getTableRowCount());
-    conflicts = listConflicts(_ -> true);
+    conflicts = separateEntities();
     leads = new double[conflicts.size()];
   }
 
@@ -105,8 +112,9 @@ final class RowEvaluation {
 
   /** Reopens the search if the sides of the row's violations have changed. */
   void refreshConflicts() {
-    List<Conflict> current = listConflicts(_ -> true);
-    if (!current.equals(conflicts)) {
+    List<Violation> previous = separatingViolations;
+    List<Conflict> current = separateEntities();
+    if (!current.equals(conflicts) || !previous.equals(separatingViolations)) {
       conflicts = current;
       if (suspendedSearch != null) {
         suspendedSearch.releaseMemory();
@@ -115,6 +123,20 @@ final class RowEvaluation {
       leads = new double[conflicts.size()];
       isComplete = false;
     }
+  }
+
+  /** Marks the groups that the row shares with another entity, and returns all its conflicts. */
+  private List<Conflict> separateEntities() {
+    row.setSharedGroups(List.of());
+    List<Conflict> all = listConflicts(_ -> true);
+    List<Conflict> separating = costs.getSeparation().listSeparatingConflicts(row, all);
+    if (separating.isEmpty()) {
+      separatingViolations = List.of();
+      return all;
+    }
+    separatingViolations = separating.stream().map(Conflict::getViolation).toList();
+    row.setSharedGroups(separating.stream().map(Conflict::group).distinct().toList());
+    return listConflicts(_ -> true);
   }
 
   ViolatingRow getRow() {
@@ -154,6 +176,8 @@ final class RowEvaluation {
     Conflict conflict = conflicts.get(index);
     int column = conflict.column();
     return isWithTiedDefault(conflict)
+        && !conflict.own().support().isDegraded()
+        && !row.sharesWithOtherEntity(conflict.group())
         && NullMarkers.isRealValue(rules.getTable(), column, conflict.own().value())
         && conflicts.stream()
             .allMatch(other ->
@@ -164,7 +188,8 @@ final class RowEvaluation {
   }
 
   private static boolean isWithTiedDefault(Conflict conflict) {
-    return conflict.getViolation().isTiedDefault(conflict.conflicting().value());
+    return conflict.getViolation().isTiedDefault(conflict.conflicting().value())
+        || conflict.getViolation().hasTiedAbsentValue();
   }
 
   /**
@@ -326,10 +351,13 @@ final class RowEvaluation {
           isLeftToVote = true;
           return List.of();
         }
-        if (canLookUp) {
-          return lookups;
-        }
       }
+      lookups = addUpstreamLookups(lookups);
+      if (canLookUp && !lookups.isEmpty()) {
+        return lookups;
+      }
+    } else if (!separatingViolations.isEmpty()) {
+      refreshConflicts();
     }
 
     RowSearch search =
@@ -371,10 +399,42 @@ final class RowEvaluation {
     return List.of();
   }
 
+  private List<Group> addUpstreamLookups(List<Group> lookups) {
+    if (separatingViolations.isEmpty()) {
+      return lookups;
+    }
+    Set<Group> groups = new LinkedHashSet<>(lookups);
+    separatingViolations.forEach(violation ->
+        groups.addAll(costs.getSeparation().listUpstreamLookups(row, violation.getGroup())));
+    return new ArrayList<>(groups);
+  }
+
   private void takeResult(RowSearch search) {
     Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
+    equalizeSeparatingLeads();
     plan = search.createPlan();
     search.releaseMemory();
+  }
+
+  /** With one lead in all identifiers of a group, one entity wins all of them. */
+  private void equalizeSeparatingLeads() {
+    for (Violation violation : separatingViolations) {
+      int index = findConflictIndex(violation);
+      for (Violation other : separatingViolations) {
+        if (other.getGroup() == violation.getGroup()) {
+          leads[index] = Math.min(leads[index], leads[findConflictIndex(other)]);
+        }
+      }
+    }
+  }
+
+  /** Whether the row keeps a group that another entity has yet to leave. */
+  private boolean awaitsSeparation(Group group) {
+    return row.sharesWithOtherEntity(group)
+        && separatingViolations.stream()
+            .noneMatch(violation ->
+                violation.getGroup() == group
+                    && violation.isLostBy(row.getValue(violation.getColumn())));
   }
 
   /** Chooses the repair of the violations that the row has lost. */
@@ -392,7 +452,10 @@ final class RowEvaluation {
             ? CLOSE_MARGIN
             : Double.NEGATIVE_INFINITY;
     Predicate<Violation> isClear =
-        violation -> violation.getVerdict() != null && computeMargin(violation) >= minMargin;
+        violation ->
+            violation.getVerdict() != null
+                && computeMargin(violation) >= minMargin
+                && !awaitsSeparation(violation.getGroup());
     Choice best = findChoice(listConflicts(isClear));
     if (best == null) {
       return;
@@ -402,7 +465,9 @@ final class RowEvaluation {
     if (defersDetach
         && Iterables.any(
             best.plan().repairs(), repair -> repair.isDetach() || repair.overrulesEdit())
-        && Iterables.any(conflicts, RowEvaluation::isWon)) {
+        && Iterables.any(
+            conflicts,
+            conflict -> isWon(conflict) && !row.sharesWithOtherEntity(conflict.group()))) {
       isDeferred = true;
       return;
     }
@@ -477,11 +542,17 @@ final class RowEvaluation {
   }
 
   private double computeMargin(Violation violation) {
+    int index = findConflictIndex(violation);
+    return VoteAggregator.computeMargin(violation, index < leads.length ? leads[index] : 0);
+  }
+
+  /** Returns the number of conflicts if the row had none in {@code violation}. */
+  private int findConflictIndex(Violation violation) {
     int index = 0;
     while (index < conflicts.size() && conflicts.get(index).violation() != violation) {
       index++;
     }
-    return VoteAggregator.computeMargin(violation, index < leads.length ? leads[index] : 0);
+    return index;
   }
 
   private List<Conflict> listConflicts(Predicate<Violation> filter) {
@@ -496,15 +567,34 @@ final class RowEvaluation {
             new Conflict(
                 violation.getGroup(),
                 column,
-                own != null
-                    ? own
-                    : new Violation.Side(
-                        value, row.createSupport(violation.getGroup().getDeterminant(), column)),
-                conflicting,
+                removeDirectives(
+                    violation,
+                    own != null
+                        ? own
+                        : new Violation.Side(
+                            value,
+                            row.createSupport(violation.getGroup().getDeterminant(), column))),
+                removeDirectives(violation, conflicting),
                 violation,
                 false));
       }
     }
     return result;
+  }
+
+  /**
+   * A directive ranks the versions of one entity, and does not show which of two entities owns a
+   * key.
+   */
+  private Violation.Side removeDirectives(Violation violation, Violation.Side side) {
+    if (!row.sharesWithOtherEntity(violation.getGroup())) {
+      return side;
+    }
+    Support support = side.support().withoutTrust();
+    return new Violation.Side(
+        side.value(),
+        rules.prefersNewest(violation.getColumn())
+            ? support.withEdits(Support.Edits.NONE)
+            : support);
   }
 }

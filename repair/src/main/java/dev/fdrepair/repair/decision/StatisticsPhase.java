@@ -68,8 +68,9 @@ final class StatisticsPhase {
               return columns;
             });
     buildValueModels(sample);
+    boolean hasFurtherPlaceholders = placeholders.selectPlaceholders();
     MinorityCells minorities =
-        placeholders.rejectNoisyKeys(sample)
+        placeholders.rejectNoisyKeys(sample) || hasFurtherPlaceholders
             ? placeholders.readOtherGroups(context, memory)
             : cells;
     var losses = new LossFunction(rules, sample);

@@ -59,7 +59,15 @@ final class VoteAggregator implements AutoCloseable {
   }
 
   /** A violation all of whose rows have voted. */
-  private record Ballot(Violation violation, Vote winner, double margin) {}
+  private record Ballot(Violation violation, List<Vote> topVotes) {
+    Vote winner() {
+      return topVotes.getFirst();
+    }
+
+    double margin() {
+      return computeTopMargin(topVotes);
+    }
+  }
 
   private final EngineContext context;
   private final KeyedAggregation<Vote> aggregation;
@@ -141,12 +149,13 @@ final class VoteAggregator implements AutoCloseable {
             } else if (!violation.hasUnreadMajority()) {
               // Any vote against an unread majority is close enough for the next iteration to read
               // it.
-              contested.add(new Ballot(violation, votes.getFirst(), computeTopMargin(votes)));
+              contested.add(new Ballot(violation, votes));
             }
           }
           // The votes on an isolated key may move the rows out of its group.
           contested.removeIf(ballot -> defersColumns && hasIsolatedKey(ballot.violation()));
           decideColumns(contested, defersColumns, verdicts);
+          alignRecordChanges(contested, verdicts);
         });
     return verdicts;
   }
@@ -171,6 +180,40 @@ final class VoteAggregator implements AutoCloseable {
           || ballot.margin() >= context.parameters().get(Parameter.MIXED_RECORD_MARGIN)) {
         verdicts[ballot.violation().getIndex()] =
             new Violation.Verdict(winner.value(), winner.getLead());
+      }
+    }
+  }
+
+  /** A value that one write has changed together with an unrelated one wins or loses with that. */
+  private static void alignRecordChanges(
+      List<Ballot> contested, Violation.@Nullable Verdict[] verdicts) {
+    for (Ballot ballot : contested) {
+      for (Vote vote : ballot.topVotes()) {
+        Violation leading = ballot.violation().findLeadingChange(vote.value());
+        Ballot leadingBallot =
+            leading == null
+                ? null
+                : Iterables.find(contested, other -> other.violation() == leading, null);
+        if (leadingBallot == null
+            || ballot.topVotes().size() < 2
+            || leadingBallot.topVotes().size() < 2) {
+          continue;
+        }
+        Vote other = ballot.topVotes().get(vote.equals(ballot.winner()) ? 1 : 0);
+        boolean isWon =
+            RecordChanges.isSameWrite(
+                ballot.violation().findSide(vote.value()),
+                leadingBallot.violation().findSide(leadingBallot.winner().value()));
+        Vote winner = isWon ? vote : other;
+        Vote loser = isWon ? other : vote;
+        var verdict =
+            new Violation.Verdict(
+                winner.value(),
+                Math.max(winner.getLead(), loser.getLead() + 2 * leadingBallot.margin()));
+        verdicts[ballot.violation().getIndex()] = verdict;
+        verdicts[leadingBallot.violation().getIndex()] =
+            new Violation.Verdict(leadingBallot.winner().value(), leadingBallot.winner().getLead());
+        break;
       }
     }
   }

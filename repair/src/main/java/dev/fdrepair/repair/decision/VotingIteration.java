@@ -313,6 +313,10 @@ final class VotingIteration implements AutoCloseable {
     List<Violation> violationList = violations.getViolations();
     context.runInParallel(
         violationList.size(), index -> loadedChanges.markDegradedCopies(violationList.get(index)));
+    var recordChanges = new RecordChanges(context.rules(), model.costs().getErrorModel());
+    context.runInParallel(
+        violations.getViolationsByGroup().size(),
+        index -> recordChanges.linkChanges(violations.getViolationsByGroup().get(index)));
     List<RowEvaluation> evaluations =
         context.mapInParallel(
             violations.getRows().size(),

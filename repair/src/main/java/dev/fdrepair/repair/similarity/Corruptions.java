@@ -193,8 +193,22 @@ public final class Corruptions {
    */
   public static boolean isCorrupted(Value copy, Value original, Predicate<Value> isFixedWidthCode) {
     return (isParsedAsNumber(copy, original) && isFixedWidthCode.test(original))
+        || isLeadingNumber(copy, original)
         || isRoundedBySpreadsheet(copy, original)
         || isMisdecoded(copy, original);
+  }
+
+  /**
+   * Whether {@code copy} is the first field of {@code original} without its leading zeros: 5301 and
+   * 05301-9049.
+   */
+  private static boolean isLeadingNumber(Value copy, Value original) {
+    if (original.getLength() < copy.getLength() + 2 || original.getBytes()[0] != '0') {
+      return false;
+    }
+    String source = CharMatcher.is('0').trimLeadingFrom(original.toString());
+    int length = DIGIT.negate().indexIn(source);
+    return length > 1 && source.substring(0, length).equals(copy.toString());
   }
 
   private static boolean hasTranscoding(String source, Predicate<String> condition) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.similarity;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.EditDistance;
@@ -39,6 +41,9 @@ public final class ValueSimilarity {
   /** Text in mixed case that has neither padding nor other punctuation than names have. */
   private static final Pattern NAME =
       Pattern.compile("(?=.*\\p{Ll})(?=.*\\p{Lu})[\\p{L}\\d](?:[-'.,&/]?+ ?+[\\p{L}\\d&]++)*+");
+
+  /** A shift key that was released one letter late. */
+  private static final Pattern HELD_SHIFT = Pattern.compile("\\p{Lu}\\p{Lu}\\p{Ll}");
 
   /** By unsigned byte, its normal form, or 0 if it is removed. */
   private static final byte[] NORMAL_BYTES =
@@ -129,6 +134,9 @@ public final class ValueSimilarity {
       return addsText(value, original)
           && isAbbreviation(normalizeBytes(original.getBytes()), normalizeBytes(value.getBytes()));
     }
+    if (isPhrase(value.getBytes())) {
+      return true;
+    }
     byte[] digits = listSignificantDigits(value);
     byte[] originalDigits = listSignificantDigits(original);
     boolean isMistypedCode =
@@ -137,6 +145,54 @@ public final class ValueSimilarity {
             && isOneKeystrokeApart(value.getBytes(), original.getBytes());
     return !isMistypedCode
         && countUneditedBytes(digits, originalDigits) < MIN_IDENTIFIER_DIGIT_COUNT;
+  }
+
+  /** Whether {@code bytes} are words with a number, such as an address, and no code. */
+  private static boolean isPhrase(byte[] bytes) {
+    int letterCount = 0;
+    int digitCount = 0;
+    for (byte character : bytes) {
+      letterCount += character < 0 || Character.isLetter(character) ? 1 : 0;
+      digitCount += isDigit(character) ? 1 : 0;
+    }
+    return letterCount >= digitCount && Bytes.contains(bytes, (byte) ' ');
+  }
+
+  /**
+   * Whether {@code original} is the name {@code value} with fewer capitals, accents or apostrophes:
+   * Obrien and O'Brien.
+   */
+  public static boolean restoresSpelling(Value value, Value original) {
+    String text = value.toString();
+    return NAME.matcher(text).matches()
+        && NAME.matcher(original.toString()).matches()
+        && !HELD_SHIFT.matcher(text).find()
+        && countSpellingMarks(text) > countSpellingMarks(original.toString())
+        && Arrays.equals(removeSpellingMarks(value), removeSpellingMarks(original));
+  }
+
+  private static long countSpellingMarks(String text) {
+    return text.chars()
+        .filter(code -> code == '\'' || code > Byte.MAX_VALUE || Character.isUpperCase(code))
+        .count();
+  }
+
+  private static byte[] removeSpellingMarks(Value value) {
+    return normalizeBytes(
+        CharMatcher.ascii()
+            .retainFrom(Normalizer.normalize(value.toString(), Normalizer.Form.NFD))
+            .getBytes(UTF_8));
+  }
+
+  /** Whether one keystroke turns one of two different values into the other. */
+  public static boolean isOneKeystrokeApart(Value left, Value right) {
+    return isOneKeystrokeApart(left.getBytes(), right.getBytes());
+  }
+
+  /** Whether one value is the other in another notation, or a lossy copy of it. */
+  public static boolean isOtherForm(Value left, Value right) {
+    return Math.max(left.getLength(), right.getLength()) <= MAX_COMPARED_LENGTH
+        && (isOtherNotation(left, right) || isLossyCopy(left, right) || isLossyCopy(right, left));
   }
 
   /** Whether {@code value} is {@code original} with more further characters than a typo adds. */

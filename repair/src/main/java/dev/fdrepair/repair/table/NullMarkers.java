@@ -214,13 +214,16 @@ public final class NullMarkers {
             && FIELD_SEPARATOR.matcher(text).find();
   }
 
-  /** Like {@link #isMissingValue(Value)}, and includes what cannot be data in {@code column}. */
+  /** Like {@link #isMissingValue(Value)}, and includes the markers of {@code column}. */
+  public static boolean isAbsent(WorkingTable table, int column, @Nullable Value value) {
+    return value == null || isMissingValue(value) || table.getDomain(column).isMarker(value);
+  }
+
+  /** Like {@link #isAbsent}, and includes what cannot be data in {@code column}. */
   public static boolean isMissingValue(WorkingTable table, int column, @Nullable Value value) {
-    ValueDomain domain = table.getDomain(column);
     return value == null
-        || isMissingValue(value)
-        || domain.isMarker(value)
-        || domain.excludesValue(value);
+        || isAbsent(table, column, value)
+        || table.getDomain(column).excludesValue(value);
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

@@ -165,6 +165,10 @@ public final class ValueDomain {
    * Whether {@code value} is a notation for a missing one that this column does not use as data.
    */
   public boolean isMarker(Value value) {
+    return isMarkerText(value) || (type == Type.NUMERIC && isZero(value));
+  }
+
+  private boolean isMarkerText(Value value) {
     return type != Type.UNKNOWN
         && (NullMarkers.isAmbiguousNullWord(value)
             || (hasAlphanumerics && hasOnlySymbols(value))
@@ -176,23 +180,23 @@ public final class ValueDomain {
         && hashFormat(value) != codeFormat;
   }
 
-  /**
-   * Whether {@code value} cannot be data here: a word among numbers, a number among words, zero
-   * among codes, or the date that a program writes for zero.
-   */
+  /** Whether {@code value} is zero among codes, or the date that a program writes for zero. */
+  private boolean isZero(Value value) {
+    return value.getLength() > 0
+        && value.getBytes()[0] <= '1'
+        && (value.getLength() < MIN_LONG_CODE_LENGTH
+            ? isCode && matches(ZERO, value) && hashFormat(value) != codeFormat
+            : value.getLength() >= DATE_LENGTH
+                && value.getBytes()[4] == '-'
+                && matches(ZERO_DATE, value))
+        && !categories.contains(value);
+  }
+
+  /** Whether {@code value} cannot be data here: a word among numbers, or a number among words. */
   boolean excludesValue(Value value) {
-    if (type != Type.NUMERIC) {
-      return hasWords && lacksText(value) && !categories.contains(value);
-    }
-    byte first = value.getLength() == 0 ? 0 : value.getBytes()[0];
-    return (lacksNumber(value) && !isLabel(value))
-        || (first <= '1'
-            && (value.getLength() < MIN_LONG_CODE_LENGTH
-                ? isCode && matches(ZERO, value) && hashFormat(value) != codeFormat
-                : value.getLength() >= DATE_LENGTH
-                    && value.getBytes()[4] == '-'
-                    && matches(ZERO_DATE, value))
-            && !categories.contains(value));
+    return type == Type.NUMERIC
+        ? lacksNumber(value) && !isLabel(value)
+        : hasWords && lacksText(value) && !categories.contains(value);
   }
 
   /** Whether {@code value} is a date among other values, such as phone numbers. */

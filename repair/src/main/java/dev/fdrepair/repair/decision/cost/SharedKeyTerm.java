@@ -26,7 +26,7 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
   private static final double SHARED_KEY_COST = 20;
 
   /** A dependent with a greater share of minority cells often has three values by chance. */
-  private static final double MAX_MINORITY_SHARE = 0.3;
+  static final double MAX_MINORITY_SHARE = 0.3;
 
   @Override
   public double computeCost(ErrorHypothesis hypothesis) {
@@ -47,8 +47,7 @@ record SharedKeyTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement)
       return false;
     }
     ColumnSummary counts = conflict.group().getSummary().getColumn(conflict.column());
-    return counts.distinctCount() > 2
-        && !counts.hasDominantValue(0.5)
+    return counts.isContested()
         && 2 * counts.nullWeight() <= counts.weight()
         && !conflict.getViolation().isPrescribed()
         && !rules.listDetachableInputs(conflict.group().getDeterminant()).isEmpty()

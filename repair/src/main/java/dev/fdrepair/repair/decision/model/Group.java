@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision.model;
 
+import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
@@ -7,7 +8,9 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.PreferredValue;
 import dev.fdrepair.repair.count.ValueAggregate;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.table.ValueDomain;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ public final class Group {
   private final GroupKey key;
   private @Nullable GroupSummary summary;
   private int majorityWorker = GroupRows.NO_WORKER;
+
+  /** A cache, in which a race only repeats the test. */
+  private @Nullable Boolean hasAbsentKey;
 
   /**
    * Creates a group of {@code determinant}, which is {@link RuleIndex#NONE} for a reverse lookup.
@@ -36,6 +42,36 @@ public final class Group {
 
   public GroupKey getKey() {
     return key;
+  }
+
+  /**
+   * A code such as 00000 is real if it has the form of its column's codes, and many rows agree on
+   * all its dependents.
+   */
+  private boolean isAmongCodes(ValueDomain domain) {
+    Value code = key.values().getFirst();
+    return getRowCount() > 0
+        && domain.isFixedWidthCode(code)
+        && CharMatcher.inRange('0', '9').matchesAllOf(code.toString())
+        && getSummary().columns().stream()
+            .allMatch(counts -> counts.topValues().isEmpty() || counts.hasClearPlurality());
+  }
+
+  /**
+   * Whether the key is one cell that {@linkplain NullMarkers#isAbsent identifies nothing}. The
+   * group must be known.
+   */
+  public boolean hasAbsentKey(RuleIndex rules) {
+    Boolean result = hasAbsentKey;
+    if (result == null) {
+      int[] columns = rules.getKeyColumns(determinant);
+      result =
+          columns.length == 1
+              && NullMarkers.isAbsent(rules.getTable(), columns[0], key.values().getFirst());
+      result = result && !isAmongCodes(rules.getTable().getDomain(columns[0]));
+      hasAbsentKey = result;
+    }
+    return result;
   }
 
   /** Returns {@link GroupRows#majorityWorker} of a selected group. */

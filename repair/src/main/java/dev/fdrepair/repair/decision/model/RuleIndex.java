@@ -9,6 +9,7 @@ import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.PreferredValue;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -263,6 +264,23 @@ public final class RuleIndex {
   /** Whether {@code prefer edits} or {@code prefer latest} names the column. */
   public boolean prefersNewest(int column) {
     return preferences[column] != null && !(preferences[column] instanceof RuleSet.PreferMajority);
+  }
+
+  /**
+   * Whether a directive selects {@code value} among the conflicting cells of {@code column} in
+   * {@code group}.
+   */
+  public boolean isPreferredValue(Group group, int column, @Nullable Value value) {
+    if (group.getRowCount() == 0 || !Ints.contains(dependents[group.getDeterminant()], column)) {
+      return false;
+    }
+    PreferredValue preferred = group.getSummary().getColumn(column).preferred();
+    return preferred != null && Objects.equals(preferred.value(), value);
+  }
+
+  /** Whether {@code prefer latest} names the column. */
+  public boolean prefersLatest(int column) {
+    return preferences[column] instanceof RuleSet.PreferLatest;
   }
 
   /** Whether {@code column} is an input or the dependent of a rule. */

@@ -45,6 +45,7 @@ public final class ViolatingRow implements RowCells {
   private final List<Group> ownGroups = new ArrayList<>(2);
 
   private @Nullable Long2ObjectMap<@Nullable Group> reverseLookups;
+  private List<Group> sharedGroups = List.of();
   private long sourceMask;
   private long primaryKeyHash;
   private boolean hasReverseLookup;
@@ -148,6 +149,24 @@ public final class ViolatingRow implements RowCells {
 
   public void markSuspectKey() {
     hasSuspectKey = true;
+  }
+
+  /**
+   * Whether another entity has the row's key of {@code group}, so that the row takes no value from
+   * it.
+   */
+  public boolean sharesWithOtherEntity(Group group) {
+    return sharedGroups.contains(group);
+  }
+
+  public void setSharedGroups(List<Group> groups) {
+    sharedGroups = groups;
+  }
+
+  /** Whether a violating group of {@code determinant} has selected the row. */
+  public boolean hasViolationUnder(int determinant) {
+    return violations.stream()
+        .anyMatch(violation -> violation.getGroup().getDeterminant() == determinant);
   }
 
   /** Keeps the row from passing a value on from one of its groups to another. */

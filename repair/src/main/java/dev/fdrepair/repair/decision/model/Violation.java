@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision.model;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
@@ -9,8 +10,11 @@ import dev.fdrepair.repair.similarity.ValueSimilarity;
 import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,7 @@ public final class Violation {
   /** In descending order of their claim to win. */
   private List<Side> sides = List.of();
 
+  private Map<Value, Violation> leadingChangesByValue = Map.of();
   private boolean hasUnreadMajority;
   private @Nullable Value majorityValue;
   private @Nullable Support majoritySample;
@@ -135,6 +140,19 @@ public final class Violation {
     sides.set(sides.indexOf(side), new Side(side.value(), support));
   }
 
+  /**
+   * Returns the violation whose column the write of {@code value} has replaced with an unrelated
+   * value, if any.
+   */
+  public @Nullable Violation findLeadingChange(@Nullable Value value) {
+    return value == null ? null : leadingChangesByValue.get(value);
+  }
+
+  public void setLeadingChange(Value value, Violation violation) {
+    leadingChangesByValue = new HashMap<>(leadingChangesByValue);
+    leadingChangesByValue.put(value, violation);
+  }
+
   public @Nullable Side findSide(@Nullable Value value) {
     return findSide(sides, value);
   }
@@ -229,21 +247,42 @@ public final class Violation {
       return true;
     }
     return value != null
-        && hasRealConflictingValue(value, MAX_LOSING_MARKER_RATIO)
+        && hasRealConflictingValue(value, weight -> MAX_LOSING_MARKER_RATIO * weight)
         && NullMarkers.isMissingValue(rules.getTable(), column, value);
   }
 
   /**
-   * Whether {@code value} is an isolated key that no client has written, and that at most ties with
-   * a real value.
+   * Whether no client has written {@code value}, and it is an isolated key that at most ties with a
+   * real value, or is absent and no clear majority against one.
    */
   public boolean isTiedDefault(@Nullable Value value) {
+    if (NullMarkers.isAbsent(rules.getTable(), column, value)) {
+      Side side = findSide(value);
+      return side != null
+          && !side.support().isPinned()
+          && side.support().editCount() == 0
+          && Iterables.all(sides, other -> other.support().weight() <= side.support().weight())
+          && hasRealConflictingValue(value, weight -> Support.CLEAR_MAJORITY_RATIO * weight - 1);
+    }
     return value != null
         && rules.getTable().isIsolatedKey(column, value)
-        && hasRealConflictingValue(value, 1);
+        && hasRealConflictingValue(value, weight -> weight);
   }
 
-  private boolean hasRealConflictingValue(Value value, int maxWeightRatio) {
+  /** Whether a side is absent and a {@linkplain #isTiedDefault tied default}. */
+  public boolean hasTiedAbsentValue() {
+    return Iterables.any(
+        sides,
+        side ->
+            NullMarkers.isAbsent(rules.getTable(), column, side.value())
+                && isTiedDefault(side.value()));
+  }
+
+  /**
+   * {@code maxWeight} maps the weight of a real value to the greatest weight of {@code value} that
+   * it beats.
+   */
+  private boolean hasRealConflictingValue(@Nullable Value value, LongUnaryOperator maxWeight) {
     Side marker = findSide(value);
     if (marker == null || marker.support().time() != Recency.NONE) {
       return false;
@@ -251,11 +290,12 @@ public final class Violation {
     List<ValueAggregate> topValues = group.getSummary().getColumn(column).topValues();
     for (int rank = 0; rank < topValues.size(); rank++) {
       Value other = topValues.get(rank).value();
-      if (maxWeightRatio * topValues.get(rank).weight() >= marker.support().weight()
+      if (maxWeight.applyAsLong(topValues.get(rank).weight()) >= marker.support().weight()
           && !other.equals(value)
           && NullMarkers.isRealValue(rules.getTable(), column, other)
           && !hasOnlyMovedRows(other)
-          && !ValueSimilarity.mayBeTypo(other, value)) {
+          && !NullMarkers.isMissingValue(rules.getTable(), column, other)
+          && (value == null || !ValueSimilarity.mayBeTypo(other, value))) {
         return true;
       }
     }

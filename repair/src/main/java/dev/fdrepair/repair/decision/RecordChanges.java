@@ -1,0 +1,95 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.model.Violation;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.similarity.ValueSimilarity;
+import dev.fdrepair.repair.table.NullMarkers;
+import dev.fdrepair.repair.table.Recency;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Links the cells that one write has changed in one row. A new zip that resembles the old one is a
+ * typo by itself, but part of a move beside a new street. Deciding the two separately would leave
+ * an address that no row had. Thread-safe.
+ */
+record RecordChanges(RuleIndex rules, ErrorModel errors) {
+  /**
+   * Gives each well-formed new value in the violations of one group the first violation in which
+   * its write has brought an unrelated one.
+   */
+  void linkChanges(List<Violation> violations) {
+    for (int index = 0; violations.size() > 1 && index < violations.size(); index++) {
+      Violation violation = violations.get(index);
+      for (Violation.Side side : violation.getSides()) {
+        Value value = side.value();
+        if (value != null && isWellFormedChange(violation, side)) {
+          Violation leading = findLeadingChange(violations, side);
+          if (leading != null && leading != violation) {
+            violation.setLeadingChange(value, leading);
+          }
+        }
+      }
+    }
+  }
+
+  /** Whether one write since the last pass has brought the values of both sides. */
+  static boolean isSameWrite(Violation.@Nullable Side left, Violation.@Nullable Side right) {
+    return left != null
+        && right != null
+        && left.support().minRowHash() == right.support().minRowHash()
+        && getWriteTime(left.support()) != Recency.NONE
+        && getWriteTime(left.support()) == getWriteTime(right.support());
+  }
+
+  private @Nullable Violation findLeadingChange(List<Violation> violations, Violation.Side side) {
+    for (Violation violation : violations) {
+      for (Violation.Side other : violation.getSides()) {
+        if (isSameWrite(side, other)
+            && isWellFormedChange(violation, other)
+            && isUnrelated(violation, other)) {
+          return violation;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static long getWriteTime(Support support) {
+    if (support.states().acceptedCount() > 0 || support.hasOnlyMovedRows()) {
+      return Recency.NONE;
+    }
+    return support.editCount() > 0
+        ? support.time()
+        : support.loadedRowCount() > 0 ? support.loads().time() : Recency.NONE;
+  }
+
+  private boolean isWellFormedChange(Violation violation, Violation.Side side) {
+    Value value = side.value();
+    int column = violation.getColumn();
+    ValueModel values = errors.getValueModel(column);
+    return value != null
+        && getWriteTime(side.support()) != Recency.NONE
+        && rules.getPreference(column) == null
+        && !violation.isPrescribed()
+        && NullMarkers.isRealValue(rules.getTable(), column, value)
+        && !values.isMalformed(value)
+        && (values.getDomain().isFreeText() || !values.hasUnknownFormat(value));
+  }
+
+  /** Whether {@code side} has replaced a real value that it does not resemble. */
+  private boolean isUnrelated(Violation violation, Violation.Side side) {
+    Value value = side.value();
+    Violation.Side other = violation.findConflictingSide(value);
+    Value replaced = other == null ? null : other.value();
+    return value != null
+        && replaced != null
+        && NullMarkers.isRealValue(rules.getTable(), violation.getColumn(), replaced)
+        && (!ValueSimilarity.isSpellingVariant(value, replaced)
+            || ValueSimilarity.isRevision(value, replaced));
+  }
+}
