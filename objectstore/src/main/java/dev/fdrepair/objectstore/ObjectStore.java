@@ -45,6 +45,11 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns the object's byte count, if it exists. */
   OptionalLong findSize(String key) throws IOException;
 
+  /** Like {@link #findSize}, but returns nothing for an object in an archive that refuses reads. */
+  default OptionalLong findReadableSize(String key) throws IOException {
+    return findSize(key);
+  }
+
   /** Returns the sorted names of the objects whose key is {@code directory/NAME}. */
   List<String> listNames(String directory) throws IOException;
 

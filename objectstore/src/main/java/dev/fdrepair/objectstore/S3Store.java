@@ -1,6 +1,7 @@
 package dev.fdrepair.objectstore;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.ByteArrayInputStream;
@@ -10,13 +11,17 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -28,9 +33,16 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.StorageClass;
 
 /** The objects below one prefix of a bucket. An upload buffers one part on the heap. */
 final class S3Store implements ObjectStore {
@@ -38,6 +50,14 @@ final class S3Store implements ObjectStore {
 
   /** With S3's limit of 10,000 parts, an object can have 78 GiB. */
   static final int PART_BYTES = 8 << 20;
+
+  /** The HTTP client has no timeout for writes. This one lets a part have 70 kB/s. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** S3 may take several minutes to assemble the parts. */
+  private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(15);
+
+  private static final int MAX_COMPLETION_ATTEMPTS = 3;
 
   private final String bucket;
 
@@ -84,7 +104,9 @@ final class S3Store implements ObjectStore {
               key,
               () ->
                   client.putObject(
-                      request -> request.bucket(bucket).key(name), createBody(part, length)));
+                      request ->
+                          request.bucket(bucket).key(name).contentMD5(computeMd5(part, length)),
+                      createBody(part, length)));
       return;
     }
     String uploadId =
@@ -114,47 +136,37 @@ final class S3Store implements ObjectStore {
 
   @Override
   public OptionalLong findSize(String key) throws IOException {
-    String name = resolveKey(key);
-    try {
-      return OptionalLong.of(
-          callStore(key, () -> client.headObject(request -> request.bucket(bucket).key(name)))
-              .contentLength());
-    } catch (NoSuchFileException _) {
-      return OptionalLong.empty();
-    }
+    return findMetadata(key).stream().mapToLong(HeadObjectResponse::contentLength).findAny();
+  }
+
+  @Override
+  public OptionalLong findReadableSize(String key) throws IOException {
+    return findMetadata(key).stream()
+        .filter(object ->
+            object.storageClass() != StorageClass.GLACIER
+                && object.storageClass() != StorageClass.DEEP_ARCHIVE
+                && object.archiveStatus() == null)
+        .mapToLong(HeadObjectResponse::contentLength)
+        .findAny();
   }
 
   @Override
   public List<String> listNames(String directory) throws IOException {
-    String directoryPrefix = resolveKey(directory) + "/";
-    return callStore(
-        directory,
-        () ->
-            client
-                .listObjectsV2Paginator(
-                    request -> request.bucket(bucket).prefix(directoryPrefix).delimiter("/"))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(directoryPrefix.length()))
-                .filter(name -> !name.isEmpty() && !ObjectKeys.isHidden(name))
-                .sorted()
-                .toList());
+    int prefixLength = resolveKey(directory).length() + 1;
+    return listObjectKeys(directory, "/").stream()
+        .map(key -> key.substring(prefixLength))
+        .filter(name -> !name.isEmpty() && !ObjectKeys.isHidden(name))
+        .sorted()
+        .toList();
   }
 
   @Override
   public List<String> listKeys(String directory) throws IOException {
-    String directoryPrefix = resolveKey(directory) + "/";
-    return callStore(
-        directory,
-        () ->
-            client
-                .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(directoryPrefix))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(prefix.length()))
-                .filter(key -> !key.endsWith("/"))
-                .sorted()
-                .toList());
+    return listObjectKeys(directory, null).stream()
+        .map(key -> key.substring(prefix.length()))
+        .filter(key -> !key.endsWith("/"))
+        .sorted()
+        .toList();
   }
 
   @Override
@@ -173,11 +185,14 @@ final class S3Store implements ObjectStore {
       throws IOException {
     String name = resolveKey(key);
     List<CompletedPart> parts = new ArrayList<>();
+    long byteCount = 0;
     for (int length = buffer.length;
         length > 0;
         length = content.readNBytes(buffer, 0, PART_BYTES)) {
       int partNumber = parts.size() + 1;
       RequestBody body = createBody(buffer, length);
+      String md5 = computeMd5(buffer, length);
+      byteCount += length;
       String tag =
           callStore(
                   key,
@@ -188,21 +203,72 @@ final class S3Store implements ObjectStore {
                                   .bucket(bucket)
                                   .key(name)
                                   .uploadId(uploadId)
+                                  .contentMD5(md5)
                                   .partNumber(partNumber),
                           body))
               .eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
     }
-    var _ =
+    try {
+      completeUpload(key, uploadId, parts);
+    } catch (NoSuchFileException unknownUpload) {
+      // An attempt whose response was lost may have ended the upload.
+      if (!findReadableSize(key).equals(OptionalLong.of(byteCount))) {
+        throw new IOException(
+            describeKey(key) + ": the store has discarded the upload", unknownUpload);
+      }
+    }
+  }
+
+  /** S3 sends the status 200 before it assembles the parts, so only an ETag shows the success. */
+  private void completeUpload(String key, String uploadId, List<CompletedPart> parts)
+      throws IOException {
+    CompleteMultipartUploadRequest request =
+        CompleteMultipartUploadRequest.builder()
+            .bucket(bucket)
+            .key(resolveKey(key))
+            .uploadId(uploadId)
+            .multipartUpload(upload -> upload.parts(parts))
+            .overrideConfiguration(
+                configuration -> configuration.apiCallAttemptTimeout(COMPLETION_TIMEOUT))
+            .build();
+    for (int attempt = 0; attempt < MAX_COMPLETION_ATTEMPTS; attempt++) {
+      if (callStore(key, () -> client.completeMultipartUpload(request)).eTag() != null) {
+        return;
+      }
+    }
+    throw new IOException(describeKey(key) + ": the store did not confirm the end of the upload");
+  }
+
+  private Optional<HeadObjectResponse> findMetadata(String key) throws IOException {
+    String name = resolveKey(key);
+    try {
+      return Optional.of(
+          callStore(key, () -> client.headObject(request -> request.bucket(bucket).key(name))));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * The SDK takes an empty response for the last page, so each page must say whether it is that.
+   */
+  private List<String> listObjectKeys(String directory, @Nullable String delimiter)
+      throws IOException {
+    String directoryPrefix = resolveKey(directory) + "/";
+    List<ListObjectsV2Response> pages =
         callStore(
-            key,
+            directory,
             () ->
-                client.completeMultipartUpload(request ->
-                    request
-                        .bucket(bucket)
-                        .key(name)
-                        .uploadId(uploadId)
-                        .multipartUpload(upload -> upload.parts(parts))));
+                client
+                    .listObjectsV2Paginator(request ->
+                        request.bucket(bucket).prefix(directoryPrefix).delimiter(delimiter))
+                    .stream()
+                    .toList());
+    if (!Boolean.FALSE.equals(pages.getLast().isTruncated())) {
+      throw new IOException(describeKey(directory) + ": the store's listing is incomplete");
+    }
+    return pages.stream().flatMap(page -> page.contents().stream()).map(S3Object::key).toList();
   }
 
   private String resolveKey(String key) {
@@ -216,9 +282,18 @@ final class S3Store implements ObjectStore {
     } catch (NoSuchBucketException failure) {
       throw new FdRepairException(
           ErrorCode.NOT_FOUND, "the bucket " + SCHEME + bucket + " does not exist", failure);
+    } catch (NoSuchKeyException _) {
+      // Any other status 404 may come from a gateway, and says nothing about the object.
+      throw new NoSuchFileException(describeKey(key));
+    } catch (InvalidObjectStateException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          describeKey(key) + " is in an archive storage class; restore it in the store first",
+          failure);
     } catch (SdkException failure) {
       int status = failure instanceof S3Exception response ? response.statusCode() : 0;
-      if (status == HttpURLConnection.HTTP_NOT_FOUND) {
+      if (failure instanceof S3Exception response
+          && "NoSuchUpload".equals(response.awsErrorDetails().errorCode())) {
         throw new NoSuchFileException(describeKey(key));
       }
       String message = describeKey(key) + ": " + failure.getMessage();
@@ -227,6 +302,12 @@ final class S3Store implements ObjectStore {
       }
       throw new IOException(message, failure);
     }
+  }
+
+  /** A bucket with Object Lock requires a checksum, and every store accepts this one. */
+  @SuppressWarnings("deprecation") // The protocol prescribes MD5.
+  private static String computeMd5(byte[] buffer, int length) {
+    return Base64.getEncoder().encodeToString(Hashing.md5().hashBytes(buffer, 0, length).asBytes());
   }
 
   private static RequestBody createBody(byte[] buffer, int length) {
@@ -241,6 +322,8 @@ final class S3Store implements ObjectStore {
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .overrideConfiguration(
+                configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
             // The chunked encoding copies every byte into new arrays.
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

@@ -18,7 +18,7 @@ import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.netty.Credentials;
 import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.backup.BackupService;
-import dev.fdrepair.server.backup.RestoreStager;
+import dev.fdrepair.server.backup.JobStager;
 import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.ControllerService;
@@ -27,6 +27,7 @@ import dev.fdrepair.server.controller.PassArchiver;
 import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.load.LoadService;
+import dev.fdrepair.server.membership.ClusterIdentity;
 import dev.fdrepair.server.membership.MembershipService;
 import dev.fdrepair.server.membership.ShardMapView;
 import dev.fdrepair.server.membership.WitnessPlanner;
@@ -218,6 +219,7 @@ public final class Node implements AutoCloseable {
             node.clocks.getClock(),
             node.membership.getSplitScheduler(),
             options.config().clusterId(),
+            ClusterIdentity.readCopyToken(environment.disk(), options.dataDirectory()),
             rowHashSecret)
         .start(dispatcher, node.shards::getReplica);
     node.startReplicas(dispatcher);
@@ -385,11 +387,11 @@ public final class Node implements AutoCloseable {
             new PurgePlanner(controller, createClient())::createRequest);
     return kind ->
         switch (kind) {
-          case RESTORE -> new RestoreStager(controller);
+          case BACKUP, RESTORE -> new JobStager(controller);
           case SPLIT -> new SplitStager(environment.scheduler(), participants);
           case PURGE -> purgeStager;
           case RECOVER -> new RecoveryStager(controller, participants);
-          case CREATE, DROP, APPLY, BACKUP -> Stager.NOTHING;
+          case CREATE, DROP, APPLY -> Stager.NOTHING;
           case LOAD -> new LoadStager(environment.scheduler(), controller);
           case REPAIR -> repairStager;
           case UNDO -> reviewStager;

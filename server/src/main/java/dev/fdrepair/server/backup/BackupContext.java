@@ -5,13 +5,17 @@ import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.proto.BackupCommand;
+import dev.fdrepair.server.controller.proto.ChangeBackupIdentity;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.membership.SplitScheduler;
 import dev.fdrepair.server.time.LogicalClock;
+import java.util.HexFormat;
 
 /**
  * What the jobs need from their node.
  *
+ * @param copyToken identifies the copy of the cluster in which this node has started, or is 0
  * @param rowHashSecret the cluster's part of each table's row hash seed
  */
 record BackupContext(
@@ -21,10 +25,26 @@ record BackupContext(
     LogicalClock clock,
     SplitScheduler splitScheduler,
     TransferQueue queue,
-    String clusterId,
+    String configuredClusterId,
+    int copyToken,
     long rowHashSecret) {
   Scheduler scheduler() {
     return environment.scheduler();
+  }
+
+  /** Returns the id under which the cluster writes its backups. */
+  String getClusterId() {
+    return configuredClusterId
+        + controller.getLocalCatalog().state().getBackup().getClusterIdSuffix();
+  }
+
+  /** Returns the command after which the cluster's backups have a new id. */
+  BackupCommand.Builder createIdentityChange(int token) {
+    String suffix =
+        BackupListing.COPY_SEPARATOR + HexFormat.of().toHexDigits(environment.random().nextInt());
+    return BackupCommand.newBuilder()
+        .setChangeIdentity(
+            ChangeBackupIdentity.newBuilder().setClusterIdSuffix(suffix).setCopyToken(token));
   }
 
   /**

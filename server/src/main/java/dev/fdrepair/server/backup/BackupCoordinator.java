@@ -73,7 +73,14 @@ final class BackupCoordinator {
     while (true) {
       BackupState state = controller.getLocalCatalog().state().getBackup();
       Duration delay = computeScheduleDelay(state);
-      if (state.hasRunningJob()) {
+      if (isUnrecordedCopy(state)) {
+        leadership
+            .getCancellation()
+            .await(
+                controller.executeCommand(
+                    CatalogCommand.newBuilder()
+                        .setBackup(context.createIdentityChange(context.copyToken()))));
+      } else if (state.hasRunningJob()) {
         superviseJob(leadership, state.getRunningJob());
       } else if (delay.isPositive()) {
         leadership
@@ -88,6 +95,12 @@ final class BackupCoordinator {
                         .setBackup(BackupCommand.newBuilder().setStartScheduledJob(true))));
       }
     }
+  }
+
+  private boolean isUnrecordedCopy(BackupState state) {
+    return context.copyToken() != 0
+        && !state.getCopyTokensList().contains(context.copyToken())
+        && controller.getLocalCatalog().getClusterVersion().hasUniqueBackupKeys();
   }
 
   private Duration computeScheduleDelay(BackupState state) {
@@ -164,7 +177,7 @@ final class BackupCoordinator {
       if (keepCount > 0) {
         try {
           status.setDeletedBackupCount(
-              new BackupExpiry(run, repository).deleteOldBackups(keepCount));
+              new BackupExpiry(run, repository).deleteOldBackups(status.getSummary()));
         } catch (FdRepairException failure) {
           throw new FdRepairException(
               failure.getCode(),
@@ -187,5 +200,10 @@ final class BackupCoordinator {
     run.awaitCatalog(catalog ->
         catalog.listOpenOperations().stream()
             .noneMatch(operation -> operation.getKind() == OperationKind.RESTORE));
+    BackupJob job = run.getCurrentJob();
+    if (job.hasAbortReason()) {
+      throw new FdRepairException(
+          ErrorCode.ABORTED, "no table was restored: " + job.getAbortReason());
+    }
   }
 }

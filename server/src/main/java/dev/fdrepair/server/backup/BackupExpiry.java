@@ -1,36 +1,43 @@
 package dev.fdrepair.server.backup;
 
+import dev.fdrepair.client.backup.proto.BackupSummary;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.backup.proto.BackupManifest;
 import dev.fdrepair.server.backup.proto.TableObjects;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Deletes this cluster's oldest backups, and then the objects that no other backup has. It runs
- * inside a backup job, so no upload of the cluster can be reusing one of them.
+ * inside a backup job. Later jobs use only the objects of the latest backup and keys that have
+ * never been used, so even a deletion that arrives late hits none of theirs.
  */
 record BackupExpiry(JobRun run, BackupRepository repository) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupExpiry.class);
 
-  /** Returns the number of deleted backups. */
-  int deleteOldBackups(int keepCount) {
+  /** Returns the number of backups that were deleted after {@code latest} was written. */
+  int deleteOldBackups(BackupSummary latest) {
     run.setPhase("deleting old backups");
-    List<BackupManifest> manifests = readOwnManifests();
-    int deletedCount = Math.max(0, manifests.size() - keepCount);
-    for (BackupManifest manifest : manifests.subList(0, deletedCount)) {
-      checkStillRunning();
+    BackupListing listing = repository.readListing();
+    checkListing(listing, latest);
+    List<BackupManifest> keptManifests =
+        listing.listCurrent(latest.getClusterId()).stream()
+            .map(kept -> repository.readManifest(kept.getSummary().getId()))
+            .toList();
+    List<BackupManifest> expiredManifests = listing.listExpired(latest.getClusterId());
+    for (BackupManifest manifest : expiredManifests) {
+      run.confirmRunning();
       repository.deleteManifest(manifest.getSummary().getId());
     }
     int shardCount =
-        manifests.stream()
+        Stream.concat(keptManifests.stream(), expiredManifests.stream())
             .mapToInt(manifest -> manifest.getSummary().getShardCount())
             .max()
             .orElse(0);
@@ -38,29 +45,38 @@ record BackupExpiry(JobRun run, BackupRepository repository) {
         .queue()
         .transferAll(
             IntStream.range(ShardMap.CONTROLLER_GROUP, shardCount).boxed().toList(),
-            group -> deleteUnusedObjects(group, manifests.subList(deletedCount, manifests.size())));
-    return deletedCount;
+            group -> deleteUnusedObjects(latest.getClusterId(), group, keptManifests));
+    return expiredManifests.size();
   }
 
-  /** A damaged manifest is skipped, because its backup cannot be restored anyway. */
-  private List<BackupManifest> readOwnManifests() {
-    List<BackupManifest> manifests = new ArrayList<>();
-    for (String id : repository.listIds()) {
-      try {
-        BackupManifest manifest = repository.readManifest(id);
-        if (manifest.getSummary().getClusterId().equals(run.getContext().clusterId())) {
-          manifests.add(manifest);
-        }
-      } catch (FdRepairException failure) {
-        skipIfDamaged(failure);
-      }
+  /**
+   * Throws unless {@code listing} shows every backup that may need one of this cluster's objects.
+   */
+  private void checkListing(BackupListing listing, BackupSummary latest) {
+    if (!listing.failuresById().isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          listing.failuresById().firstEntry().getValue().getMessage()
+              + "; delete that manifest if `backups` reports it too");
     }
-    return manifests;
+    List<BackupManifest> manifests = listing.listCurrent(latest.getClusterId());
+
+    if (listing.hasOtherWriter(latest.getClusterId(), run.confirmRunning().state().getShardMap())) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "a copy of the cluster has written a backup with the same cluster id");
+    }
+    if (manifests.stream()
+        .noneMatch(manifest -> manifest.getSummary().equals(latest) && manifest.hasKeptBackups())) {
+      throw new FdRepairException(
+          ErrorCode.IO_ERROR,
+          "the store did not list or return every manifest; the next backup deletes them");
+    }
   }
 
-  private void deleteUnusedObjects(int group, List<BackupManifest> keptManifests) {
-    BackupRepository.GroupObjects objects =
-        repository.getGroup(run.getContext().clusterId(), group);
+  private void deleteUnusedObjects(
+      String clusterId, int group, List<BackupManifest> keptManifests) {
+    BackupRepository.GroupObjects objects = repository.getGroup(clusterId, group);
     Set<String> unusedNames = new TreeSet<>(objects.listNames());
     try {
       for (BackupManifest manifest : keptManifests) {
@@ -68,31 +84,25 @@ record BackupExpiry(JobRun run, BackupRepository repository) {
           if (group < table.getShardObjectsCount()) {
             String name = BackupRepository.getObjectName(table, group);
             unusedNames.remove(name);
-            GroupTransfer.listNames(objects.readBackup(name)).forEach(unusedNames::remove);
+            objects
+                .readBackup(name)
+                .getFilesList()
+                .forEach(file -> unusedNames.remove(BackupRepository.getObjectName(file)));
           }
         }
       }
     } catch (FdRepairException failure) {
-      skipIfDamaged(failure);
+      if (failure.getCode() != ErrorCode.INVALID_INPUT) {
+        throw failure;
+      }
+      LOGGER.warn("The expiry keeps all objects of a group: {}", failure.getMessage());
       return;
     }
-    checkStillRunning();
+    // The listing precedes this call, so it has no object of a successor's job.
+    run.confirmRunning();
     for (String name : unusedNames) {
       run.getCancellation().throwIfCancelled();
       objects.deleteObject(name);
     }
-  }
-
-  /** A deposed leader must not delete what its successor's backup has just stored or reused. */
-  private void checkStillRunning() {
-    var _ = run.getCancellation().await(run.getContext().controller().readCatalog());
-    run.getCancellation().throwIfCancelled();
-  }
-
-  private static void skipIfDamaged(FdRepairException failure) {
-    if (failure.getCode() != ErrorCode.INVALID_INPUT) {
-      throw failure;
-    }
-    LOGGER.warn("The expiry skips a damaged backup: {}", failure.getMessage());
   }
 }

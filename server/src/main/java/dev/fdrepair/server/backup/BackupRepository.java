@@ -1,5 +1,6 @@
 package dev.fdrepair.server.backup;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -21,17 +22,26 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The backups at one location. Methods block, and are thread-safe. They throw INVALID_INPUT for a
@@ -40,7 +50,7 @@ import java.util.regex.Pattern;
 public final class BackupRepository implements AutoCloseable {
   private static final String MANIFEST_DIRECTORY = "backups";
   private static final String MANIFEST_SUFFIX = ".backup";
-  private static final Pattern BACKUP_ID = Pattern.compile("\\d{8}-\\d{6}-\\d{3}");
+  private static final Pattern BACKUP_ID = Pattern.compile("\\d{8}-\\d{6}-\\d{3}(-[0-9a-f]+)?");
   private static final DateTimeFormatter ID_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -68,15 +78,18 @@ public final class BackupRepository implements AutoCloseable {
 
   /** Returns all backups, the oldest first. An unreadable one has only its id and its problem. */
   public List<BackupSummary> listBackups() {
-    return listIds().stream().map(id -> describeBackup(id, _ -> {})).toList();
+    return describeBackups(_ -> {});
   }
 
   /** Like {@link #listBackups}, but reads every object, once, and reports any damage. */
   public List<BackupSummary> verifyBackups(LongConsumer byteCountListener) {
     Set<String> verifiedKeys = new HashSet<>();
-    return listIds().stream()
-        .map(id ->
-            describeBackup(id, manifest -> verifyFiles(manifest, verifiedKeys, byteCountListener)))
+    List<BackupSummary> verified =
+        describeBackups(id -> verifyFiles(readManifest(id), verifiedKeys, byteCountListener));
+    // A backup that has expired during its verification is not damaged.
+    Set<String> remainingIds = Set.copyOf(Lists.transform(listBackups(), BackupSummary::getId));
+    return verified.stream()
+        .filter(backup -> backup.getProblem().isEmpty() || remainingIds.contains(backup.getId()))
         .toList();
   }
 
@@ -93,8 +106,59 @@ public final class BackupRepository implements AutoCloseable {
         .toList();
   }
 
-  /** Returns {@code id}, or the latest if it is empty. Throws NOT_FOUND if there is none. */
-  String resolveId(String id) {
+  /**
+   * Reads all manifests, also those of later releases. A manifest is absent only if the listing and
+   * a read agree on that.
+   */
+  BackupListing readListing() {
+    return readListing(_ -> false);
+  }
+
+  /**
+   * Like {@link #readListing()}, but omits the manifests before the latest that is {@code isLast}.
+   */
+  BackupListing readListing(Predicate<BackupManifest> isLast) {
+    SortedMap<String, BackupManifest> manifestsById = new TreeMap<>();
+    SortedMap<String, FdRepairException> failuresById = new TreeMap<>();
+    NavigableSet<String> unreadIds = new TreeSet<>(listIds());
+    Set<String> clusterIdsWithExpiry = new HashSet<>();
+    Set<String> missingIds = new HashSet<>();
+    while (!unreadIds.isEmpty()) {
+      String id = unreadIds.removeLast();
+      try {
+        BackupManifest manifest = readMessage(getManifestKey(id), BackupManifest.parser());
+        BackupManifest.Builder header = manifest.toBuilder().clearTables();
+        header.getSummaryBuilder().setId(id);
+        manifestsById.put(id, header.build());
+        if (isLast.test(manifest)) {
+          break;
+        }
+        if (manifest.hasKeptBackups()
+            && clusterIdsWithExpiry.add(manifest.getSummary().getClusterId())) {
+          unreadIds.addAll(manifest.getKeptBackups().getIdsList());
+        }
+      } catch (FdRepairException failure) {
+        if (failure.getCode() != ErrorCode.INVALID_INPUT) {
+          throw failure;
+        }
+        failuresById.put(id, failure);
+        if (failure.getCause() instanceof NoSuchFileException) {
+          missingIds.add(id);
+        }
+      }
+    }
+    if (!missingIds.isEmpty()) {
+      listIds().forEach(missingIds::remove);
+      failuresById.keySet().removeAll(missingIds);
+    }
+    return BackupListing.of(List.copyOf(manifestsById.values()), failuresById);
+  }
+
+  /**
+   * Returns {@code id}, or if that is empty the default for the cluster {@code clusterId}. Throws
+   * NOT_FOUND if there is none.
+   */
+  String resolveId(String id, String clusterId) {
     List<String> ids = listIds();
     if (ids.isEmpty()) {
       throw new FdRepairException(ErrorCode.NOT_FOUND, uri + " has no complete backup");
@@ -104,22 +168,31 @@ public final class BackupRepository implements AutoCloseable {
           ErrorCode.NOT_FOUND,
           "%s has no backup %s; the latest is %s".formatted(uri, id, ids.getLast()));
     }
-    return id.isEmpty() ? ids.getLast() : id;
+    return id.isEmpty() ? readListing().selectLatestId(clusterId) : id;
   }
 
   /**
-   * Returns an id for {@code timeMillis} that follows all others, whatever the clocks have done.
+   * Returns the start of an id for {@code timeMillis} that follows all others, whatever the clocks
+   * have done.
    */
   String createId(long timeMillis) {
     List<String> ids = listIds();
     long minMillis =
-        ids.isEmpty() ? 0 : ID_FORMAT.parse(ids.getLast(), Instant::from).toEpochMilli() + 1;
+        ids.isEmpty()
+            ? 0
+            : Instant.from(ID_FORMAT.parse(ids.getLast(), new ParsePosition(0))).toEpochMilli() + 1;
     return ID_FORMAT.format(Instant.ofEpochMilli(Math.max(timeMillis, minMillis)));
   }
 
   /** Throws UNSUPPORTED for a backup of a later release. */
   BackupManifest readManifest(String id) {
     BackupManifest manifest = readMessage(getManifestKey(id), BackupManifest.parser());
+    checkFormatVersion(id, manifest);
+    return manifest;
+  }
+
+  /** Throws UNSUPPORTED for a backup of a later release. */
+  private void checkFormatVersion(String id, BackupManifest manifest) {
     if (manifest.getFormatVersion() > ClusterVersion.LATEST.getNumber()) {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED,
@@ -129,7 +202,6 @@ public final class BackupRepository implements AutoCloseable {
                   manifest.getFormatVersion(),
                   ClusterVersion.LATEST.getNumber()));
     }
-    return manifest;
   }
 
   void writeManifest(BackupManifest manifest) {
@@ -154,12 +226,30 @@ public final class BackupRepository implements AutoCloseable {
         : table.getShardObjects(group);
   }
 
-  private BackupSummary describeBackup(String id, Consumer<BackupManifest> check) {
-    BackupSummary summary = BackupSummary.newBuilder().setId(id).build();
+  /** Returns the name of the object that has {@code file}. */
+  static String getObjectName(BackupFile file) {
+    return file.getKeyPrefix() + file.getName();
+  }
+
+  private List<BackupSummary> describeBackups(Consumer<String> check) {
+    BackupListing listing = readListing();
+    return Stream.concat(
+            listing.current().stream().map(manifest -> describeBackup(manifest, check)),
+            listing.failuresById().entrySet().stream()
+                .map(entry ->
+                    BackupSummary.newBuilder()
+                        .setId(entry.getKey())
+                        .setProblem(entry.getValue().getMessage())
+                        .build()))
+        .sorted(Comparator.comparing(BackupSummary::getId))
+        .toList();
+  }
+
+  private BackupSummary describeBackup(BackupManifest manifest, Consumer<String> check) {
+    BackupSummary summary = manifest.getSummary();
     try {
-      BackupManifest manifest = readManifest(id);
-      summary = manifest.getSummary();
-      check.accept(manifest);
+      checkFormatVersion(summary.getId(), manifest);
+      check.accept(summary.getId());
       return summary;
     } catch (FdRepairException failure) {
       if (failure.getCode() != ErrorCode.INVALID_INPUT
@@ -177,9 +267,9 @@ public final class BackupRepository implements AutoCloseable {
       for (int group = ShardMap.CONTROLLER_GROUP; group < table.getShardObjectsCount(); group++) {
         GroupObjects directory = getGroup(summary.getClusterId(), group);
         for (BackupFile file : directory.readBackup(getObjectName(table, group)).getFilesList()) {
-          if (!verifiedKeys.contains(directory.getKey(file.getName()))) {
+          if (!verifiedKeys.contains(directory.getKey(getObjectName(file)))) {
             directory.readFile(file, chunk -> byteCountListener.accept(chunk.remaining()));
-            verifiedKeys.add(directory.getKey(file.getName()));
+            verifiedKeys.add(directory.getKey(getObjectName(file)));
           }
         }
       }
@@ -237,17 +327,17 @@ public final class BackupRepository implements AutoCloseable {
     }
 
     boolean hasFile(BackupFile file) {
-      return callStore(() -> objects.hasObject(getKey(file.getName()), file.getByteCount()));
+      return callStore(() -> objects.hasObject(getKey(getObjectName(file)), file.getByteCount()));
     }
 
     /** See {@link ChecksummedObjects#writeObject}. */
     void writeFile(BackupFile file, InputStream content, Runnable finalCheck) {
-      runInStore(() -> objects.writeObject(getKey(file.getName()), content, finalCheck));
+      runInStore(() -> objects.writeObject(getKey(getObjectName(file)), content, finalCheck));
     }
 
     /** See {@link ChecksummedObjects#readObject}. */
     void readFile(BackupFile file, Consumer<ByteBuffer> consumer) {
-      runInStore(() -> objects.readObject(getKey(file.getName()), consumer));
+      runInStore(() -> objects.readObject(getKey(getObjectName(file)), consumer));
     }
 
     GroupBackup readBackup(String name) {

@@ -1,11 +1,13 @@
 package dev.fdrepair.server.backup;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.backup.proto.BackupJobStatus;
 import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.client.backup.proto.BackupSummary;
 import dev.fdrepair.client.backup.proto.RestoreOptions;
 import dev.fdrepair.client.backup.proto.TableSummary;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -18,10 +20,14 @@ import dev.fdrepair.server.controller.proto.BackupCommand;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.SelectBackup;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.controller.proto.TableRecordPart;
 import dev.fdrepair.server.operation.Participants;
+import dev.fdrepair.server.raft.RaftGroup;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +35,8 @@ import java.util.stream.IntStream;
  * of them commit once all are staged. Every step is idempotent, so a new leader repeats them.
  */
 final class BackupRestorer {
+  private static final int RECORD_PART_BYTES = 1 << 20;
+  private static final int MAX_COMMAND_OVERHEAD_BYTES = 1 << 10;
 
   private final JobRun run;
   private final BackupContext context;
@@ -49,12 +57,11 @@ final class BackupRestorer {
     BackupJobStatus earlierStatus = run.getJob().getStatus();
     String id =
         repository.resolveId(
-            earlierStatus.hasSummary()
-                ? earlierStatus.getSummary().getId()
-                : options.getBackupId());
+            earlierStatus.hasSummary() ? earlierStatus.getSummary().getId() : options.getBackupId(),
+            context.getClusterId());
 
     try {
-      stageTables(selectTables(repository.readManifest(id)));
+      stageTables(repository.readManifest(id));
     } catch (FdRepairException failure) {
 
       throw new FdRepairException(
@@ -62,7 +69,15 @@ final class BackupRestorer {
     }
   }
 
-  private void stageTables(BackupManifest manifest) {
+  /** Returns the names of the tables that the current rules of {@code table} need. */
+  static List<String> listReferences(TableRecord table) {
+    return table.getRulesCount() == 0
+        ? List.of()
+        : table.getRulesList().getLast().getReferenceTablesList();
+  }
+
+  private void stageTables(BackupManifest storedManifest) {
+    BackupManifest manifest = selectTables(storedManifest);
     ClusterVersion version = context.controller().getLocalCatalog().getClusterVersion();
     if (manifest.getFormatVersion() > version.getNumber()) {
       throw new FdRepairException(
@@ -77,7 +92,7 @@ final class BackupRestorer {
         manifest.getTablesList().stream()
             .map(table -> controllerFiles.objects().readBackup(table.getControllerObject()))
             .toList();
-    checkReferences(summary, records);
+    checkReferences(storedManifest.getSummary(), summary, records);
     run.executeCommand(
         BackupCommand.newBuilder()
             .setSelectBackup(
@@ -86,13 +101,19 @@ final class BackupRestorer {
                     .setCatalogPosition(manifest.getCatalogPosition())),
         List.of());
     requireShards(manifest, records, controllerFiles);
-    context.clock().observeTime(manifest.getLogicalTime());
+    long timeShiftMillis = 0;
+    if (version.hasTableTimeOffsets()) {
+      timeShiftMillis = manifest.getLogicalTime() - context.clock().getTime();
+    } else {
+      context.clock().observeTime(manifest.getLogicalTime());
+    }
     for (int index = 0; index < records.size(); index++) {
       String name = summary.getTables(index).getName();
       run.setPhase("reading " + name);
       List<String> objectNames = manifest.getTables(index).getShardObjectsList();
-      OperationRecord operation =
-          openOperation(name, objectNames.size(), records.get(index), controllerFiles);
+      TableRecord table =
+          convertRecord(records.get(index), name, objectNames.size(), timeShiftMillis);
+      OperationRecord operation = openOperation(table, records.get(index), controllerFiles);
       TransferRequest.Builder request =
           TransferRequest.newBuilder()
               .setOperation(Participants.describeAttempt(operation))
@@ -172,16 +193,21 @@ final class BackupRestorer {
     return selection.build();
   }
 
-  private void checkReferences(BackupSummary summary, List<GroupBackup> records) {
-    List<String> names = Lists.transform(summary.getTablesList(), TableSummary::getName);
+  /**
+   * A backup of release 0.3.0 may lack a reference table. Its other tables are restored, and their
+   * passes fail until that table is loaded.
+   */
+  private void checkReferences(
+      BackupSummary stored, BackupSummary selection, List<GroupBackup> records) {
+    List<String> storedNames = Lists.transform(stored.getTablesList(), TableSummary::getName);
+    List<String> names = Lists.transform(selection.getTablesList(), TableSummary::getName);
     Catalog catalog = context.controller().getLocalCatalog();
     for (GroupBackup backup : records) {
       TableRecord table = backup.getTableRecord();
-      if (table.getRulesCount() == 0) {
-        continue;
-      }
-      for (String reference : table.getRulesList().getLast().getReferenceTablesList()) {
-        if (!names.contains(reference) && catalog.findTable(reference).isEmpty()) {
+      for (String reference : listReferences(table)) {
+        if (storedNames.contains(reference)
+            && !names.contains(reference)
+            && catalog.findTable(reference).isEmpty()) {
           throw new FdRepairException(
               ErrorCode.FAILED_PRECONDITION,
               "the rules of table \"%s\" need the reference table \"%s\"; restore it too"
@@ -191,19 +217,81 @@ final class BackupRestorer {
     }
   }
 
-  /** Returns the table's RESTORE operation, once every shard has begun it. */
-  private OperationRecord openOperation(
-      String name, int shardCount, GroupBackup backup, GroupTransfer controllerFiles) {
+  /** Returns the record that the table of {@code backup} has in this cluster. */
+  private TableRecord convertRecord(
+      GroupBackup backup, String name, int shardCount, long timeShiftMillis) {
     TableRecord.Builder table = context.toggleRowHashSecret(backup.getTableRecord()).toBuilder();
-    table.getTableBuilder().setName(name).setShardCount(shardCount);
+    TableDescriptor.Builder descriptor = table.getTableBuilder();
+    renameIndexes(descriptor, name);
+    descriptor
+        .setName(name)
+        .setShardCount(shardCount)
+        .setTimeOffsetMillis(descriptor.getTimeOffsetMillis() + timeShiftMillis);
     if (!options.getNewName().isEmpty()) {
       table.clearScheduleIntervalMillis();
     }
+    return table.build();
+  }
+
+  /**
+   * SQL finds an index by its name alone, so one whose name an existing table has gets a number.
+   */
+  private void renameIndexes(TableDescriptor.Builder table, String tableName) {
+    Set<String> existingNames =
+        context.controller().getLocalCatalog().listTables().stream()
+            .map(TableRecord::getTable)
+            .filter(other -> !other.getName().equals(tableName))
+            .flatMap(other -> other.getIndexesMap().keySet().stream())
+            .collect(Collectors.toSet());
+    new TreeMap<>(table.getIndexesMap())
+        .forEach((name, column) -> {
+          if (existingNames.contains(name)) {
+            int number = 1;
+            while (existingNames.contains(name + number) || table.containsIndexes(name + number)) {
+              number++;
+            }
+            table.removeIndexes(name).putIndexes(name + number, column);
+          }
+        });
+  }
+
+  /** Returns a catalog that has the table. Its record may exceed the size of a command. */
+  private Catalog beginRestore(TableRecord table, List<String> files) {
+    if (!run.getJob().getHasJointDecision()) {
+      if (table.getSerializedSize() > RaftGroup.MAX_COMMAND_BYTES - MAX_COMMAND_OVERHEAD_BYTES) {
+        throw new FdRepairException(
+            ErrorCode.FAILED_PRECONDITION,
+            "the record of table \"%s\" has %d bytes; run `cluster upgrade finalize` first"
+                .formatted(table.getTable().getName(), table.getSerializedSize()));
+      }
+      return run.executeCommand(BackupCommand.newBuilder().setBeginRestore(table), files);
+    }
+    ByteString content = table.toByteString();
+    for (int offset = 0; ; offset += RECORD_PART_BYTES) {
+      int end = Math.min(offset + RECORD_PART_BYTES, content.size());
+      var part =
+          TableRecordPart.newBuilder()
+              .setTable(table.getTable().getName())
+              .setOffset(offset)
+              .setContent(content.substring(offset, end))
+              .setIsLast(end == content.size());
+      Catalog catalog =
+          run.executeCommand(
+              BackupCommand.newBuilder().setAppendTableRecord(part),
+              part.getIsLast() ? files : List.of());
+      if (part.getIsLast()) {
+        return catalog;
+      }
+    }
+  }
+
+  /** Returns the table's RESTORE operation, once every shard has begun it. */
+  private OperationRecord openOperation(
+      TableRecord table, GroupBackup backup, GroupTransfer controllerFiles) {
     controllerFiles.downloadFiles(backup, _ -> {});
     long operationId =
-        run.executeCommand(
-                BackupCommand.newBuilder().setBeginRestore(table), GroupTransfer.listNames(backup))
-            .findTable(name)
+        beginRestore(table, GroupTransfer.listNames(backup))
+            .findTable(table.getTable().getName())
             .orElseThrow()
             .getLockOperationId();
     OperationRecord operation =

@@ -34,7 +34,7 @@ public final class BackupService {
   private final Controller controller;
   private final BackupCoordinator coordinator;
 
-  /** {@code rowHashSecret} is the cluster's part of each table's row hash seed. */
+  /** See {@link BackupContext} for the last parameters. */
   public BackupService(
       Environment environment,
       Controller controller,
@@ -42,6 +42,7 @@ public final class BackupService {
       LogicalClock clock,
       SplitScheduler splitScheduler,
       String clusterId,
+      int copyToken,
       long rowHashSecret) {
     this.context =
         new BackupContext(
@@ -52,6 +53,7 @@ public final class BackupService {
             splitScheduler,
             new TransferQueue(environment),
             clusterId,
+            copyToken,
             rowHashSecret);
     this.controller = controller;
     this.coordinator = new BackupCoordinator(context);

@@ -1,8 +1,10 @@
 package dev.fdrepair.server.backup;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.client.backup.proto.BackupSummary;
-import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -11,19 +13,17 @@ import dev.fdrepair.server.backup.proto.GroupBackup;
 import dev.fdrepair.server.backup.proto.TableObjects;
 import dev.fdrepair.server.backup.proto.TransferRequest;
 import dev.fdrepair.server.backup.proto.TransferStatus;
+import dev.fdrepair.server.backup.proto.UploadBase;
 import dev.fdrepair.server.controller.Catalog;
-import dev.fdrepair.server.controller.proto.BackupCommand;
-import dev.fdrepair.server.controller.proto.BeginCut;
 import dev.fdrepair.server.controller.proto.OperationRecord;
-import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.operation.Participants;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Writes one backup. It first takes a cut of every table, each under the table's lock, and then has
- * the shards upload the cuts without any lock.
+ * Writes one backup. It first takes the cuts under the tables' locks, and then has the shards
+ * upload them without any lock.
  */
 final class BackupWriter {
   private static final int MAX_CUT_ATTEMPTS = 5;
@@ -32,122 +32,164 @@ final class BackupWriter {
   private final BackupContext context;
   private final BackupLocation location;
   private final BackupRepository repository;
+  private final int keepCount;
+  private final boolean hasUniqueKeys;
   private final BackupManifest.Builder manifest = BackupManifest.newBuilder();
 
-  /** A committed BACKUP operation, and the upload of the controller's part. */
-  private record Cut(OperationRecord operation, TransferStatus controllerUpload) {}
+  /** The cluster's latest backup, of which no expiry can have deleted an object. */
+  private BackupManifest base = BackupManifest.getDefaultInstance();
 
   BackupWriter(JobRun run, BackupLocation location, BackupRepository repository) {
     this.run = run;
     this.context = run.getContext();
     this.location = location;
     this.repository = repository;
+    this.keepCount = run.getJob().getRequest().getBackup().getKeepCount();
+    this.hasUniqueKeys =
+        context.controller().getLocalCatalog().getClusterVersion().hasUniqueBackupKeys();
   }
 
   BackupSummary writeBackup() {
     long timeMillis = context.scheduler().getCurrentTimeMillis();
     // Fails before any cut if the store is unreachable.
-    var _ = repository.listIds();
+    BackupListing listing =
+        repository.readListing(stored ->
+            keepCount == 0 && stored.getSummary().getClusterId().equals(context.getClusterId()));
+    if (hasUniqueKeys) {
+      if (listing.hasOtherWriter(
+          context.getClusterId(), run.confirmRunning().state().getShardMap())) {
+        run.executeCommand(context.createIdentityChange(0), List.of());
+      }
+      List<BackupManifest> earlier = listing.listCurrent(context.getClusterId());
+      if (!earlier.isEmpty()) {
+        base = repository.readManifest(earlier.getLast().getSummary().getId());
+      }
+    }
     BackupSummary.Builder summary =
-        manifest.getSummaryBuilder().setTimeMillis(timeMillis).setClusterId(context.clusterId());
-    List<Cut> cuts =
-        run.getCancellation().await(context.controller().readCatalog()).listTables().stream()
-            .flatMap(table -> takeCut(table.getTable().getName()).stream())
-            .toList();
-    cuts.forEach(this::uploadTable);
+        manifest.getSummaryBuilder().setTimeMillis(timeMillis).setClusterId(context.getClusterId());
+    uploadTables();
     run.setPhase("writing the manifest");
-    Catalog catalog = run.getCancellation().await(context.controller().readCatalog());
     summary
-        .setId(repository.createId(timeMillis))
+        .setId(createId())
         .setShardCount(context.controller().getShardMap().getShardCount())
         .setNewBytes(run.getStatus().getTransferredBytes());
+    if (keepCount > 0) {
+      planExpiry(List.of(listing, repository.readListing()));
+    }
+    Catalog catalog = run.confirmRunning();
     repository.writeManifest(
         manifest
             .setFormatVersion(catalog.getClusterVersion().getNumber())
             .setCatalogPosition(catalog.state().getPosition())
+            .setHistory(Timelines.extractHistory(catalog.state().getShardMap()))
             .build());
     return summary.build();
   }
 
-  /** Returns nothing if the table has been dropped. */
-  private Optional<Cut> takeCut(String name) {
+  /**
+   * The term orders the ids that the leaders of one job choose, whatever their clocks show. The
+   * random digits separate those of clusters that share the location.
+   */
+  private String createId() {
+    String id = repository.createId(run.getJob().getStartTimeMillis());
+    return hasUniqueKeys
+        ? "%s-%04x%06x"
+            .formatted(
+                id,
+                context.controller().getLeadership().getTerm() & 0xffff,
+                context.environment().random().nextInt(1 << 24))
+        : id;
+  }
+
+  /**
+   * A backup counts if any of {@code listings} has it. A damaged manifest may be one that should be
+   * kept, so no backup expires then.
+   */
+  private void planExpiry(List<BackupListing> listings) {
+    if (listings.getLast().failuresById().isEmpty()) {
+      manifest
+          .getKeptBackupsBuilder()
+          .addAllIds(
+              listings.stream()
+                  .flatMap(listing -> listing.listCurrent(getClusterId()).stream())
+                  .map(kept -> kept.getSummary().getId())
+                  .distinct()
+                  .sorted(Comparator.reverseOrder())
+                  .limit(keepCount - 1)
+                  .toList());
+    }
+  }
+
+  /**
+   * A cut is soft state, so all tables need a new one if a shard's new leader has restarted, or if
+   * the archiver has replaced a file of the controller.
+   */
+  private void uploadTables() {
+    var cutter = new TableCutter(run);
     for (int attempt = 1; ; attempt++) {
+      manifest.clearTables().getSummaryBuilder().clearTables();
+      boolean isUploading = false;
       try {
-        return Optional.of(attemptCut(name));
-      } catch (FdRepairException failure) {
-        run.getCancellation().throwIfCancelled();
-        if (failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
-          return Optional.empty();
+        List<TableCutter.Cut> cuts = cutter.takeCuts();
+        List<TransferStatus> records = cuts.stream().map(this::uploadRecord).toList();
+        isUploading = true;
+        for (int index = 0; index < cuts.size(); index++) {
+          uploadUnlessDropped(cuts.get(index), records.get(index), cuts);
         }
-        if (!failure.getCode().isRetryable() || attempt == MAX_CUT_ATTEMPTS) {
-          throw failure;
-        }
-      }
-    }
-  }
-
-  private Cut attemptCut(String name) {
-    run.setPhase("taking a cut of " + name);
-    long requestId = context.environment().random().nextLong();
-    Catalog catalog =
-        run.executeCommand(
-            BackupCommand.newBuilder()
-                .setBeginCut(BeginCut.newBuilder().setTable(name).setRequestId(requestId)),
-            List.of());
-    long operationId = catalog.findOperationByRequest(requestId).orElseThrow().getId();
-    TableRecord table = catalog.getTable(name);
-    if (table.getLockOperationId() != operationId) {
-      throw new FdRepairException(
-          ErrorCode.TIMEOUT, "the cut of table \"" + name + "\" ended before its record was read");
-    }
-    OperationRecord operation =
-        run.awaitCatalog(next -> next.getOperation(operationId).hasClosePosition())
-            .getOperation(operationId);
-    if (operation.getDecision().getOutcome() != Outcome.COMMITTED) {
-      throw new FdRepairException(
-          ErrorCode.ABORTED,
-          "cannot take a cut of table \"%s\": %s".formatted(name, operation.getAbortReason()));
-    }
-    // The archiver may have replaced these files. They then expire, and another attempt follows.
-    return new Cut(
-        operation,
-        run.createControllerTransfer(repository, context.clusterId())
-            .uploadBackup(
-                Catalog.listArchiveFiles(table),
-                GroupBackup.newBuilder().setTableRecord(context.toggleRowHashSecret(table))));
-  }
-
-  /** A cut is soft state, so the table needs a new one if a shard's new leader has restarted. */
-  private void uploadTable(Cut firstCut) {
-    Optional<Cut> cut = Optional.of(firstCut);
-    for (int attempt = 1; cut.isPresent(); attempt++) {
-      try {
-        uploadCut(cut.get());
         return;
       } catch (FdRepairException failure) {
-        boolean isCutLost =
-            failure.getCode() == ErrorCode.VERSION_EXPIRED
-                || failure.getCode() == ErrorCode.TABLE_NOT_FOUND;
-        if (!isCutLost || attempt == MAX_CUT_ATTEMPTS) {
+        run.getCancellation().throwIfCancelled();
+        ErrorCode code = failure.getCode();
+        boolean needsNewCuts =
+            isUploading
+                ? code == ErrorCode.VERSION_EXPIRED || code == ErrorCode.TABLE_NOT_FOUND
+                : code.isRetryable() || code == ErrorCode.ABORTED;
+        if (!needsNewCuts || attempt == MAX_CUT_ATTEMPTS) {
           throw failure;
         }
-        cut = takeCut(firstCut.operation.getTable().getName());
       }
     }
   }
 
-  private void uploadCut(Cut cut) {
-    TableDescriptor table = cut.operation.getTable();
+  private TransferStatus uploadRecord(TableCutter.Cut cut) {
+    return run.createControllerTransfer(repository, getClusterId())
+        .uploadBackup(
+            Catalog.listArchiveFiles(cut.table()),
+            GroupBackup.newBuilder().setTableRecord(context.toggleRowHashSecret(cut.table())),
+            findBase(cut.table().getTable(), ShardMap.CONTROLLER_GROUP));
+  }
+
+  /**
+   * Omits a table that has been dropped since its cut, unless it was replaced or other cuts need
+   * it.
+   */
+  private void uploadUnlessDropped(
+      TableCutter.Cut cut, TransferStatus recordUpload, List<TableCutter.Cut> allCuts) {
+    try {
+      uploadCut(cut.operation(), recordUpload);
+    } catch (FdRepairException failure) {
+      String name = cut.table().getTable().getName();
+      if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND
+          || run.confirmRunning().findTable(name).isPresent()
+          || allCuts.stream()
+              .anyMatch(other -> BackupRestorer.listReferences(other.table()).contains(name))) {
+        throw failure;
+      }
+    }
+  }
+
+  private void uploadCut(OperationRecord operation, TransferStatus recordUpload) {
+    TableDescriptor table = operation.getTable();
     run.setPhase("writing " + table.getName());
     TransferRequest.Builder request =
         TransferRequest.newBuilder()
-            .setOperation(Participants.describeAttempt(cut.operation))
+            .setOperation(Participants.describeAttempt(operation))
             .setLocation(location)
-            .setClusterId(context.clusterId());
+            .setClusterId(getClusterId());
     List<TransferStatus> uploads =
         run.runTransfers(
             IntStream.range(0, context.controller().getShardMap().getShardCount(table))
-                .mapToObj(shard -> request.setShard(shard).build())
+                .mapToObj(shard -> request.setShard(shard).setBase(findBase(table, shard)).build())
                 .toList());
     context
         .queue()
@@ -155,8 +197,8 @@ final class BackupWriter {
             IntStream.range(0, uploads.size()).boxed().toList(),
             shard -> checkVisible(shard, uploads.get(shard).getObjectName()));
     TableObjects.Builder objects =
-        manifest.addTablesBuilder().setControllerObject(cut.controllerUpload.getObjectName());
-    long byteCount = cut.controllerUpload.getByteCount();
+        manifest.addTablesBuilder().setControllerObject(recordUpload.getObjectName());
+    long byteCount = recordUpload.getByteCount();
     for (TransferStatus upload : uploads) {
       objects.addShardObjects(upload.getObjectName());
       byteCount += upload.getByteCount();
@@ -170,8 +212,30 @@ final class BackupWriter {
         .setByteCount(byteCount);
   }
 
+  /**
+   * New keys start with the id of the latest backup. No expiry has seen them, since each belongs to
+   * a backup, and the attempts until the next complete one share their uploads.
+   */
+  private UploadBase findBase(TableDescriptor table, int group) {
+    UploadBase.Builder result = UploadBase.newBuilder();
+    if (base.hasSummary()) {
+      result.setKeyPrefix(base.getSummary().getId() + "-");
+    }
+    int index =
+        Iterables.indexOf(
+            base.getSummary().getTablesList(), stored -> stored.getName().equals(table.getName()));
+    if (index >= 0 && group < base.getTables(index).getShardObjectsCount()) {
+      result.setObjectName(BackupRepository.getObjectName(base.getTables(index), group));
+    }
+    return result.build();
+  }
+
+  private String getClusterId() {
+    return manifest.getSummaryBuilder().getClusterId();
+  }
+
   private void checkVisible(int shard, String objectName) {
-    if (!repository.getGroup(context.clusterId(), shard).hasObject(objectName)) {
+    if (!repository.getGroup(getClusterId(), shard).hasObject(objectName)) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "the controller's leader does not see what the leader of shard %d has written to %s; use a directory that all nodes share, or s3://"

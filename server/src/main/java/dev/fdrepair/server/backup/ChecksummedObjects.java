@@ -25,9 +25,11 @@ record ChecksummedObjects(ObjectStore store) {
   private static final int CHECKSUM_BYTES = 32;
   private static final int BUFFER_BYTES = 256 << 10;
 
-  /** Whether the object exists, and has the size that {@code byteCount} bytes of content give. */
+  /**
+   * Whether the object can be read, and has the size that {@code byteCount} bytes of content give.
+   */
   boolean hasObject(String key, long byteCount) throws IOException {
-    return store.findSize(key).equals(OptionalLong.of(byteCount + CHECKSUM_BYTES));
+    return store.findReadableSize(key).equals(OptionalLong.of(byteCount + CHECKSUM_BYTES));
   }
 
   /** Stores {@code content}, unless {@code finalCheck}, which runs after reading it, throws. */
@@ -79,8 +81,9 @@ record ChecksummedObjects(ObjectStore store) {
       if (!Arrays.equals(hasher.hash().asBytes(), Arrays.copyOf(buffer, length))) {
         throw createDamageError(key, "fails its checksum");
       }
-    } catch (NoSuchFileException _) {
-      throw createDamageError(key, "is missing");
+    } catch (NoSuchFileException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, store.describeKey(key) + " is missing", failure);
     }
   }
 

@@ -1,11 +1,14 @@
 package dev.fdrepair.server.backup;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.server.backup.proto.BackupFile;
 import dev.fdrepair.server.backup.proto.GroupBackup;
 import dev.fdrepair.server.backup.proto.TransferStatus;
+import dev.fdrepair.server.backup.proto.UploadBase;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.storage.file.CorruptFileException;
@@ -16,10 +19,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Copies files between a local replica and its group's objects. Methods block.
@@ -35,14 +40,19 @@ record GroupTransfer(
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /**
-   * Stores the files of {@code names} that the repository lacks, and then {@code content} with all
-   * of them. The caller keeps the files from deletion.
+   * Stores the files of {@code names} that {@code base} lacks, and then {@code content} with all of
+   * them. The caller keeps the files from deletion.
    */
-  TransferStatus uploadBackup(List<String> names, GroupBackup.Builder content) {
+  TransferStatus uploadBackup(List<String> names, GroupBackup.Builder content, UploadBase base) {
     TransferStatus.Builder status = TransferStatus.newBuilder();
+    Map<String, String> keyPrefixesByName = readKeyPrefixes(base);
     for (String name : new TreeSet<>(names)) {
       long byteCount = readLocalFile(name, disk::getFileSize);
-      content.addFilesBuilder().setName(name).setByteCount(byteCount);
+      content
+          .addFilesBuilder()
+          .setName(name)
+          .setByteCount(byteCount)
+          .setKeyPrefix(keyPrefixesByName.getOrDefault(name, base.getKeyPrefix()));
       status.setByteCount(status.getByteCount() + byteCount);
     }
     queue.transferAll(content.getFilesList(), this::uploadFile);
@@ -73,6 +83,22 @@ record GroupTransfer(
 
   static List<String> listNames(GroupBackup backup) {
     return backup.getFilesList().stream().map(BackupFile::getName).toList();
+  }
+
+  /** If the base is damaged or archived, all files are stored again. */
+  private Map<String, String> readKeyPrefixes(UploadBase base) {
+    if (base.getObjectName().isEmpty()) {
+      return Map.of();
+    }
+    try {
+      return objects.readBackup(base.getObjectName()).getFilesList().stream()
+          .collect(Collectors.toMap(BackupFile::getName, BackupFile::getKeyPrefix));
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.INVALID_INPUT) {
+        throw failure;
+      }
+      return Map.of();
+    }
   }
 
   /** The file's own checksums are verified last, so that they cover the bytes that were read. */

@@ -64,6 +64,24 @@ final class JobRun {
     return job;
   }
 
+  /** Returns the job's record in the local catalog. */
+  BackupJob getCurrentJob() {
+    return context.controller().getLocalCatalog().state().getBackup().getRunningJob();
+  }
+
+  /**
+   * Throws unless this node still led the controller, with this job, at some time after the call.
+   */
+  @CanIgnoreReturnValue
+  Catalog confirmRunning() {
+    Catalog catalog = cancellation.await(context.controller().readCatalog());
+    cancellation.throwIfCancelled();
+    if (catalog.state().getBackup().getRunningJob().getId() != job.getId()) {
+      throw new FdRepairException(ErrorCode.FENCED, "job " + job.getId() + " has finished");
+    }
+    return catalog;
+  }
+
   Cancellation getCancellation() {
     return cancellation;
   }

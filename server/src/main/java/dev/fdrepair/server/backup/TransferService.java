@@ -170,7 +170,8 @@ final class TransferService {
       BackupCuts.Cut cut = scheduler.await(replica.readBackupCut(request.getOperation()));
       scheduler.await(cut.durable());
       return files
-          .uploadBackup(cut.files(), GroupBackup.newBuilder().setTableCut(cut.content()))
+          .uploadBackup(
+              cut.files(), GroupBackup.newBuilder().setTableCut(cut.content()), request.getBase())
           .toBuilder()
           .setLogicalTime(cut.content().getLogicalTime())
           .build();

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.controller;
 
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.backup.proto.BackupJobRequest;
 import dev.fdrepair.client.backup.proto.BackupJobStatus;
 import dev.fdrepair.client.backup.proto.BackupSchedule;
@@ -9,15 +11,18 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.server.controller.proto.BackupCommand;
 import dev.fdrepair.server.controller.proto.BackupJob;
 import dev.fdrepair.server.controller.proto.BackupState;
 import dev.fdrepair.server.controller.proto.BeginCut;
 import dev.fdrepair.server.controller.proto.CatalogState;
+import dev.fdrepair.server.controller.proto.ChangeBackupIdentity;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.SelectBackup;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.controller.proto.TableRecordPart;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -31,6 +36,7 @@ public final class BackupTransitions {
   private static final int MAX_FINISHED_JOBS = 16;
 
   private static final int MAX_ERROR_LENGTH = 4_000;
+  private static final int MAX_COPY_TOKENS = 16;
 
   private BackupTransitions() {}
 
@@ -60,9 +66,14 @@ public final class BackupTransitions {
       case BEGIN_CUT -> beginCut(catalog, command.getBeginCut());
       case SELECT_BACKUP -> selectBackup(catalog, command.getSelectBackup());
       case BEGIN_RESTORE -> beginRestore(catalog, command.getBeginRestore());
+      case APPEND_TABLE_RECORD -> appendTableRecord(catalog, command.getAppendTableRecord());
       case REQUEST_COMMIT ->
           updateState(catalog, next -> next.getRunningJobBuilder().setCommitRequested(true));
-
+      case RESET_CUTS ->
+          updateState(
+              JointDecisions.abortMembers(catalog, "the backup takes new cuts"),
+              next -> next.getRunningJobBuilder().clearCommittedTableCount().clearAbortReason());
+      case CHANGE_IDENTITY -> changeIdentity(catalog, command.getChangeIdentity());
       case FINISH_JOB -> finishJob(catalog, command.getFinishJob());
       case ACTION_NOT_SET -> throw new IllegalStateException("the backup command has no action");
     };
@@ -73,6 +84,7 @@ public final class BackupTransitions {
       return catalog;
     }
     long timeMillis = catalog.state().getTimeMillis();
+    job.setHasJointDecision(catalog.getClusterVersion().hasJointBackupDecisions());
     return updateState(
         catalog,
         next -> {
@@ -98,8 +110,44 @@ public final class BackupTransitions {
     return schedule.getIntervalMillis() == 0 ? catalog : startJob(catalog, job);
   }
 
+  /** The schedule of a copy would fill its original's location with the backups of other data. */
+  private static Catalog changeIdentity(Catalog catalog, ChangeBackupIdentity change) {
+    BackupState state = catalog.state().getBackup();
+    if (state.getCopyTokensList().contains(change.getCopyToken())) {
+      return catalog;
+    }
+    Catalog changed =
+        updateState(catalog, next -> next.setClusterIdSuffix(change.getClusterIdSuffix()));
+    if (change.getCopyToken() == 0) {
+      return changed;
+    }
+    String reason =
+        "the cluster has started as a copy at other addresses, so its backups have stopped; run `backup --every` to resume them";
+    if (state.getRunningJob().getRequest().hasBackup()) {
+      var failure =
+          BackupJobStatus.newBuilder()
+              .setErrorCode(ErrorCode.ABORTED.name())
+              .setErrorMessage(reason);
+      changed = finishJob(changed, failure.build());
+    }
+    return updateState(
+        changed,
+        next -> {
+          next.clearCopyTokens()
+              .addCopyTokens(change.getCopyToken())
+              .addAllCopyTokens(Iterables.limit(state.getCopyTokensList(), MAX_COPY_TOKENS - 1))
+              .clearStatus();
+          if (state.getStatus().getSchedule().getIntervalMillis() > 0) {
+            next.getStatusBuilder().setLastError(reason);
+          }
+        });
+  }
+
   private static Catalog beginCut(Catalog catalog, BeginCut request) {
-    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+    BackupJob job = catalog.state().getBackup().getRunningJob();
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()
+        || job.hasCommittedTableCount()
+        || job.hasAbortReason()) {
       return catalog;
     }
     // A job's operations must not evict the request ids of clients.
@@ -108,6 +156,7 @@ public final class BackupTransitions {
         catalog.getTable(request.getTable()),
         OperationRecord.newBuilder()
             .setKind(OperationKind.BACKUP)
+            .setIsJoint(job.getHasJointDecision())
             .setRequestId(request.getRequestId())
             .setScheduled(true));
   }
@@ -125,15 +174,36 @@ public final class BackupTransitions {
         next -> next.getRunningJobBuilder().getStatusBuilder().setSummary(summary));
   }
 
+  /** A new leader starts again at the offset 0. */
+  private static Catalog appendTableRecord(Catalog catalog, TableRecordPart part) {
+    checkNameIsFree(catalog, part.getTable());
+    if (catalog.findTable(part.getTable()).isPresent()) {
+      return catalog;
+    }
+    ByteString prefix = catalog.state().getBackup().getRunningJob().getTableRecordPrefix();
+    PassTransitions.checkPrecondition(
+        part.getOffset() <= prefix.size(), "the restore of the table has been aborted");
+    ByteString content = prefix.substring(0, part.getOffset()).concat(part.getContent());
+    return part.getIsLast()
+        ? beginRestore(
+            updateState(catalog, next -> next.getRunningJobBuilder().clearTableRecordPrefix()),
+            Messages.parseMessage(TableRecord.parser(), content))
+        : updateState(catalog, next -> next.getRunningJobBuilder().setTableRecordPrefix(content));
+  }
+
   /** The table has version 0, and so is invisible, until the operation commits. */
   private static Catalog beginRestore(Catalog catalog, TableRecord backup) {
+    BackupJob job = catalog.state().getBackup().getRunningJob();
+    if (job.hasAbortReason()) {
+      throw new FdRepairException(ErrorCode.ABORTED, job.getAbortReason());
+    }
     String name = backup.getTable().getName();
     checkNameIsFree(catalog, name);
     if (catalog.findTable(name).isPresent()) {
       return catalog;
     }
     long position = catalog.state().getPosition();
-    long randomBits = catalog.state().getBackup().getRunningJob().getRequest().getRequestId();
+    long randomBits = job.getRequest().getRequestId();
     TableRecord.Builder table =
         backup.toBuilder()
             .clearLockOperationId()
@@ -149,6 +219,7 @@ public final class BackupTransitions {
         table.build(),
         OperationRecord.newBuilder()
             .setKind(OperationKind.RESTORE)
+            .setIsJoint(job.getHasJointDecision())
             .setRestoredVersion(backup.getTable().getVersion()));
   }
 
@@ -170,7 +241,7 @@ public final class BackupTransitions {
   private static Catalog finishJob(Catalog catalog, BackupJobStatus result) {
     BackupJob job = catalog.state().getBackup().getRunningJob();
     String message = Abbreviations.abbreviateText(result.getErrorMessage(), MAX_ERROR_LENGTH);
-    BackupJob.Builder finished = job.toBuilder();
+    BackupJob.Builder finished = job.toBuilder().clearTableRecordPrefix();
     finished
         .getStatusBuilder()
         .mergeFrom(result)
@@ -178,7 +249,7 @@ public final class BackupTransitions {
         .setErrorMessage(message)
         .setSeconds(Math.max(0, catalog.state().getTimeMillis() - job.getStartTimeMillis()) / 1e3);
     return updateState(
-        result.getErrorCode().isEmpty() ? catalog : abortRestores(catalog, message),
+        result.getErrorCode().isEmpty() ? catalog : abortOperations(catalog, message),
         next -> {
           next.clearRunningJob().setFinishedPosition(catalog.state().getPosition());
           if (!job.getScheduled()) {
@@ -187,7 +258,11 @@ public final class BackupTransitions {
           if (next.getFinishedJobsCount() > MAX_FINISHED_JOBS) {
             next.removeFinishedJobs(0);
           }
-          if (job.getRequest().hasBackup()) {
+          // The success of a backup to another location must not end the schedule's retries.
+          if (job.getRequest().hasBackup()
+              && (!job.getHasJointDecision()
+                  || !message.isEmpty()
+                  || isOfSchedule(job.getRequest(), next.getStatus().getSchedule()))) {
             next.getStatusBuilder().setLastError(message);
           }
           if (job.getRequest().hasBackup() && result.hasSummary()) {
@@ -196,10 +271,14 @@ public final class BackupTransitions {
         });
   }
 
-  private static Catalog abortRestores(Catalog catalog, String reason) {
-    if (catalog.state().getBackup().getRunningJob().getCommitRequested()) {
+  private static Catalog abortOperations(Catalog catalog, String reason) {
+    BackupJob job = catalog.state().getBackup().getRunningJob();
+    if (job.getCommitRequested() && (!job.getHasJointDecision() || job.hasCommittedTableCount())) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION, "the restore is committing, and cannot be aborted");
+    }
+    if (job.getHasJointDecision()) {
+      return JointDecisions.abortMembers(catalog, reason);
     }
     Catalog aborted = catalog;
     for (OperationRecord operation : catalog.listOpenOperations()) {
@@ -217,7 +296,7 @@ public final class BackupTransitions {
     return aborted;
   }
 
-  private static Catalog updateState(Catalog catalog, Consumer<BackupState.Builder> update) {
+  static Catalog updateState(Catalog catalog, Consumer<BackupState.Builder> update) {
     CatalogState.Builder state = catalog.state().toBuilder();
     update.accept(state.getBackupBuilder());
     return new Catalog(state.build());

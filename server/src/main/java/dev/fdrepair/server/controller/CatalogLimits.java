@@ -27,6 +27,7 @@ final class CatalogLimits {
         || command.hasBeginLoad()
         || command.hasSetIndex()
         || command.getBackup().hasBeginRestore()
+        || command.getBackup().hasAppendTableRecord()
         || addsHistory(command.build());
   }
 

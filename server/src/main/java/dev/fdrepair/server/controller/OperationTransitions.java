@@ -87,6 +87,13 @@ final class OperationTransitions {
           "attempt %d of operation %d was replaced by attempt %d"
               .formatted(command.getAttempt(), operation.getId(), operation.getAttempt()));
     }
+    return operation.getIsJoint()
+        ? JointDecisions.decideMember(catalog, operation, command)
+        : recordDecision(catalog, operation, command);
+  }
+
+  static Catalog recordDecision(
+      Catalog catalog, OperationRecord operation, DecideOperation command) {
     long version =
         command.getOutcome() == Outcome.COMMITTED
             ? OperationHandler.of(operation).getCommittedVersion(operation)

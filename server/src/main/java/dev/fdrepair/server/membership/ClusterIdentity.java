@@ -1,5 +1,6 @@
 package dev.fdrepair.server.membership;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
@@ -108,6 +109,7 @@ public final class ClusterIdentity implements PeerCheck {
             initial.getReplacementCount());
       } else {
         initial.setOrigin(ClusterOrigin.RESTORED_VALUE);
+        recordCopy(initial);
       }
     }
     this.state =
@@ -115,6 +117,17 @@ public final class ClusterIdentity implements PeerCheck {
             .setAddressHashes(localNodeId, localHash)
             .setReplacementCount(replacementCount)
             .build();
+  }
+
+  /**
+   * Returns a number that all nodes of a copy at other addresses share, or 0 if the node has never
+   * started as part of one.
+   */
+  public static int readCopyToken(Disk disk, Path dataDirectory) {
+    return new FrameFile(disk, dataDirectory.resolve(FILE_NAME))
+        .readRecoverableMessage(StoredAddress.parser())
+        .map(StoredAddress::getCopyToken)
+        .orElse(0);
   }
 
   /**
@@ -230,6 +243,15 @@ public final class ClusterIdentity implements PeerCheck {
               fetchOpportunityCount.incrementAndGet();
             }
           });
+    }
+  }
+
+  /** A cluster that has kept any address cannot run beside its former self. */
+  private void recordCopy(StoredAddress.Builder stored) {
+    List<Integer> nodeIds =
+        storedMap.listNodes().stream().filter(id -> id < configuredHashes.size()).toList();
+    if (nodeIds.stream().noneMatch(id -> stored.getAddressHashes(id) == configuredHashes.get(id))) {
+      stored.setCopyToken(Lists.transform(nodeIds, configuredHashes::get).hashCode() | 1);
     }
   }
 

@@ -40,6 +40,7 @@ final class OperationDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(OperationDriver.class);
   private static final Duration RETRY_DELAY_PER_ATTEMPT = Duration.ofMillis(50);
   private static final int MAX_RETRY_MULTIPLIER = 60;
+  private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
   /**
    * A job may be what crashes its workers, so it is not repeated without limit. Attempts that lose
@@ -154,6 +155,17 @@ final class OperationDriver {
     }
     executeCommand(
         "decide", CatalogCommand.newBuilder().setDecide(decision.setOperationId(operationId)));
+    // A joint operation commits only when the last one of its job is prepared too.
+    while (!getOperation().hasDecision()) {
+      leadership
+          .getCancellation()
+          .await(
+              dependencies
+                  .controller()
+                  .awaitCatalog(
+                      catalog -> catalog.getOperation(operationId).hasDecision(),
+                      CATALOG_WAIT_TIMEOUT));
+    }
   }
 
   private DecideOperation.Builder runAttempts() {

@@ -19,9 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Runs a range of seeds: {@code SimulatorMain [--resize | --split | --resolve] FIRST_SEED
- * [SEED_COUNT]}. Prints each seed's result as it ends, and exits with 1 if any fails. A seed that
- * exceeds its wall-clock timeout cannot be stopped, so it ends the run with a thread dump.
+ * Runs a range of seeds: {@code SimulatorMain [--resize | --split | --resolve | --recover]
+ * FIRST_SEED [SEED_COUNT]}. Prints each seed's result as it ends, and exits with 1 if any fails. A
+ * seed that exceeds its wall-clock timeout cannot be stopped, so it ends the run with a thread
+ * dump.
  */
 public final class SimulatorMain {
   private static final long SEED_TIMEOUT_SECONDS = Long.getLong("fdrepair.seed.timeout", 300);
@@ -30,14 +31,14 @@ public final class SimulatorMain {
 
   public static void main(String[] allArguments) throws IOException {
     String mode =
-        allArguments.length > 0 && allArguments[0].matches("--resize|--split|--resolve")
+        allArguments.length > 0 && allArguments[0].matches("--resize|--split|--resolve|--recover")
             ? allArguments[0]
             : "";
     String[] arguments =
         Arrays.copyOfRange(allArguments, mode.isEmpty() ? 0 : 1, allArguments.length);
     if (arguments.length < 1 || arguments.length > 2) {
       System.err.println(
-          "usage: SimulatorMain [--resize | --split | --resolve] FIRST_SEED [SEED_COUNT]");
+          "usage: SimulatorMain [--resize | --split | --resolve | --recover] FIRST_SEED [SEED_COUNT]");
       System.exit(2);
     }
     long firstSeed = Long.parseLong(arguments[0]);
@@ -92,6 +93,7 @@ public final class SimulatorMain {
   private static List<ScenarioResult> runSeed(String mode, long seed) {
     return switch (mode) {
       case "--resize" -> List.of(ResizeScenario.runSeed(seed));
+      case "--recover" -> List.of(RecoveryScenario.runSeed(seed));
       case "--resolve" -> List.of(FaultScenario.runResolveSeed(seed));
       case "--split" -> List.of(FaultScenario.runSplitSeed(seed));
       default ->
