@@ -358,7 +358,7 @@ public final class Node implements AutoCloseable {
     new ControllerService(scheduler, transport, controller).registerHandlers(dispatcher);
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
-    new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
+    new InspectionService(createClient(), controller, jobs).registerHandlers(dispatcher);
     membership.start(
         dispatcher, options.rebuildDelay(), versions::followVersion, replacementError::complete);
     controller.addLeaderTask(

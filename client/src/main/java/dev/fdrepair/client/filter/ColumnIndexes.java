@@ -1,5 +1,6 @@
 package dev.fdrepair.client.filter;
 
+import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -26,5 +27,18 @@ public final class ColumnIndexes {
                 .formatted(schema.getColumnCount() - 1, column));
       }
     }
+  }
+
+  /** Returns one more than the largest index in {@code columns} and {@code filter}. */
+  public static int countRequiredColumns(List<Integer> columns, FilterExpression filter) {
+    int lastColumn = filter.getColumn();
+    for (int column : columns) {
+      lastColumn = Math.max(lastColumn, column);
+    }
+    int columnCount = lastColumn + 1;
+    for (FilterExpression operand : filter.getOperandsList()) {
+      columnCount = Math.max(columnCount, countRequiredColumns(List.of(), operand));
+    }
+    return columnCount;
   }
 }

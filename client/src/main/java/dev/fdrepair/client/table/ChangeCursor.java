@@ -42,7 +42,8 @@ public record ChangeCursor(ChangePositions positions) {
             .awaitPage(
                 CutSearch.fetchCut(
                     List.of(
-                        new CutSearch.Target(table, table.createSelector().build(), shards, 0))))
+                        CutSearch.Target.create(
+                            table, table.createSelector().build(), shards, CutKind.IMMEDIATE))))
             .getFirst();
     return new ChangeCursor(
         ChangePositions.newBuilder()

@@ -31,6 +31,9 @@ public final class CommonCut implements AutoCloseable {
    * has followed it.
    */
   public static Optional<CommonCut> tryOpen(List<Member> members) {
+    if (members.isEmpty()) {
+      return Optional.of(new CommonCut(List.of()));
+    }
     List<CutSearch.Target> targets = members.stream().map(CommonCut::createTarget).toList();
     List<List<CutState>> states = targets.getFirst().table().awaitPage(CutSearch.fetchCut(targets));
     var cut =
@@ -61,10 +64,10 @@ public final class CommonCut implements AutoCloseable {
     TableView version = member.version();
     version.checkIsPinnedVersion();
     TableContext table = version.getContext();
-    return new CutSearch.Target(
+    return CutSearch.Target.create(
         table,
         version.getSelector(),
         version.listShards(Filter.ALL),
-        member.isRepeatable() ? table.client().getRandom().nextLong() | 1 : 0);
+        member.isRepeatable() ? CutKind.REPEATABLE : CutKind.SINGLE_READ);
   }
 }

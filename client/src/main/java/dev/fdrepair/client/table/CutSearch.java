@@ -25,8 +25,23 @@ final class CutSearch {
   private final long deadlineNanos;
   private long holdId;
 
-  /** Some shards of one table. {@code readerId} is 0 unless their cut is to be repeatable. */
-  record Target(TableContext table, ViewSelector view, List<Integer> shards, long readerId) {}
+  /** Some shards of one table. {@code readerId} is 0 if nothing releases their cut. */
+  record Target(
+      TableContext table, ViewSelector view, List<Integer> shards, CutKind kind, long readerId) {
+    static Target create(
+        TableContext table, ViewSelector view, List<Integer> shards, CutKind kind) {
+      long readerId = kind == CutKind.IMMEDIATE ? 0 : table.client().getRandom().nextLong() | 1;
+      return new Target(table, view, shards, kind, readerId);
+    }
+
+    /** Returns a request that names the reader, and lacks a shard and a view. */
+    PositionRequest.Builder createRequest() {
+      PositionRequest.Builder request = PositionRequest.newBuilder();
+      return kind == CutKind.REPEATABLE
+          ? request.setReaderId(readerId)
+          : request.setLeaseId(readerId).setRetainsWrites(kind == CutKind.RETAINED);
+    }
+  }
 
   private CutSearch(List<Target> targets) {
     this.targets = targets;
@@ -89,10 +104,7 @@ final class CutSearch {
   }
 
   private PositionRequest.Builder createRequest(Target target) {
-    return PositionRequest.newBuilder()
-        .setView(target.view())
-        .setHoldId(holdId)
-        .setReaderId(target.readerId());
+    return target.createRequest().setView(target.view()).setHoldId(holdId);
   }
 
   private void releaseHolds() {

@@ -13,6 +13,7 @@ import dev.fdrepair.core.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -130,6 +131,27 @@ public final class Filter {
   /** Returns a filter that compares decimal numbers, and to which any other cell is like NULL. */
   public Filter asNumeric() {
     return new Filter(operator, Lists.transform(operands, Filter::asNumeric), column, values, true);
+  }
+
+  /**
+   * Returns a filter that is equivalent for rows that have {@code cellsByColumn}, without the lists
+   * of values that those cells decide.
+   */
+  public Filter bindCells(Map<String, Value> cellsByColumn) {
+    if (operator == Operator.AND || operator == Operator.OR) {
+      List<Filter> boundOperands =
+          operands.stream().map(operand -> operand.bindCells(cellsByColumn)).toList();
+      return boundOperands.stream()
+          .filter(
+              operand -> operand.operator == negateOperator(operator) && operand.operands.isEmpty())
+          .findFirst()
+          .orElseGet(() -> combineFilters(operator, boundOperands));
+    }
+    Value cell = cellsByColumn.get(column);
+    if (cell == null || numeric || (operator != Operator.IN && operator != Operator.NOT_IN)) {
+      return this;
+    }
+    return values.contains(cell) == (operator == Operator.IN) ? ALL : NONE;
   }
 
   /** Returns the wire form, in which columns are indexes into {@code schema}. */

@@ -44,7 +44,7 @@ final class ResumableScan {
   private final MemoryAccount keySetMemory;
   private final KeyLog returnedKeys;
   private final Set<List<Value>> skippedKeys = new HashSet<>();
-  private ShardScan scan;
+  private SplitFollowingScan scan;
   private long multiRowWriteCount;
   private int resumeCount;
   private int partition;
@@ -67,7 +67,7 @@ final class ResumableScan {
         projectionRequest.toBuilder()
             .addAllColumns(Iterables.filter(keyColumns, key -> !projection.columns().contains(key)))
             .build();
-    scan = new ShardScan(table, request, this.memory);
+    scan = new SplitFollowingScan(table, request, this.memory);
   }
 
   /**
@@ -135,7 +135,8 @@ final class ResumableScan {
   private void startPartition(int newPartition) {
     partition = newPartition;
     scan.close();
-    scan = new ShardScan(table, request.toBuilder().setLimit(Long.MAX_VALUE).build(), memory);
+    scan =
+        new SplitFollowingScan(table, request.toBuilder().setLimit(Long.MAX_VALUE).build(), memory);
     skippedKeys.clear();
     returnedKeys.forEachChunk(
         chunk -> decodeKeys(chunk).stream().filter(this::isInPartition).forEach(skippedKeys::add));

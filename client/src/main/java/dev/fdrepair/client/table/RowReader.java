@@ -33,6 +33,9 @@ final class RowReader {
   private final TableContext table;
   private final ViewSelector view;
 
+  /** The keys of one request. */
+  private record KeyBatch(int shard, List<Key> keys) {}
+
   RowReader(TableContext table, ViewSelector view) {
     this.table = table;
     this.view = view;
@@ -68,6 +71,23 @@ final class RowReader {
         () -> readShards(List.copyOf(keys), Projection.resolve(table.schema(), columns)));
   }
 
+  /** Returns the shard of each request that {@link #getRows} sends for {@code keys}. */
+  List<Integer> listRequestShards(List<Key> keys) {
+    return Lists.transform(partitionKeys(keys), KeyBatch::shard);
+  }
+
+  private List<KeyBatch> partitionKeys(List<Key> keys) {
+    List<KeyBatch> batches = new ArrayList<>();
+    keys.stream()
+        .collect(Collectors.groupingBy(table::getShard, TreeMap::new, Collectors.toList()))
+        .forEach((shard, shardKeys) -> {
+          for (List<Key> batchKeys : Lists.partition(shardKeys, RowLimits.MAX_KEYS_PER_REQUEST)) {
+            batches.add(new KeyBatch(shard, batchKeys));
+          }
+        });
+    return batches;
+  }
+
   /** Reads a row that is too large for one response. A scan spreads it over several pages. */
   private Optional<Row> scanRow(Key key, List<String> columns, MemoryAccount memory) {
     Filter filter = Filter.matchCells(table.schema().getKeyNames(), key.values());
@@ -77,16 +97,12 @@ final class RowReader {
 
   private CompletableFuture<Map<Key, Row>> readShards(List<Key> keys, Projection projection) {
     MemoryAccount memory = table.resultMemory().get();
-    Map<Integer, List<Key>> keysByShard =
-        keys.stream()
-            .collect(Collectors.groupingBy(table::getShard, TreeMap::new, Collectors.toList()));
     Map<Key, Row> foundRows = new ConcurrentHashMap<>();
     List<CompletableFuture<Void>> reads = new ArrayList<>();
-    keysByShard.forEach((shard, shardKeys) -> {
-      for (List<Key> chunk : Lists.partition(shardKeys, RowLimits.MAX_KEYS_PER_REQUEST)) {
-        reads.add(readShard(shard, chunk, projection, memory).thenAccept(foundRows::putAll));
-      }
-    });
+    for (KeyBatch batch : partitionKeys(keys)) {
+      reads.add(
+          readShard(batch.shard(), batch.keys(), projection, memory).thenAccept(foundRows::putAll));
+    }
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> orderRows(keys, foundRows));
   }
@@ -104,6 +120,9 @@ final class RowReader {
         .callLeader(shard, RowMethods.GET_ROWS, request.build(), table.timeout())
         .thenApply(response -> {
           table.recordColumnCount(response.getTableColumnCount());
+          if (response.hasMultiRowWriteCount()) {
+            table.validateRead(shard, response.getMultiRowWriteCount());
+          }
           memory.reserveBytes(
               estimateHeapBytes(
                   response.getCells().size(),

@@ -60,6 +60,7 @@ final class ShardScan {
         .callLeader(request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout())
         .thenCompose(page -> {
           if (page.getPendingId() == 0) {
+            table.validateRead(request.getShard(), page.getMultiRowWriteCount());
             return CompletableFuture.completedFuture(page);
           }
           Duration timeout = table.getPageTimeout().multipliedBy(FIRST_PAGE_TIMEOUT_FACTOR);

@@ -84,7 +84,8 @@ public final class Table {
             LeaderRouter.clampTimeout(timeout),
             /* hasExplicitTimeout= */ true,
             table.resultMemory(),
-            table.hasAddedColumns()));
+            table.hasAddedColumns(),
+            table.validator()));
   }
 
   /** Returns a handle whose reads reserve their rows from the account supplied at their start. */
@@ -253,7 +254,9 @@ public final class Table {
     TableContext viewed =
         selector.getShardCount() == 0 ? table : table.withShardCount(selector.getShardCount());
     return new TableView(
-        viewed, selector.toBuilder().setShardCount(viewed.getShardCount()).build(), null);
+        selector.getPreferredWritePositionsCount() > 0 ? viewed.withValidator() : viewed,
+        selector.toBuilder().setShardCount(viewed.getShardCount()).build(),
+        null);
   }
 
   /** Runs {@code request}, whose view another handle keeps pinned. */

@@ -69,7 +69,8 @@ public final class TableClient {
             DEFAULT_TIMEOUT,
             /* hasExplicitTimeout= */ false,
             MemoryAccount::createUnlimited,
-            new AtomicBoolean()));
+            new AtomicBoolean(),
+            /* validator= */ null));
   }
 
   TransactionCuts getCuts(long tableId) {

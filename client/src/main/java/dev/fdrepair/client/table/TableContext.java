@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table and the means to reach its shards.
@@ -36,6 +37,7 @@ import java.util.stream.IntStream;
  * @param timeout the limit for one row request, including its retries
  * @param hasExplicitTimeout whether the caller chose {@code timeout}, which then also limits pages
  * @param resultMemory supplies the account for the rows of a read, on the thread that starts it
+ * @param validator null unless this is the context of a cut whose shards can be read repeatedly
  */
 record TableContext(
     TableClient client,
@@ -45,7 +47,8 @@ record TableContext(
     Duration timeout,
     boolean hasExplicitTimeout,
     Supplier<MemoryAccount> resultMemory,
-    AtomicBoolean hasAddedColumns) {
+    AtomicBoolean hasAddedColumns,
+    @Nullable ReadValidator validator) {
   /** A page of a selective scan reads a whole shard, so it gets a multiple of the timeout. */
   private static final int PAGE_TIMEOUT_FACTOR = 4;
 
@@ -67,7 +70,31 @@ record TableContext(
         timeout,
         hasExplicitTimeout,
         newResultMemory,
-        hasAddedColumns);
+        hasAddedColumns,
+        validator);
+  }
+
+  /** Returns a context with a validator, which is new unless this one has one. */
+  TableContext withValidator() {
+    return validator != null
+        ? this
+        : new TableContext(
+            client,
+            descriptor,
+            schema,
+            partitioner,
+            timeout,
+            hasExplicitTimeout,
+            resultMemory,
+            hasAddedColumns,
+            new ReadValidator());
+  }
+
+  /** See {@link ReadValidator#validateRead}. */
+  void validateRead(int shard, long multiRowWriteCount) {
+    if (validator != null) {
+      validator.validateRead(shard, multiRowWriteCount);
+    }
   }
 
   /** Records the column count that a shard or the controller has reported for the table. */
@@ -101,7 +128,8 @@ record TableContext(
             timeout,
             hasExplicitTimeout,
             resultMemory,
-            hasAddedColumns);
+            hasAddedColumns,
+            validator);
   }
 
   /** Returns a context whose public shard numbers are those of its requests. */
@@ -114,7 +142,8 @@ record TableContext(
         timeout,
         hasExplicitTimeout,
         resultMemory,
-        hasAddedColumns);
+        hasAddedColumns,
+        validator);
   }
 
   /** Returns the shards that have the rows of the handle's {@code shard}. */

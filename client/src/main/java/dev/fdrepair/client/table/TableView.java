@@ -3,6 +3,7 @@ package dev.fdrepair.client.table;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.proto.CutState;
@@ -19,7 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,14 +69,37 @@ public final class TableView implements AutoCloseable {
   /**
    * Returns a view in which all reads of the rows that match {@code filter}, also of single shards,
    * together see all or nothing of each write. It has every write that was acknowledged before this
-   * call, and no later one of several shards. It must be closed, and this view must stay open.
+   * call, and no later one of several shards. A second read of a shard fails with ABORTED if the
+   * shard has since changed its leader and applied a write of several rows. The view must be
+   * closed, and this one must stay open.
    */
   public TableView openCut(Filter filter) {
-    return openCut(listShards(filter));
+    return openCut(listShards(filter), CutKind.RETAINED);
   }
 
-  private TableView openCut(List<Integer> shards) {
-    CompletableFuture<TableView> cut = openCutAsync(shards);
+  /**
+   * Like {@link #openCut(Filter)}, for a caller that uses only one read of each shard. The shards
+   * then retain no rows until a transaction follows.
+   */
+  public TableView openSingleReadCut(Filter filter) {
+    return openCut(listShards(filter), CutKind.SINGLE_READ);
+  }
+
+  /**
+   * Returns this result of {@link #openCut(Filter)} as a repeatable cut; see {@link
+   * CommonCut.Member}. This view must stay open.
+   */
+  public TableView toRepeatableCut() {
+    ViewSelector repeatable =
+        selector.toBuilder()
+            .putAllWritePositions(selector.getPreferredWritePositionsMap())
+            .clearPreferredWritePositions()
+            .build();
+    return new TableView(table, repeatable, null, isShardScanned);
+  }
+
+  private TableView openCut(List<Integer> shards, CutKind kind) {
+    CompletableFuture<TableView> cut = openCutAsync(shards, kind);
     try {
       return table.awaitPage(cut);
     } catch (FdRepairException failure) {
@@ -85,13 +108,19 @@ public final class TableView implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<TableView> openCutAsync(List<Integer> shards) {
-    if (shards.size() <= 1
-        || !selector.hasVersion()
-        || selector.getTransactionPositionsCount() > 0) {
+  /** Every read of this view that takes more than one request gets its state here. */
+  private CompletableFuture<TableView> openCutAsync(List<Integer> shards, CutKind kind) {
+    boolean isAtomic =
+        !selector.hasVersion()
+            || selector.getWritePositionsCount() > 0
+            || shards.size() <= (kind.allowsSeveralReads() ? 0 : 1);
+    if (isAtomic) {
       return CompletableFuture.completedFuture(withoutLease());
     }
-    var target = new CutSearch.Target(table, selector, shards, 0);
+    if (selector.getTransactionPositionsCount() > 0) {
+      return CompletableFuture.completedFuture(withCut(selector, kind, null));
+    }
+    var target = CutSearch.Target.create(table, selector, shards, kind);
     return CutSearch.fetchCut(List.of(target))
         .thenApply(states -> adoptCut(target, states.getFirst()));
   }
@@ -104,28 +133,60 @@ public final class TableView implements AutoCloseable {
         states.stream(),
         (shard, state) -> {
           cut.putTransactionPositions(shard, state.getTransactionPosition());
-          if (target.readerId() != 0) {
+          if (target.kind() == CutKind.REPEATABLE) {
             cut.putWritePositions(shard, state.getWritePosition());
+          } else if (target.kind() == CutKind.RETAINED) {
+            cut.putPreferredWritePositions(shard, state.getWritePosition());
           }
         });
     ViewSelector cutSelector = cut.build();
-    return new TableView(
-        table,
-        cutSelector,
-        TransactionCuts.startLease(table, cutSelector, target.readerId()),
-        isShardScanned);
+    return withCut(cutSelector, target.kind(), TransactionCuts.startLease(target, cutSelector));
   }
 
-  /** The account of the result belongs to the calling thread. */
+  private TableView withCut(ViewSelector cut, CutKind kind, @Nullable Lease cutLease) {
+    return new TableView(
+        kind == CutKind.RETAINED ? table.withValidator() : table, cut, cutLease, isShardScanned);
+  }
+
+  /**
+   * Runs {@code read} in a cut of the shards that {@code requestLister} returns, once for each
+   * request. The account of the result belongs to the calling thread.
+   */
   private <T> CompletableFuture<T> readCut(
-      Supplier<List<Integer>> shards, Function<TableView, CompletableFuture<T>> read) {
+      Function<TableView, List<Integer>> requestLister,
+      Function<TableView, CompletableFuture<T>> read) {
+    return followSplits(view -> {
+      List<Integer> requestShards = requestLister.apply(view);
+      List<Integer> shards = requestShards.stream().distinct().toList();
+      return view.openCutAsync(
+              shards, shards.size() < requestShards.size() ? CutKind.RETAINED : CutKind.IMMEDIATE)
+          .thenCompose(cut ->
+              TableContext.startOperation(() -> read.apply(cut))
+                  .whenComplete((_, _) -> cut.close()));
+    });
+  }
+
+  /** A split divides the snapshot of a pass, whereas a pinned version keeps its shards. */
+  private <T> CompletableFuture<T> followSplits(Function<TableView, CompletableFuture<T>> read) {
     MemoryAccount memory = table.resultMemory().get();
-    var view = new TableView(table.withResultMemory(() -> memory), selector, null, isShardScanned);
-    return TableContext.startOperation(() ->
-        view.openCutAsync(shards.get())
-            .thenCompose(cut ->
-                TableContext.startOperation(() -> read.apply(cut))
-                    .whenComplete((_, _) -> cut.close())));
+    TableContext context = table.withResultMemory(() -> memory);
+    if (!isPassSnapshot(selector)) {
+      return TableContext.startOperation(
+          () -> read.apply(new TableView(context, selector, null, isShardScanned)));
+    }
+    return context.followSplits(current -> {
+      int factor = current.getShardCount() / table.getShardCount();
+      return read.apply(
+          new TableView(
+              current,
+              selector.toBuilder().setShardCount(current.getShardCount()).build(),
+              null,
+              shard -> isShardScanned.test(shard / factor)));
+    });
+  }
+
+  static boolean isPassSnapshot(ViewSelector view) {
+    return view.hasBeforeOperationId() || view.hasAfterOperationId();
   }
 
   /** Returns a view whose scans and counts omit {@code shard}. This view must stay open. */
@@ -162,7 +223,8 @@ public final class TableView implements AutoCloseable {
   }
 
   public CompletableFuture<Optional<Row>> getAsync(Key key, List<String> columns) {
-    return reader.getRow(key, columns);
+    List<String> copiedColumns = List.copyOf(columns);
+    return followSplits(view -> view.reader.getRow(key, copiedColumns));
   }
 
   /** Returns the rows that exist, in the order of {@code keys}. */
@@ -174,27 +236,18 @@ public final class TableView implements AutoCloseable {
     List<Key> copiedKeys = List.copyOf(keys);
     List<String> copiedColumns = List.copyOf(columns);
     return readCut(
-        () -> copiedKeys.stream().map(table::getShard).distinct().toList(),
+        view -> view.reader.listRequestShards(copiedKeys),
         cut -> cut.reader.getRows(copiedKeys, copiedColumns));
   }
 
   /** Streams the matching rows from the shards that can hold any. */
   public RowCursor scan(Scan scan) {
-    List<Integer> shards = listShards(scan.filter());
-    TableView cut = openCut(shards);
-    try {
-      RowCursor cursor = cut.scanShards(shards, scan);
-      cursor.addCloseAction(cut::close);
-      return cursor;
-    } catch (RuntimeException failure) {
-      cut.close();
-      throw failure;
-    }
+    return scanShards(listShards(scan.filter()), scan, 0);
   }
 
   /** Streams the matching rows of one shard, from 0 to {@link Table#getShardCount} - 1. */
   public RowCursor scanShard(int shard, Scan scan) {
-    return scanShards(table.listChildren(shard), scan);
+    return scanShards(table.listChildren(shard), scan, 0);
   }
 
   /**
@@ -203,16 +256,19 @@ public final class TableView implements AutoCloseable {
    * pinned. Reading fails with VERSION_EXPIRED if those changes are no longer retained.
    */
   public ChangeScan scanChanges(ChangeCursor cursor) {
-    checkIsPinnedVersion();
-    cursor.checkTable(table);
-    return new ChangeScan(table, openCut(Filter.ALL), cursor, listShards(Filter.ALL));
+    return scanChanges(listShards(Filter.ALL), cursor);
   }
 
-  /** Like {@link #scanChanges}, for one shard. */
+  /** Like {@link #scanChanges(ChangeCursor)}, for one shard. */
   public ChangeScan scanShardChanges(int shard, ChangeCursor cursor) {
+    return scanChanges(table.listChildren(shard), cursor);
+  }
+
+  private ChangeScan scanChanges(List<Integer> shards, ChangeCursor cursor) {
     checkIsPinnedVersion();
     cursor.checkTable(table);
-    return new ChangeScan(table, withoutLease(), cursor, table.listChildren(shard));
+    TableView cut = openCut(shards, CutKind.RETAINED);
+    return new ChangeScan(cut.table, cut, cursor, shards);
   }
 
   /** Returns the number of matching rows. The shards count in parallel. */
@@ -222,7 +278,7 @@ public final class TableView implements AutoCloseable {
 
   public CompletableFuture<Long> countAsync(Filter filter) {
     return table.applyExplicitTimeout(
-        readCut(() -> listShards(filter), cut -> cut.countShards(filter)));
+        readCut(view -> view.listShards(filter), cut -> cut.countShards(filter)));
   }
 
   private CompletableFuture<Long> countShards(Filter filter) {
@@ -278,16 +334,7 @@ public final class TableView implements AutoCloseable {
   /** Returns all columns of each row with the probability {@code share}, which is above 0. */
   public RowCursor scanSample(double share) {
     checkArgument(share > 0 && share <= 1, "share %s is not above 0 and at most 1", share);
-    Projection projection = Projection.resolve(table.schema(), List.of());
-    List<ScanRequest> requests =
-        createRequests(listShards(Filter.ALL), Filter.ALL, projection.columns());
-    return new RowCursor(
-        table,
-        projection,
-        requests.stream()
-            .map(request -> request.toBuilder().setSampleShare(share).build())
-            .toList(),
-        Long.MAX_VALUE);
+    return scanShards(listShards(Filter.ALL), Scan.ALL, share);
   }
 
   private TableView withoutLease() {
@@ -300,13 +347,22 @@ public final class TableView implements AutoCloseable {
         .toList();
   }
 
-  private RowCursor scanShards(List<Integer> shards, Scan scan) {
+  /** A {@code sampleShare} of 0 selects all rows. */
+  private RowCursor scanShards(List<Integer> shards, Scan scan, double sampleShare) {
     Projection projection = Projection.resolve(table.schema(), scan.columns());
-    return new RowCursor(
-        table,
-        projection,
-        createRequests(shards, scan.filter(), projection.columns()),
-        scan.limit());
+    TableView cut = openCut(shards, CutKind.SINGLE_READ);
+    try {
+      List<ScanRequest> requests =
+          Lists.transform(
+              cut.createRequests(shards, scan.filter(), projection.columns()),
+              request -> request.toBuilder().setSampleShare(sampleShare).build());
+      var cursor = new RowCursor(cut.table, projection, requests, scan.limit());
+      cursor.addCloseAction(cut::close);
+      return cursor;
+    } catch (RuntimeException failure) {
+      cut.close();
+      throw failure;
+    }
   }
 
   private List<ScanRequest> createRequests(

@@ -1,18 +1,20 @@
 package dev.fdrepair.client.table;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.client.table.proto.PositionRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 
@@ -72,39 +74,43 @@ final class TransactionCuts {
 
   /**
    * Renews the cut of {@code view} on all replicas, so that its reads survive a change of leader.
-   * {@code readerId} is 0 unless the cut is repeatable.
    */
-  static Lease startLease(TableContext table, ViewSelector view, long readerId) {
-    Transport transport = table.client().getTransport();
-    Set<Integer> shards = view.getTransactionPositionsMap().keySet();
-    IntFunction<PositionRequest> createRequest =
-        shard ->
-            PositionRequest.newBuilder()
-                .setShard(shard)
-                .setView(selectShard(view, shard))
-                .setReaderId(readerId)
-                .build();
+  static Lease startLease(CutSearch.Target target, ViewSelector view) {
+    LeaderRouter router = target.table().getRouter();
+    var hasRenewed = new AtomicBoolean();
     return Lease.start(
-        table.client().getScheduler(),
+        target.table().client().getScheduler(),
         RENEWAL_INTERVAL,
         () -> {
-          for (int shard : shards) {
-            PositionRequest request = createRequest.apply(shard);
-            for (int node : table.getRouter().getReplicas(shard)) {
-              transport.send(node, RowMethods.RENEW_CUT, request);
-            }
-          }
+          hasRenewed.set(true);
+          sendToReplicas(target, view, RowMethods.RENEW_CUT, router::getReplicas);
         },
         () -> {
-          if (readerId != 0) {
-            for (int shard : shards) {
-              transport.send(
-                  table.getRouter().getPresumedLeader(shard),
-                  RowMethods.CLOSE_CUT,
-                  createRequest.apply(shard));
-            }
+          if (target.readerId() != 0) {
+            sendToReplicas(
+                target,
+                view,
+                RowMethods.CLOSE_CUT,
+                shard ->
+                    hasRenewed.get()
+                        ? router.getReplicas(shard)
+                        : List.of(router.getPresumedLeader(shard)));
           }
         });
+  }
+
+  private static void sendToReplicas(
+      CutSearch.Target target,
+      ViewSelector view,
+      Method<PositionRequest, Empty> method,
+      IntFunction<List<Integer>> nodeLister) {
+    for (int shard : target.shards()) {
+      PositionRequest request =
+          target.createRequest().setShard(shard).setView(selectShard(view, shard)).build();
+      for (int node : nodeLister.apply(shard)) {
+        target.table().client().getTransport().send(node, method, request);
+      }
+    }
   }
 
   /** Returns {@code view} without the positions of the other shards. */
@@ -116,9 +122,13 @@ final class TransactionCuts {
         view.toBuilder()
             .clearTransactionPositions()
             .clearWritePositions()
+            .clearPreferredWritePositions()
             .putTransactionPositions(shard, view.getTransactionPositionsOrThrow(shard));
     if (view.containsWritePositions(shard)) {
       selector.putWritePositions(shard, view.getWritePositionsOrThrow(shard));
+    }
+    if (view.containsPreferredWritePositions(shard)) {
+      selector.putPreferredWritePositions(shard, view.getPreferredWritePositionsOrThrow(shard));
     }
     return selector.build();
   }

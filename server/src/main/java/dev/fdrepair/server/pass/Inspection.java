@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
@@ -11,7 +12,6 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.Progress.Phase;
-import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.controller.Cancellation;
@@ -36,6 +36,7 @@ final class Inspection {
   private static final JobAttempt.Availability AVAILABILITY =
       new JobAttempt.Availability(false, Duration.ofSeconds(5));
 
+  private final FdRepairClient client;
   private final Scheduler scheduler;
   private final Leadership leadership;
   private final InspectRequest request;
@@ -50,11 +51,12 @@ final class Inspection {
 
   private boolean omitsSamples;
 
-  Inspection(Environment environment, Leadership leadership, InspectRequest request) {
-    this.scheduler = environment.scheduler();
+  Inspection(FdRepairClient client, Leadership leadership, InspectRequest request) {
+    this.client = client;
+    this.scheduler = client.getEnvironment().scheduler();
     this.leadership = leadership;
     this.request = request;
-    this.seed = environment.random().nextLong();
+    this.seed = client.getEnvironment().random().nextLong();
     this.lease = new PollLease(scheduler, LEASE_CHECK_INTERVAL);
     this.cancellation = new Cancellation(scheduler);
   }
@@ -99,7 +101,9 @@ final class Inspection {
             : InspectionWorker.VERIFY_JOB;
     for (int number = 1; ; number++) {
       try {
-        TableInput input = createParameters(controller);
+        Catalog catalog = cancellation.await(controller.readCatalog());
+        TableDescriptor table = pinTable(controller, catalog);
+        TableInput input = createParameters(controller, catalog, table);
         var attempt =
             new JobAttempt(
                 leadership,
@@ -110,7 +114,11 @@ final class Inspection {
                 AVAILABILITY,
                 cancellation,
                 update -> progress = update);
-        return jobs.runJob(type, input, attempt).workerResults().getFirst().toBuilder()
+        var job = type;
+        return InspectionCut.runInCut(client, table, input, cut -> jobs.runJob(job, cut, attempt))
+            .workerResults()
+            .getFirst()
+            .toBuilder()
             .setOmitsForecast(omitsForecast)
             .setOmitsSamples(omitsSamples)
             .setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
@@ -122,7 +130,8 @@ final class Inspection {
           type = omitsSamples ? InspectionWorker.VERIFY_JOB : type;
           continue;
         }
-        if (!failure.getCode().isRetryable()) {
+        // A shard's new leader answers ABORTED if it lacks the rows of the cut.
+        if (!failure.getCode().isRetryable() && failure.getCode() != ErrorCode.ABORTED) {
           throw failure;
         }
         if (number >= MAX_ATTEMPTS) {
@@ -134,8 +143,15 @@ final class Inspection {
     }
   }
 
-  private TableInput createParameters(Controller controller) {
-    Catalog catalog = cancellation.await(controller.readCatalog());
+  private TableDescriptor pinTable(Controller controller, Catalog catalog) {
+    var _ = catalog.getTable(request.getTable(), request.getTableId());
+    return leadership
+        .getVersionPins()
+        .pinCurrentVersion(controller::getLocalCatalog, request.getTable());
+  }
+
+  private TableInput createParameters(
+      Controller controller, Catalog catalog, TableDescriptor table) {
     var history = new PassHistory(catalog.getTable(request.getTable(), request.getTableId()));
     if (request.hasTrialRules()) {
       TrialRules.checkRules(catalog, history.table().getTable(), request.getTrialRules());
@@ -143,10 +159,6 @@ final class Inspection {
       history.checkRulesExist();
     }
     int pass = request.getPass();
-    TableDescriptor table =
-        leadership
-            .getVersionPins()
-            .pinCurrentVersion(controller::getLocalCatalog, request.getTable());
     ViewSelector.Builder view =
         ViewSelector.newBuilder()
             .setTableId(table.getTableId())

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
@@ -20,12 +21,14 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class InspectionService {
   private final Environment environment;
+  private final FdRepairClient client;
   private final Controller controller;
   private final JobCoordinator jobs;
   private final Map<Long, Inspection> inspections = new LinkedHashMap<>();
 
-  public InspectionService(Environment environment, Controller controller, JobCoordinator jobs) {
-    this.environment = environment;
+  public InspectionService(FdRepairClient client, Controller controller, JobCoordinator jobs) {
+    this.environment = client.getEnvironment();
+    this.client = client;
     this.controller = controller;
     this.jobs = jobs;
   }
@@ -48,7 +51,7 @@ public final class InspectionService {
   }
 
   private Inspection startInspection(InspectRequest request, Leadership leadership) {
-    var inspection = new Inspection(environment, leadership, request);
+    var inspection = new Inspection(client, leadership, request);
     inspection.start(controller, jobs);
     inspections.put(request.getRequestId(), inspection);
     inspection

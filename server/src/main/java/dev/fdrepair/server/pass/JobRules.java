@@ -102,7 +102,7 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
   private static Map<Integer, Map<List<Value>, Value>> readValues(
       FdRepairClient client, TableInput input, Schema schema, RuleSet rules) {
     try {
-      return ReferenceReader.readValues(client, schema, rules);
+      return ReferenceReader.readValues(client, schema, rules, input.getReferenceViewsMap());
     } catch (FdRepairException failure) {
       // The tables that an earlier pass read may since have been dropped or made inconsistent.
       if (input.hasReferenceFingerprint() && failure.getCode() == ErrorCode.INVALID_RULES) {

@@ -151,7 +151,12 @@ public final class LocalSnapshots {
   /** Calls {@code reader} on the job's shards, which this node must lead. */
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
     return readUnderLease(() -> {
-      List<Part> parts = openParts(job, job.shards(), shard -> shard.openSnapshot(input.getView()));
+      List<Part> parts =
+          openParts(
+              job,
+              job.shards(),
+              shard ->
+                  shard.openSnapshot(input.getView(), input.getSchema().getColumnNamesCount()));
       return readOwnShare(job, input, parts, reader);
     });
   }

@@ -9,6 +9,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -58,12 +59,13 @@ final class ReferenceReader {
 
   /**
    * Returns the argument of {@link RuleSet#withReferenceValues}, from one version of each table.
+   * That is the current one, unless {@code viewsByName} has the table.
    */
   static Map<Integer, Map<List<Value>, Value>> readValues(
-      FdRepairClient client, Schema schema, RuleSet rules) {
+      FdRepairClient client, Schema schema, RuleSet rules, Map<String, ViewSelector> viewsByName) {
     try (MemoryAccount memory = client.getEnvironment().memory().openAccount(MemoryPool.JOBS)) {
       var reader = new ReferenceReader(client, schema, rules, memory);
-      rules.listReferenceTables().forEach(reader::readTable);
+      rules.listReferenceTables().forEach(name -> reader.readTable(name, viewsByName.get(name)));
       return reader.valuesByRule;
     }
   }
@@ -73,7 +75,7 @@ final class ReferenceReader {
     return VALUE_OVERHEAD_BYTES + CELL_COPY_COUNT * cellBytes;
   }
 
-  private void readTable(String name) {
+  private void readTable(String name, @Nullable ViewSelector view) {
     Optional<Table> table = client.getAdminClient().findTable(name).map(client::openTable);
     Map<Rule, ReferenceColumns> columnsByRule =
         Maps.toMap(
@@ -87,12 +89,12 @@ final class ReferenceReader {
             .flatMap(ReferenceColumns::streamColumns)
             .distinct()
             .toList();
+    Scan scan =
+        Scan.ALL.withColumns(Lists.transform(scannedColumns, referenceSchema::getColumnName));
     try (var rows =
-        table
-            .orElseThrow()
-            .scan(
-                Scan.ALL.withColumns(
-                    Lists.transform(scannedColumns, referenceSchema::getColumnName)))) {
+        view == null
+            ? table.orElseThrow().scan(scan)
+            : table.orElseThrow().openView(view).scan(scan)) {
       for (Row row : rows) {
         columnsByRule.forEach((rule, columns) ->
             addValue(rule, columns, column -> row.values().get(scannedColumns.indexOf(column))));

@@ -138,9 +138,10 @@ public final class LocalShard {
     }
   }
 
-  /** Yields the shard's rows in {@code view}. */
-  public CompletableFuture<TableSnapshot> openSnapshot(ViewSelector view) {
-    return replica.readTable(view, table -> table.openSnapshot(view));
+  /** Yields the shard's rows in {@code view}, with at least {@code columnCount} columns. */
+  public CompletableFuture<TableSnapshot> openSnapshot(ViewSelector view, int columnCount) {
+    return replica.readTable(
+        view, table -> replica.getViews().openRows(table, view, columnCount).snapshot());
   }
 
   /**
@@ -154,7 +155,11 @@ public final class LocalShard {
         table ->
             !view.hasBeforeOperationId()
                     || table.participant().hasBegun(view.getBeforeOperationId())
-                ? Optional.of(table.openSnapshot(view))
+                ? Optional.of(
+                    replica
+                        .getViews()
+                        .openRows(table, view, table.getSchema().getColumnCount())
+                        .snapshot())
                 : Optional.empty(),
         timeout);
   }

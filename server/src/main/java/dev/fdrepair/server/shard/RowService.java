@@ -4,8 +4,10 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.filter.ColumnIndexes;
+import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.client.table.wire.CellReader;
@@ -20,14 +22,15 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.scan.LookupService;
 import dev.fdrepair.server.shard.state.RequestMemory;
-import dev.fdrepair.server.shard.state.RetainedCuts;
 import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.server.shard.state.TransactionFinisher;
+import dev.fdrepair.server.shard.state.ViewReader;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.row.RowCells;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -84,11 +87,25 @@ final class RowService {
     Function<ShardTable, GetResponse> reader =
         table -> {
           responseMemory.resizeTo(0);
-          return readRows(
-              table,
-              replica.findCutRows(request.getView()).map(RetainedCuts.Rows::snapshot).orElse(null),
-              request,
-              responseMemory);
+          ViewSelector view = request.getView();
+          Optional<ViewReader.Rows> rows =
+              replica
+                  .getViews()
+                  .findEarlierRows(
+                      table,
+                      view,
+                      ColumnIndexes.countRequiredColumns(
+                          request.getColumnsList(), FilterExpression.getDefaultInstance()));
+          GetResponse response =
+              readRows(
+                  table, rows.map(ViewReader.Rows::snapshot).orElse(null), request, responseMemory);
+          return view.getPreferredWritePositionsCount() == 0
+              ? response
+              : response.toBuilder()
+                  .setMultiRowWriteCount(
+                      rows.map(ViewReader.Rows::multiRowWriteCount)
+                          .orElseGet(table.multiRowWriteCount()::get))
+                  .build();
         };
     return prefetcher
         .prefetchRows(replica, request)
@@ -105,17 +122,18 @@ final class RowService {
     return replicas.apply(request.getShard()).writeRows(request, clock.getTime());
   }
 
-  /** {@code cutRows} replace those of the request's version, unless they are null. */
+  /**
+   * A null {@code snapshot} selects the live rows, whose snapshot would have to freeze the
+   * memtable.
+   */
   static GetResponse readRows(
-      ShardTable table, @Nullable TableSnapshot cutRows, GetRequest request, MemoryAccount memory) {
+      ShardTable table,
+      @Nullable TableSnapshot snapshot,
+      GetRequest request,
+      MemoryAccount memory) {
     Schema schema = table.getSchema();
     List<Integer> columns = request.getColumnsList();
     ColumnIndexes.checkColumns(schema, columns);
-    // Live reads avoid a snapshot, which would have to freeze the memtable.
-    TableSnapshot snapshot =
-        cutRows != null || table.isLive(request.getView())
-            ? cutRows
-            : table.openSnapshot(request.getView());
     GetResponse.Builder response =
         GetResponse.newBuilder().setTableColumnCount(table.getCommittedSchema().getColumnCount());
     var cells = new CellWriter();

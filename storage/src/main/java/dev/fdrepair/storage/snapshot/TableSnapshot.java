@@ -82,6 +82,11 @@ public final class TableSnapshot {
     });
   }
 
+  /** Returns the number of columns that the table had when the snapshot was opened. */
+  public int getColumnCount() {
+    return files.getSchema().getColumnCount();
+  }
+
   TableFiles getFiles() {
     return files;
   }

@@ -155,7 +155,7 @@ public final class FaultyMethods {
     return false;
   }
 
-  public static Optional<?> findCutRows(Object replica, ViewSelector view) {
+  public static Optional<?> findCutRows(Object views, ViewSelector view) {
     return Optional.empty();
   }
 

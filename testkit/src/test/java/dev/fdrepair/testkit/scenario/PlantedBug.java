@@ -35,7 +35,7 @@ enum PlantedBug {
       "dev.fdrepair.server.shard.state.ShardState", "ShardTransactions#listParts"),
   COMMIT_ACROSS_MARKER(
       "dev.fdrepair.server.shard.state.WriteExecutor", "CommitStep#hasOperationId"),
-  READ_AFTER_CUT("dev.fdrepair.server.shard.", "ShardReplica#findCutRows"),
+  READ_AFTER_CUT("dev.fdrepair.server.shard.", "ViewReader#findCutRows"),
   FORGET_COMMIT(
       "dev.fdrepair.server.shard.state.", "ShardTransactions#(findCommitRecord|listCommitRecords)"),
   VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.fence.StaleDiskGuard", "RaftOptions#trustDisk"),

@@ -69,7 +69,7 @@ public final class RowMethods {
   public static final Method<PositionRequest, Empty> RENEW_CUT =
       Method.of("rows.renewCut", Role.READER, PositionRequest.parser(), Empty.parser());
 
-  /** Releases the repeatable cut of the request's reader. */
+  /** Releases the cut of the request's reader. */
   public static final Method<PositionRequest, Empty> CLOSE_CUT =
       Method.of("rows.closeCut", Role.READER, PositionRequest.parser(), Empty.parser());
 

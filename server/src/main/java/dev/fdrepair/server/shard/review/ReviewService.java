@@ -67,15 +67,18 @@ public final class ReviewService {
   }
 
   private CompletableFuture<ExceptionPage> listExceptions(ExceptionsRequest request) {
-    return replicas
-        .apply(request.getShard())
-        .readInTask(
-            request.getView(),
-            table -> {
-              TableSnapshot snapshot = table.openSnapshot(request.getView());
-              Schema schema = table.getSchema();
-              return () -> readExceptionPage(snapshot, schema, request);
-            });
+    ShardReplica replica = replicas.apply(request.getShard());
+    return replica.readInTask(
+        request.getView(),
+        table -> {
+          TableSnapshot snapshot =
+              replica
+                  .getViews()
+                  .openRows(table, request.getView(), table.getSchema().getColumnCount())
+                  .snapshot();
+          Schema schema = table.getSchema();
+          return () -> readExceptionPage(snapshot, schema, request);
+        });
   }
 
   private static DecisionPage readDecisionPage(DecisionBlocks blocks, DecisionsRequest request)

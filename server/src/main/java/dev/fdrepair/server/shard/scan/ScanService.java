@@ -17,8 +17,8 @@ import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.shard.state.RequestMemory;
-import dev.fdrepair.server.shard.state.RetainedCuts;
 import dev.fdrepair.server.shard.state.ShardReplica;
+import dev.fdrepair.server.shard.state.ViewReader;
 import dev.fdrepair.storage.change.ChangedRows;
 import dev.fdrepair.storage.change.RowChangeLog;
 import dev.fdrepair.storage.file.FileCache;
@@ -93,7 +93,7 @@ public final class ScanService {
     dispatcher.register(
         RowMethods.CLOSE_CUT,
         request -> {
-          replicas.apply(request.getShard()).closeCut(request);
+          replicas.apply(request.getShard()).getViews().closeCut(request);
           return CompletableFuture.completedFuture(Empty.getDefaultInstance());
         });
     dispatcher.register(
@@ -109,17 +109,16 @@ public final class ScanService {
     return replica.readInTask(
         request.getView(),
         table -> {
-          Optional<RetainedCuts.Rows> cut = replica.findCutRows(request.getView());
-          TableSnapshot snapshot =
-              cut.map(RetainedCuts.Rows::snapshot)
-                  .orElseGet(() -> table.openSnapshot(request.getView()));
-          boolean isImmutable =
-              request.getView().hasBeforeOperationId() || request.getView().hasAfterOperationId();
-          long writeCount =
-              isImmutable
-                  ? 0
-                  : cut.map(RetainedCuts.Rows::multiRowWriteCount)
-                      .orElseGet(table.multiRowWriteCount()::get);
+          ViewReader.Rows viewRows =
+              replica
+                  .getViews()
+                  .openRows(
+                      table,
+                      request.getView(),
+                      ColumnIndexes.countRequiredColumns(
+                          request.getColumnsList(), request.getFilter()));
+          TableSnapshot snapshot = viewRows.snapshot();
+          long writeCount = viewRows.multiRowWriteCount();
           if (request.hasChangedKeys()) {
             // An earlier version keeps its rows through a split, but not its changes.
             table.checkShardCount(request.getView().getShardCount());

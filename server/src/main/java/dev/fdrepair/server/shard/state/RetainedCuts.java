@@ -1,10 +1,12 @@
 package dev.fdrepair.server.shard.state;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.wire.RowMethods;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.storage.file.FileCache;
@@ -12,27 +14,34 @@ import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a replica had directly before a write, for the readers whose cut precedes it. A cut
  * costs nothing until a transaction follows it or, if it is repeatable, any write. It is not
- * replicated, and lasts for a lease. Thread-safe.
+ * replicated, and lasts until its readers have released it or their leases have ended. Thread-safe.
  */
-public final class RetainedCuts {
-  private static final int MAX_CUT_COUNT = 256;
+final class RetainedCuts {
+  /** The id of the readers that release nothing, and of a follower's unknown readers. */
+  static final long ANONYMOUS_READER_ID = 0;
+
+  /** Beyond this, the anonymous lease that was renewed first ends. */
+  private static final int MAX_ANONYMOUS_CUT_COUNT = 256;
+
+  /** Beyond this, other readers get no further cut. */
+  private static final int MAX_CUT_COUNT = MAX_ANONYMOUS_CUT_COUNT + 1_024;
 
   private final Scheduler scheduler;
   private final MappingReclaimer mappings;
-  private final SequencedMap<CutKey, Cut> cuts = new LinkedHashMap<>();
+  private final Map<CutKey, Cut> cuts = new LinkedHashMap<>();
+
+  /** The cuts of each reader, from the least to the most recently renewed. */
+  private final SetMultimap<Long, CutKey> keysByReaderId = LinkedHashMultimap.create();
 
   private final Map<Long, Long> writePositionsByTableId = new HashMap<>();
 
@@ -49,13 +58,11 @@ public final class RetainedCuts {
   record CutKey(long tableId, long position, boolean isRepeatable) {}
 
   /** See {@link ShardTable#multiRowWriteCount}. */
-  public record Rows(TableSnapshot snapshot, long version, long multiRowWriteCount) {}
+  record Rows(TableSnapshot snapshot, long version, long multiRowWriteCount) {}
 
   private static final class Cut {
-    /** The readers of a repeatable cut. */
-    final Set<Long> readerIds = new HashSet<>();
+    final Map<Long, Scheduler.Timer> expiryTimersByReaderId = new HashMap<>();
 
-    Scheduler.Timer expiryTimer = () -> {};
     @Nullable Rows rows;
 
     /** Keeps the files of {@link #rows} mapped. */
@@ -64,7 +71,7 @@ public final class RetainedCuts {
     boolean hasOwnPin;
 
     void close() {
-      expiryTimer.cancel();
+      expiryTimersByReaderId.values().forEach(Scheduler.Timer::cancel);
       pin.close();
       rows = null;
     }
@@ -75,11 +82,8 @@ public final class RetainedCuts {
     this.mappings = mappings;
   }
 
-  synchronized boolean hasCut(LongUnaryOperator transactionPositions) {
-    return cuts.keySet().stream()
-        .anyMatch(key ->
-            !key.isRepeatable()
-                && key.position() == transactionPositions.applyAsLong(key.tableId()));
+  synchronized boolean hasCut(CutKey key) {
+    return cuts.containsKey(key);
   }
 
   synchronized long getWritePosition(long tableId) {
@@ -91,35 +95,34 @@ public final class RetainedCuts {
     return transactionVersionsByTableId.getOrDefault(tableId, Long.MAX_VALUE);
   }
 
-  /** Starts or extends the lease of a cut. {@code readerId} is 0 unless the cut is repeatable. */
-  synchronized void renewCut(CutKey key, long readerId) {
-    if (!cuts.containsKey(key) && cuts.size() == MAX_CUT_COUNT) {
-      removeCut(
-          cuts.entrySet().stream()
-              .filter(entry -> !entry.getValue().hasOwnPin)
-              .findFirst()
-              .orElse(cuts.firstEntry())
-              .getKey());
+  /** Starts or extends a reader's lease of a cut. Returns false if there are too many cuts. */
+  @CanIgnoreReturnValue
+  synchronized boolean renewCut(CutKey key, long readerId) {
+    if (readerId != ANONYMOUS_READER_ID && !cuts.containsKey(key) && cuts.size() >= MAX_CUT_COUNT) {
+      return false;
     }
-    Cut cut = cuts.computeIfAbsent(key, _ -> new Cut());
-    cut.readerIds.add(readerId);
-    cut.expiryTimer.cancel();
-    cut.expiryTimer = scheduler.schedule(RowMethods.CUT_LEASE_DURATION, () -> removeCut(key));
+    Scheduler.Timer previousTimer =
+        cuts.computeIfAbsent(key, _ -> new Cut())
+            .expiryTimersByReaderId
+            .put(
+                readerId,
+                scheduler.schedule(RowMethods.CUT_LEASE_DURATION, () -> releaseCut(key, readerId)));
+    Set<CutKey> keys = keysByReaderId.get(readerId);
+    if (previousTimer != null) {
+      previousTimer.cancel();
+      keys.remove(key);
+    }
+    keys.add(key);
+    if (keys.size() > MAX_ANONYMOUS_CUT_COUNT) {
+      releaseCut(keys.iterator().next(), readerId);
+    }
+    return true;
   }
 
-  /** Removes the table's repeatable cuts that only {@code readerId} needs. */
-  synchronized void releaseCuts(long tableId, long readerId) {
-    for (Iterator<Map.Entry<CutKey, Cut>> entries = cuts.entrySet().iterator();
-        entries.hasNext(); ) {
-      Map.Entry<CutKey, Cut> entry = entries.next();
-      Cut cut = entry.getValue();
-      if (entry.getKey().tableId() == tableId
-          && entry.getKey().isRepeatable()
-          && cut.readerIds.remove(readerId)
-          && cut.readerIds.isEmpty()) {
-        cut.close();
-        entries.remove();
-      }
+  /** Ends the leases of {@code readerId}, unless that is anonymous. */
+  synchronized void releaseCuts(long readerId) {
+    if (readerId != ANONYMOUS_READER_ID) {
+      List.copyOf(keysByReaderId.get(readerId)).forEach(key -> releaseCut(key, readerId));
     }
   }
 
@@ -172,18 +175,9 @@ public final class RetainedCuts {
     }
   }
 
-  /**
-   * Returns the rows of a cut that a write has followed, or throws ABORTED. VERSION_EXPIRED would
-   * tell a reader of changes to give up its cursor.
-   */
-  synchronized Rows getRows(CutKey key) {
-    Cut cut = cuts.get(key);
-    if (cut == null || cut.rows == null) {
-      throw new FdRepairException(
-          ErrorCode.ABORTED,
-          "the read must be repeated: a shard has applied a write since it began, and no longer has the earlier rows");
-    }
-    return cut.rows;
+  /** Returns the rows of a cut that a write has followed, if this replica has them. */
+  synchronized Optional<Rows> findRows(CutKey key) {
+    return Optional.ofNullable(cuts.get(key)).map(cut -> cut.rows);
   }
 
   /** Forgets all cuts, because the state is replaced by that at {@code position}. */
@@ -197,6 +191,7 @@ public final class RetainedCuts {
   synchronized void removeAllCuts() {
     cuts.values().forEach(Cut::close);
     cuts.clear();
+    keysByReaderId.clear();
   }
 
   @SuppressWarnings(
@@ -211,7 +206,14 @@ public final class RetainedCuts {
     }
   }
 
-  private synchronized void removeCut(CutKey key) {
-    Optional.ofNullable(cuts.remove(key)).ifPresent(Cut::close);
+  private synchronized void releaseCut(CutKey key, long readerId) {
+    if (keysByReaderId.remove(readerId, key)) {
+      Cut cut = requireNonNull(cuts.get(key));
+      requireNonNull(cut.expiryTimersByReaderId.remove(readerId)).cancel();
+      if (cut.expiryTimersByReaderId.isEmpty()) {
+        cut.close();
+        cuts.remove(key);
+      }
+    }
   }
 }

@@ -25,7 +25,6 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.WriteCommand;
-import dev.fdrepair.server.shard.state.RetainedCuts.CutKey;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.MappingReclaimer;
@@ -72,6 +71,7 @@ public final class ShardReplica {
   private final TransactionHolds holds;
   private final TransactionFinisher finisher;
   private final Announcer announcer;
+  private final ViewReader views;
 
   /** {@code keys} are those whose locks the read waits for, or null for all of the table. */
   private record Read<T>(
@@ -89,6 +89,7 @@ public final class ShardReplica {
     this.group = group;
     this.stateMachine = stateMachine;
     this.decisions = decisions;
+    this.views = new ViewReader(group.getId().value(), stateMachine);
     this.holds = new TransactionHolds(scheduler);
     this.finisher = new TransactionFinisher(scheduler, controller, this);
     this.announcer = new Announcer(scheduler, controller, this);
@@ -187,9 +188,7 @@ public final class ShardReplica {
       ViewSelector view, List<ByteString> keys, Function<ShardTable, T> reader) {
     var read = new Read<>(view, keys, reader);
     // A write must not come between the choice of a cut's rows and their read.
-    return keys.size() == 1 && findCutKey(view).isEmpty()
-        ? startConcurrentRead(read)
-        : startRead(read);
+    return keys.size() == 1 && !views.isCut(view) ? startConcurrentRead(read) : startRead(read);
   }
 
   /** Like {@link #readTable}, for the live table. */
@@ -287,85 +286,23 @@ public final class ShardReplica {
     if (request.getHoldId() != 0) {
       holds.addHold(new TransactionHolds.Hold(tableId, request.getHoldId(), true));
     }
-    return readTable(
-        request.getView(),
-        table -> {
-          // The positions of a split's children may continue directly after its prepare.
-          long position =
-              table.participant().isPaused()
-                  ? table.participant().getLatest().getPreparePosition()
-                  : stateMachine.getAppliedPosition();
-          RetainedCuts cuts = stateMachine.getCuts();
-          long transactionPosition = getTransactionPosition(tableId);
-          long writePosition = cuts.getWritePosition(tableId);
-          boolean isRepeatable = request.getReaderId() != 0;
-          if (isRepeatable) {
-            cuts.releaseCuts(tableId, request.getReaderId());
-          }
-          cuts.renewCut(
-              new CutKey(tableId, isRepeatable ? writePosition : transactionPosition, isRepeatable),
-              request.getReaderId());
-          return CutState.newBuilder()
-              .setPosition(position)
-              .setTransactionPosition(transactionPosition)
-              .setWritePosition(writePosition)
-              .setMissesTransaction(missesTransaction(table, request.getView()))
-              .build();
-        });
-  }
-
-  /** See {@link CutState#getMissesTransaction}. The children of a split cannot be asked. */
-  private boolean missesTransaction(ShardTable table, ViewSelector view) {
-    long tableId = view.getTableId();
-    return !table.isLive(view)
-        && (table.participant().hasOtherShardCount(view.getShardCount())
-            || !getTransactions().listParts(tableId).isEmpty()
-            || (getTransactionPosition(tableId) != 0
-                && stateMachine.getCuts().getTransactionVersion(tableId) > view.getVersion()));
+    return readTable(request.getView(), table -> views.openCut(table, request));
   }
 
   /** Ends the request's hold, or else extends the lease of its view's cut. */
   public void renewCut(PositionRequest request) {
-    long tableId = request.getView().getTableId();
-    holds.removeHold(new TransactionHolds.Hold(tableId, request.getHoldId(), true));
-    findCutKey(request.getView())
-        .ifPresent(key -> {
-          stateMachine.getCuts().renewCut(key, request.getReaderId());
-          stateMachine.getCuts().pinCut(key);
-        });
+    holds.removeHold(
+        new TransactionHolds.Hold(request.getView().getTableId(), request.getHoldId(), true));
+    views.renewCut(request);
   }
 
-  public void closeCut(PositionRequest request) {
-    stateMachine.getCuts().releaseCuts(request.getView().getTableId(), request.getReaderId());
+  public ViewReader getViews() {
+    return views;
   }
 
   /** Returns the position of the table's latest transaction, or 0. A reader calls it. */
   public long getTransactionPosition(long tableId) {
     return getTransactions().getAppliedPosition(tableId);
-  }
-
-  /**
-   * Returns the rows of the view's cut, or nothing if its version still has them. A reader calls
-   * it.
-   */
-  public Optional<RetainedCuts.Rows> findCutRows(ViewSelector view) {
-    RetainedCuts cuts = stateMachine.getCuts();
-    return findCutKey(view)
-        .filter(key ->
-            key.isRepeatable()
-                ? key.position() < cuts.getWritePosition(key.tableId())
-                : key.position() != getTransactionPosition(key.tableId()))
-        .map(cuts::getRows)
-        .filter(rows -> rows.version() == view.getVersion());
-  }
-
-  private Optional<CutKey> findCutKey(ViewSelector view) {
-    int shard = group.getId().value();
-    boolean isRepeatable = view.containsWritePositions(shard);
-    return Optional.ofNullable(
-            (isRepeatable ? view.getWritePositionsMap() : view.getTransactionPositionsMap())
-                .get(shard))
-        .map(position -> new CutKey(view.getTableId(), position, isRepeatable));
   }
 
   /** Validates, replicates and executes a write. */
@@ -401,9 +338,10 @@ public final class ShardReplica {
   /** Appends {@code command}. The future fails if the state machine rejects it. */
   public CompletableFuture<CommandResult> proposeCommand(
       ShardCommand.Builder command, List<String> files) {
-    if (!getTransactions().listCommittedTables(command).isEmpty()) {
+    List<Long> committedTableIds = getTransactions().listCommittedTables(command);
+    if (!committedTableIds.isEmpty()) {
       // A reader can then continue on the next leader.
-      command.setRetainsCut(stateMachine.getCuts().hasCut(this::getTransactionPosition));
+      command.setRetainsCut(committedTableIds.stream().anyMatch(views::hasCurrentCut));
     }
     ByteString entry =
         command.setFormatVersion(FormatVersion.SHARD_STATE.getCurrent()).build().toByteString();
@@ -529,9 +467,7 @@ public final class ShardReplica {
   private List<ShardTransactions.Part> findLockHolders(ShardTable table, Read<?> read) {
     ShardTransactions transactions = getTransactions();
     long tableId = read.view().getTableId();
-    if (transactions.isEmpty()
-        || !table.isLive(read.view())
-        || findCutKey(read.view()).isPresent()) {
+    if (transactions.isEmpty() || !table.isLive(read.view()) || views.isCut(read.view())) {
       return List.of();
     }
     List<ByteString> keys = read.keys();

@@ -145,7 +145,8 @@ public record ShardTable(
         .filter(operation -> operation.getKind() != OperationKind.BACKUP);
   }
 
-  public TableSnapshot openSnapshot(ViewSelector view) {
+  /** Ignores the cut of {@code view}, so only {@link ViewReader} calls it. */
+  TableSnapshot openSnapshot(ViewSelector view) {
     checkShardCount(view);
     if (participant.isReplaced(view)) {
       throw REPLACED_VIEW.toException();
