@@ -192,8 +192,11 @@ public final class NodeProcess implements AutoCloseable {
                 .startTask(
                     "disk-usage", () -> DataFileSizes.measureDirectory(options.dataDirectory())));
     HttpEndpoint.start(listeners, metrics, pagesByPath);
-    SqlServer.start(
-        new SqlServer.Context(listeners, client, options.dataDirectory(), metrics), dispatcher);
+    resources.register(
+        SqlServer.start(
+                new SqlServer.Context(listeners, client, options.dataDirectory(), metrics),
+                dispatcher)
+            ::close);
     // Runs first, while the node still serves its clients.
     resources.register(node::drain);
   }

@@ -3,13 +3,16 @@ package dev.fdrepair.core.env;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import dev.fdrepair.core.FdRepairException;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sets scheduling priorities, which the JVM's own API does not do on Linux. */
-final class ThreadPriorities {
+public final class ThreadPriorities {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
   private static final int BACKGROUND_NICE_VALUE = 10;
   private static final int PRIO_PROCESS = 0;
@@ -25,6 +28,23 @@ final class ThreadPriorities {
   static void lowerCurrentThreadPriority() {
     if (LinuxCalls.isAvailable()) {
       var _ = trySetNiceValue(CALLING_THREAD, BACKGROUND_NICE_VALUE);
+    }
+  }
+
+  /** Returns the kernel's id of the calling platform thread, or -1 if that is unknown. */
+  public static int getCurrentThreadId() {
+    try {
+      return Integer.parseInt(
+          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString());
+    } catch (IOException _) {
+      return -1;
+    }
+  }
+
+  /** Lets the thread with the {@link #getCurrentThreadId id} run mostly on idle cores. */
+  public static void minimizePriority(int threadId) {
+    if (threadId > 0 && LinuxCalls.isAvailable()) {
+      var _ = trySetNiceValue(threadId, MAX_NICE_VALUE);
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.fdrepair.sql.engine;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,10 +14,12 @@ import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBScalarFunction;
 import org.duckdb.DuckDBWritableVector;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The scalar function that calls one of a query's {@link TextFunctions}. Its arguments are that
- * function's name and arguments. If one is NULL, so is the result.
+ * The scalar function that calls one of {@link PureFunctions} or of a query's {@link
+ * TextFunctions}. Its arguments are that function's name and arguments. If one is NULL, so is the
+ * result.
  */
 final class CallFunction implements DuckDBScalarFunction {
   static final String NAME = "fdrepair_call";
@@ -29,6 +31,9 @@ final class CallFunction implements DuckDBScalarFunction {
 
   /** The result, and the values that are typically computed from it. */
   private static final int COPIES_PER_RESULT = 2;
+
+  /** The calls of a session's function go to the node in groups of about this size. */
+  private static final int MAX_PENDING_BYTES = 8 << 10;
 
   static void register(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.scalarFunction();
@@ -45,36 +50,83 @@ final class CallFunction implements DuckDBScalarFunction {
   @Override
   public void apply(DuckDBDataChunkReader input, DuckDBWritableVector output) {
     Execution execution = Execution.CURRENT.get();
-    List<DuckDBReadableVector> vectors =
-        LongStream.range(0, input.columnCount()).mapToObj(input::vector).toList();
-    long grownLength = 0;
-    for (long row = 0; row < input.rowCount(); row++) {
-      List<String> cells = new ArrayList<>(vectors.size());
-      for (DuckDBReadableVector vector : vectors) {
-        cells.add(vector.getString(row));
+    var _ = execution.runCallback(() -> new VectorCall(execution, output).computeRows(input));
+  }
+
+  /** The calls for one vector of rows, which all name the same function. */
+  private static final class VectorCall {
+    private final Execution execution;
+    private final DuckDBWritableVector output;
+    private final List<Integer> pendingRows = new ArrayList<>();
+    private final List<List<String>> pendingArguments = new ArrayList<>();
+    private long pendingBytes;
+    private long grownLength;
+
+    VectorCall(Execution execution, DuckDBWritableVector output) {
+      this.execution = execution;
+      this.output = output;
+    }
+
+    long computeRows(DuckDBDataChunkReader input) {
+      if (input.rowCount() == 0) {
+        return 0;
       }
-      boolean isReservation = RESERVE_TEXT.equals(cells.getFirst());
-      String result =
-          isReservation
-              ? cells.getLast()
-              : cells.contains(null)
-                  ? null
-                  : execution.runCallback(() ->
-                      execution
-                          .getQuery()
-                          .functions()
-                          .callFunction(cells.getFirst(), cells.subList(1, cells.size())));
+      String name = input.vector(0).getString(0);
+      boolean isPure = PureFunctions.isPure(name);
+      List<DuckDBReadableVector> vectors =
+          LongStream.range(1, input.columnCount()).mapToObj(input::vector).toList();
+      for (int row = 0; row < input.rowCount(); row++) {
+        List<String> arguments = new ArrayList<>(vectors.size());
+        for (DuckDBReadableVector vector : vectors) {
+          arguments.add(vector.getString(row));
+        }
+        if (arguments.contains(null)) {
+          output.setNull(row);
+        } else if (name.equals(RESERVE_TEXT)) {
+          writeResult(row, arguments.getFirst(), List.of(""));
+        } else if (isPure) {
+          writeResult(row, PureFunctions.callFunction(name, arguments), arguments);
+        } else {
+          addSessionCall(name, row, arguments);
+        }
+      }
+      sendSessionCalls(name);
+      return input.rowCount();
+    }
+
+    private void addSessionCall(String name, int row, List<String> arguments) {
+      pendingRows.add(row);
+      pendingArguments.add(arguments);
+      pendingBytes += arguments.stream().mapToLong(text -> Integer.BYTES + text.length()).sum();
+      if (pendingBytes > MAX_PENDING_BYTES) {
+        sendSessionCalls(name);
+      }
+    }
+
+    private void sendSessionCalls(String name) {
+      if (pendingRows.isEmpty()) {
+        return;
+      }
+      List<@Nullable String> results = execution.getNode().callFunction(name, pendingArguments);
+      for (int index = 0; index < results.size(); index++) {
+        writeResult(pendingRows.get(index), results.get(index), pendingArguments.get(index));
+      }
+      pendingRows.clear();
+      pendingArguments.clear();
+      pendingBytes = 0;
+    }
+
+    private void writeResult(int row, @Nullable String result, List<String> arguments) {
       if (result == null) {
         output.setNull(row);
-      } else {
-        if (cells.size() > 1
-            && result.length()
-                > MAX_FREE_GROWTH + (isReservation ? 0 : requireNonNull(cells.get(1)).length())) {
-          grownLength += result.length();
-          execution.reserveValueBytes(grownLength * execution.getCallCount() * COPIES_PER_RESULT);
-        }
-        output.setString(row, result);
+        return;
       }
+      if (!arguments.isEmpty()
+          && result.length() > MAX_FREE_GROWTH + arguments.getFirst().length()) {
+        grownLength += result.length();
+        execution.reserveValueBytes(grownLength * execution.getCallCount() * COPIES_PER_RESULT);
+      }
+      TextVectors.writeCell(result.getBytes(UTF_8), row, output);
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.fdrepair.sql.engine;
 import com.google.common.collect.ImmutableMap;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
-import java.sql.SQLException;
 import java.util.Map;
 
 /** Gives DuckDB's errors, which have only a message, PostgreSQL's codes. */
@@ -13,7 +12,7 @@ final class EngineErrors {
       ImmutableMap.<String, SqlState>builder()
           .put("Invalid Input Error: Division by zero", SqlState.DIVISION_BY_ZERO)
           .put("Invalid Input Error: More than one row", SqlState.CARDINALITY_VIOLATION)
-          .put("Failed to assign UTF-8", SqlState.CHARACTER_NOT_IN_REPERTOIRE)
+          .put("Max expression depth limit", SqlState.PROGRAM_LIMIT_EXCEEDED)
           .put("Invalid Input Error", SqlState.INVALID_PARAMETER_VALUE)
           .put("date field", SqlState.INVALID_DATETIME_FORMAT)
           .put("timestamp field", SqlState.INVALID_DATETIME_FORMAT)
@@ -26,21 +25,24 @@ final class EngineErrors {
 
   private EngineErrors() {}
 
-  static RuntimeException translateError(Throwable failure, Engine engine) {
+  static SqlException createMemoryError(EngineLimits limits) {
+    return new SqlException(
+        SqlState.OUT_OF_MEMORY,
+        "the queries on a node need more than its SQL engine's %d MiB of memory, or half of its free disk space; narrow the query, repeat it later, or start the nodes with a larger --memory",
+        limits.getOperatorBytes() >> 20);
+  }
+
+  static RuntimeException translateError(Throwable failure, EngineLimits limits) {
     // Further lines quote the generated SQL.
     String message = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
     if (message.startsWith("Out of Memory Error")) {
-      return new SqlException(
-          SqlState.OUT_OF_MEMORY,
-          "the queries on a node need more than its SQL engine's %d MiB of memory, or half of its free disk space; narrow the query, repeat it later, or start the nodes with a larger --memory",
-          engine.getMemoryBytes() >> 20);
+      return createMemoryError(limits);
     }
-    if (message.startsWith("INTERNAL Error") || message.startsWith("FATAL Error")) {
-      try {
-        engine.discardDatabase();
-      } catch (SQLException closeFailure) {
-        return new IllegalStateException(closeFailure);
-      }
+    if (message.startsWith("FATAL Error")) {
+      // Only this kind invalidates the instance. The node starts another process.
+      EngineMain.haltProcess();
+    }
+    if (message.startsWith("INTERNAL Error")) {
       return new SqlException(SqlState.INTERNAL_ERROR, "%s", message);
     }
     SqlState state =

@@ -9,6 +9,7 @@ import java.util.function.Function;
  * A query in DuckDB's dialect, whose result columns are all VARCHAR.
  *
  * @param inputs what {@link EngineSql#formatScan} reads, by index
+ * @param functions computes the functions that are not {@link PureFunctions}
  */
 public record EngineQuery(
     String sql, Map<Integer, Input> inputs, ZoneId timeZone, TextFunctions functions) {

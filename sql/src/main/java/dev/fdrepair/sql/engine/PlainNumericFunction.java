@@ -2,7 +2,6 @@ package dev.fdrepair.sql.engine;
 
 import com.google.common.math.LongMath;
 import dev.fdrepair.client.table.wire.ShortCopies;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -32,9 +31,6 @@ final class PlainNumericFunction implements DuckDBScalarFunction {
           .mapToLong(digitCount -> LongMath.pow(10, EngineSql.NUMERIC_SCALE - digitCount))
           .toArray();
 
-  private static final VarHandle INPUT_DATA =
-      TextVectors.findField(DuckDBReadableVector.class, "data");
-
   static void register(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.scalarFunction();
         var numeric = DuckDBLogicalType.decimal(PRECISION, EngineSql.NUMERIC_SCALE)) {
@@ -52,7 +48,7 @@ final class PlainNumericFunction implements DuckDBScalarFunction {
     DuckDBReadableVector texts = input.vector(0);
     int rowCount = (int) input.rowCount();
     byte[] strings = new byte[rowCount * TextVectors.STRING_BYTES];
-    ((ByteBuffer) INPUT_DATA.get(texts)).get(0, strings);
+    ((ByteBuffer) TextVectors.INPUT_DATA.get(texts)).get(0, strings);
     var numbers = (ByteBuffer) TextVectors.DATA.get(output);
     var validity = (ByteBuffer) TextVectors.VALIDITY.get(output);
     for (int first = 0; first < rowCount; first += Long.SIZE) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.engine;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.sql.type.ArrayText;
 import dev.fdrepair.sql.type.DateTimeText;
@@ -19,7 +20,35 @@ public final class PureFunctions {
   private static final int MIN_QUOTIENT_DIGITS = 16;
   private static final int GROUP_DIGITS = 4;
 
+  private static final ImmutableSet<String> NAMES =
+      ImmutableSet.of(
+          "*",
+          "/",
+          "round",
+          "trunc",
+          "format_value",
+          "raise",
+          "repeat",
+          "replace",
+          "lpad",
+          "rpad",
+          "array_to_string",
+          "check_growth",
+          "like_escape",
+          "date_pattern",
+          "regexp_group",
+          "regexp_replacement",
+          "zone_name",
+          "quote_literal",
+          "initcap",
+          "quote_ident");
+
   private PureFunctions() {}
+
+  /** Whether {@link #callFunction} implements {@code name}. The session implements all others. */
+  public static boolean isPure(String name) {
+    return NAMES.contains(name);
+  }
 
   public static @Nullable String callFunction(String name, List<String> arguments) {
     String first = arguments.getFirst();

@@ -1,14 +1,11 @@
 package dev.fdrepair.sql.engine;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.duckdb.DuckDBDataChunkWriter;
 import org.duckdb.DuckDBFunctions;
@@ -25,7 +22,8 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
   static final String NAME = "fdrepair_scan";
 
   /** {@code columns} has the input's column for each output vector, or -1 for the empty one. */
-  record OpenScan(List<Integer> columns, List<Integer> readColumns, Supplier<BatchReader> reader) {}
+  record OpenScan(
+      List<Integer> columns, List<Integer> readColumns, Iterator<BatchReader.Batch> batches) {}
 
   static void register(Connection connection) throws SQLException {
     try (var builder = DuckDBFunctions.tableFunction()) {
@@ -42,8 +40,7 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
   public Integer bind(DuckDBTableFunctionBindInfo info) {
     int index = info.getParameter(0).getInt();
     info.addResultColumn("empty", boolean.class);
-    int columnCount =
-        requireNonNull(Execution.CURRENT.get().getQuery().inputs().get(index)).columnCount();
+    int columnCount = Execution.CURRENT.get().getColumnCount(index);
     for (int column = 0; column < columnCount; column++) {
       info.addResultColumn("c" + column, String.class);
     }
@@ -60,20 +57,18 @@ final class ScanFunction implements DuckDBTableFunction<Integer, ScanFunction.Op
     List<Integer> readColumns =
         columns.stream().filter(column -> column >= 0).distinct().sorted().toList();
     return new OpenScan(
-        columns,
-        readColumns,
-        Suppliers.memoize(() -> Execution.CURRENT.get().openInput(index, readColumns)));
+        columns, readColumns, Execution.CURRENT.get().getNode().readInput(index, readColumns));
   }
 
   @Override
   public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) {
     OpenScan scan = info.getInitData();
-    BatchReader.Batch batch =
-        Execution.CURRENT
-            .get()
-            .runCallback(() -> Iterators.getNext(scan.reader().get().batches(), null));
+    return Execution.CURRENT.get().runCallback(() -> writeBatch(scan, output));
+  }
+
+  private static int writeBatch(OpenScan scan, DuckDBDataChunkWriter output) {
+    BatchReader.Batch batch = Iterators.getNext(scan.batches(), null);
     if (batch == null) {
-      scan.reader().get().close();
       return 0;
     }
     for (int index = 0; index < scan.columns().size(); index++) {

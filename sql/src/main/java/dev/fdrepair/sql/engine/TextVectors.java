@@ -1,18 +1,22 @@
 package dev.fdrepair.sql.engine;
 
+import com.google.common.base.Utf8;
 import dev.fdrepair.client.table.ColumnCells;
-import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.type.TextDecoding;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.stream.IntStream;
+import org.duckdb.DuckDBReadableVector;
 import org.duckdb.DuckDBWritableVector;
 
 /** Fills the engine's vectors of text. */
 final class TextVectors {
   /**
-   * The C API's duckdb_string_t has a 32-bit length, and then this many bytes, padded with zeros.
+   * The C API's duckdb_string_t has a 32-bit length, and then this many bytes, padded with zeros. A
+   * longer text has its first four bytes there, and then its address.
    */
   static final int MAX_INLINE_BYTES = 12;
 
@@ -28,21 +32,22 @@ final class TextVectors {
 
   static final VarHandle VALIDITY = findField(DuckDBWritableVector.class, "validity");
 
+  static final VarHandle INPUT_DATA = findField(DuckDBReadableVector.class, "data");
+
+  @SuppressWarnings("restricted") // Every address that it is used with comes from the engine.
+  static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   private TextVectors() {}
 
-  @SuppressWarnings("NullAway") // The driver takes null for a NULL cell.
   static void writeCells(ColumnCells cells, int rowCount, DuckDBWritableVector vector) {
     ByteBuffer strings = (ByteBuffer) DATA.get(vector);
     // One bit per row, which is 0 for NULL and initially.
     ByteBuffer validity = (ByteBuffer) VALIDITY.get(vector);
-    long[] words = new long[2 * cells.getEntryCount()];
-    int inlineEntryCount = encodeInline(cells, words);
-    int row = 0;
+    long[] words = encodeEntries(cells, vector);
     if (!cells.hasSharedEntries()) {
-      row = Math.min(rowCount, inlineEntryCount);
-      strings.asLongBuffer().put(0, words, 0, 2 * row);
+      strings.asLongBuffer().put(0, words, 0, 2 * rowCount);
     } else {
-      for (; row < rowCount && cells.getEntry(row) < inlineEntryCount; row++) {
+      for (int row = 0; row < rowCount; row++) {
         int entry = cells.getEntry(row);
         strings
             .putLong(row * STRING_BYTES, words[2 * entry])
@@ -50,45 +55,78 @@ final class TextVectors {
       }
     }
     int[] lengths = cells.listRowLengths();
-    for (int first = 0; first < row; first += Long.SIZE) {
+    for (int first = 0; first < rowCount; first += Long.SIZE) {
       long validBits = 0;
-      for (int index = first; index < Math.min(row, first + Long.SIZE); index++) {
+      for (int index = first; index < Math.min(rowCount, first + Long.SIZE); index++) {
         validBits |= (long) (~lengths[index] >>> (Integer.SIZE - 1)) << index;
       }
       validity.putLong(first / Byte.SIZE, validBits);
     }
-    // The driver validates the encoding, and has the engine own the bytes.
-    if (row < rowCount) {
-      byte[][] rest = new byte[rowCount - row][];
-      for (int index = 0; index < rest.length; index++) {
-        Value cell = cells.copyValue(cells.getEntry(row + index));
-        rest[index] = cell == null ? null : cell.getBytes();
-      }
-      vector.setStringUtf8Batch(row, rest);
-    }
+    checkEncoding(cells, rowCount);
   }
 
-  /**
-   * Writes two words for each of the first entries that are NULL or short ASCII, and returns their
-   * number.
-   */
-  private static int encodeInline(ColumnCells cells, long[] words) {
+  /** Sets one cell to {@code bytes}, which are valid UTF-8. */
+  static void writeCell(byte[] bytes, int row, DuckDBWritableVector vector) {
+    ByteBuffer strings = (ByteBuffer) DATA.get(vector);
+    int start = row * STRING_BYTES;
+    strings.putLong(start, bytes.length).putLong(start + Long.BYTES, 0);
+    if (bytes.length <= MAX_INLINE_BYTES) {
+      strings.put(start + Integer.BYTES, bytes);
+    } else {
+      strings
+          .put(start + Integer.BYTES, bytes, 0, Integer.BYTES)
+          .putLong(start + Long.BYTES, TextArena.copyBytes(bytes, vector));
+    }
+    ByteBuffer validity = (ByteBuffer) VALIDITY.get(vector);
+    int index = row / Byte.SIZE;
+    validity.put(index, (byte) (validity.get(index) | 1 << (row % Byte.SIZE)));
+  }
+
+  static long getAddress(ByteBuffer buffer) {
+    return MemorySegment.ofBuffer(buffer).address() - buffer.position();
+  }
+
+  /** Returns two words for each entry. Long entries point into one copy of all bytes. */
+  private static long[] encodeEntries(ColumnCells cells, DuckDBWritableVector vector) {
     byte[] bytes = cells.getBytes();
+    long[] words = new long[2 * cells.getEntryCount()];
+    long copyAddress = 0;
     for (int entry = 0; entry < cells.getEntryCount(); entry++) {
       int length = Math.max(0, cells.getLength(entry));
-      if (length > MAX_INLINE_BYTES) {
-        return entry;
-      }
-      long head = (long) LONG_VIEW.get(bytes, cells.getOffset(entry)) & HEAD_MASKS[length];
-      long tail =
-          (long) LONG_VIEW.get(bytes, cells.getOffset(entry) + Integer.BYTES) & TAIL_MASKS[length];
-      if (((head | tail) & NON_ASCII_BITS) != 0) {
-        return entry;
-      }
+      int offset = cells.getOffset(entry);
+      long head =
+          (long) LONG_VIEW.get(bytes, offset) & HEAD_MASKS[Math.min(length, MAX_INLINE_BYTES)];
       words[2 * entry] = head << Integer.SIZE | length;
-      words[2 * entry + 1] = tail;
+      if (length <= MAX_INLINE_BYTES) {
+        words[2 * entry + 1] =
+            (long) LONG_VIEW.get(bytes, offset + Integer.BYTES) & TAIL_MASKS[length];
+      } else {
+        if (copyAddress == 0) {
+          copyAddress = TextArena.copyBytes(bytes, vector);
+        }
+        words[2 * entry + 1] = copyAddress + offset;
+      }
     }
-    return cells.getEntryCount();
+    return words;
+  }
+
+  /** The engine's text functions read beyond the end of a cell that is not valid UTF-8. */
+  private static void checkEncoding(ColumnCells cells, int rowCount) {
+    byte[] bytes = cells.getBytes();
+    long allBits = 0;
+    for (int offset = 0; offset < bytes.length - ColumnCells.PADDING_BYTES; offset += Long.BYTES) {
+      allBits |= (long) LONG_VIEW.get(bytes, offset);
+    }
+    if ((allBits & NON_ASCII_BITS) == 0 || cells.isValidUtf8()) {
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int entry = cells.getEntry(row);
+      if (cells.getLength(entry) > 0
+          && !Utf8.isWellFormed(bytes, cells.getOffset(entry), cells.getLength(entry))) {
+        throw TextDecoding.createEncodingError();
+      }
+    }
   }
 
   /**

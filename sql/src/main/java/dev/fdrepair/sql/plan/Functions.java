@@ -145,20 +145,6 @@ final class Functions {
     return Operator.of(EngineSql.formatCast(body, type), kind).apply(type, operands);
   }
 
-  /** Whether {@code name} is implemented by {@link PureFunctions}, and not by the session. */
-  static boolean isPure(String name) {
-    return Set.of(
-                "format_value",
-                "date_pattern",
-                "raise",
-                "check_growth",
-                "regexp_group",
-                "regexp_replacement",
-                "zone_name")
-            .contains(name)
-        || OVERLOADS.get(name).stream().anyMatch(overload -> overload.body().equals("java"));
-  }
-
   /** Returns how far the arguments are from the parameters, or -1 if they do not convert. */
   private static int computeCost(Overload overload, List<Term> arguments) {
     if (overload.parameterNames().size() != arguments.size()) {

@@ -206,7 +206,7 @@ public final class Planner implements AutoCloseable {
   }
 
   @Nullable String callFunction(String name, List<String> arguments) {
-    return Functions.isPure(name)
+    return PureFunctions.isPure(name)
         ? PureFunctions.callFunction(name, arguments)
         : context.callSessionFunction(name, arguments);
   }

@@ -57,12 +57,16 @@ public final class SqlServer {
     this.authenticator = new ScramAuthenticator(context.listeners()::listClientPasswords);
   }
 
-  /** Listens on the node's SQL port. Everything else is loaded when the first client connects. */
-  public static void start(Context context, Dispatcher dispatcher) {
+  /**
+   * Listens on the node's SQL port. Everything else is loaded when the first client connects. The
+   * caller closes the returned engine.
+   */
+  public static Engine start(Context context, Dispatcher dispatcher) {
     var engine =
         new Engine(
             context.spoolDirectory().resolve("sql-scratch"),
-            context.client().getEnvironment().memory().getHeapBytes());
+            context.client().getEnvironment().memory());
+    engine.deleteScratchFiles();
     var executor = new FragmentExecutor(context.client(), engine);
     new FragmentService(executor).registerHandlers(dispatcher);
     Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, executor));
@@ -71,6 +75,7 @@ public final class SqlServer {
         .bindPort(
             context.listeners().getAddress().getSqlPort(),
             channel -> server.get().acceptConnection(channel));
+    return engine;
   }
 
   Context getContext() {

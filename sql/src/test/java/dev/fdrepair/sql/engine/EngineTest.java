@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterators;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.type.SqlException;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +24,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the engine's own guards, which the planner's generated SQL never reaches. */
 class EngineTest {
-  @TempDir private Path directory;
+  @TempDir private static Path directory;
+  private static Engine engine;
+
+  @BeforeAll
+  static void createEngine() {
+    engine = new Engine(directory.resolve("spill"), new MemoryBudget(256 << 20));
+  }
+
+  @AfterAll
+  static void closeEngine() {
+    engine.close();
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -67,8 +81,8 @@ class EngineTest {
 
   private int execute(String sql) {
     try (RowStream rows =
-        new Engine(directory.resolve("spill"), 0)
-            .execute(new EngineQuery(sql, Map.of(), ZoneOffset.UTC, PureFunctions::callFunction))) {
+        engine.execute(
+            new EngineQuery(sql, Map.of(), ZoneOffset.UTC, PureFunctions::callFunction))) {
       return Iterators.size(rows.iterator());
     }
   }

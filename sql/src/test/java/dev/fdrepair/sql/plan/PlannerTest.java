@@ -9,6 +9,7 @@ import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.sql.engine.Engine;
 import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.parse.SqlParser;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,7 +55,12 @@ class PlannerTest implements PlanContext {
 
   @BeforeAll
   static void createEngine() {
-    engine = new Engine(directory, 0);
+    engine = new Engine(directory, new MemoryBudget(256 << 20));
+  }
+
+  @AfterAll
+  static void closeEngine() {
+    engine.close();
   }
 
   @ParameterizedTest
@@ -187,7 +194,7 @@ class PlannerTest implements PlanContext {
                     catchRuntimeException(() ->
                         selectCells("SELECT sum(n) FROM generate_series(1, 1000000000000) n"))));
     while (Stream.of(thread.getStackTrace())
-        .noneMatch(frame -> frame.getMethodName().equals("query"))) {
+        .noneMatch(frame -> frame.getMethodName().equals("awaitRows"))) {
       Thread.onSpinWait();
     }
     thread.interrupt();

@@ -29,7 +29,8 @@ public final class EmbeddedSessionPool {
       idleSessions.add(
           new Session(
               // The statements are point writes, which never start the engine.
-              new FragmentExecutor(client, new Engine(Path.of("sql-scratch"), 0)),
+              new FragmentExecutor(
+                  client, new Engine(Path.of("sql-scratch"), client.getEnvironment().memory())),
               Path.of(""),
               Role.WRITER,
               Settings.DEFAULTS,

@@ -55,7 +55,9 @@ class RunningApplyViewTest {
     MemoryAccount memory = MemoryAccount.createUnlimited();
     try (var session =
             new Session(
-                new FragmentExecutor(fixture.client, new Engine(Path.of("sql-scratch"), 0)),
+                new FragmentExecutor(
+                    fixture.client,
+                    new Engine(Path.of("sql-scratch"), fixture.client.getEnvironment().memory())),
                 Path.of(""),
                 Role.READER,
                 Settings.DEFAULTS,
