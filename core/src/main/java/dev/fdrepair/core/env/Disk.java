@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -76,6 +77,11 @@ public interface Disk {
 
   /** Returns the free space of the file system that holds {@code directory}. */
   long getUsableBytes(Path directory);
+
+  /** Returns a text that a renamed file keeps, but a copy of it lacks, if the disk has one. */
+  default Optional<String> findFileId(Path file) {
+    return Optional.empty();
+  }
 
   /** Creates a file without a name, which disappears when it is closed or the process ends. */
   TemporaryFile createTemporaryFile();

@@ -1,5 +1,7 @@
 package dev.fdrepair.core.env;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.fdrepair.core.ErrorCode;
@@ -20,7 +22,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The {@link Disk} of a real process. */
@@ -166,6 +171,20 @@ public final class FileSystemDisk implements Disk {
   @Override
   public Directory openDirectory(Path directory) {
     return new ChannelDirectory(callUnchecked(() -> FileChannel.open(directory)));
+  }
+
+  /** The creation time tells a new file from a deleted one whose inode it has got. */
+  @Override
+  public Optional<String> findFileId(Path file) {
+    try {
+      Map<String, Object> attributes = Files.readAttributes(file, "unix:ino,creationTime");
+      return Optional.of(
+          attributes.get("ino")
+              + "-"
+              + ((FileTime) requireNonNull(attributes.get("creationTime"))).toMillis());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   @Override
