@@ -9,8 +9,9 @@ public final class Abbreviations {
   /** The longest label that stays whole, in characters. */
   public static final int MAX_LABEL_LENGTH = 1_000;
 
+  public static final String ELLIPSIS = "...";
+
   private static final int SUFFIX_LENGTH = 50;
-  private static final String ELLIPSIS = "...";
 
   private Abbreviations() {}
 

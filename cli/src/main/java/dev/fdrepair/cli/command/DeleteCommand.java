@@ -7,6 +7,8 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,10 +40,17 @@ final class DeleteCommand extends RowCommand {
   /** Returns whether the row existed directly before. */
   private boolean purgeRow(FdRepairClient client, Table rows, Key key) {
     boolean exists = rows.get(key).isPresent();
-    client
-        .getAdminClient()
-        .withExpectedTable(ExpectedTable.of(rows.getDescriptor()))
-        .purgeRow(table, key.values());
+    boolean isPurged =
+        client
+            .getAdminClient()
+            .withExpectedTable(ExpectedTable.of(rows.getDescriptor()))
+            .purgeRow(table, key.values());
+    if (!isPurged) {
+      throw new FdRepairException(
+          ErrorCode.NOT_FOUND,
+          "nothing was purged, because no row, snapshot or log of the table has the key "
+              + TerminalText.quoteCell(keyText));
+    }
     return exists;
   }
 }

@@ -137,16 +137,26 @@ public final class AdminClient {
 
   /**
    * Deletes the row with the cells {@code key}, if it exists, and removes its values from the
-   * histories, snapshots and logs. The nodes delete the replaced files within five minutes.
+   * histories, snapshots and logs. The nodes delete the replaced files within five minutes. Returns
+   * false, and changes nothing, if the table has no data of that key.
    */
-  public void purgeRow(String table, List<Value> key) {
+  @CanIgnoreReturnValue
+  public boolean purgeRow(String table, List<Value> key) {
     var request =
         PurgeRowRequest.newBuilder()
             .setRequestId(calls.createRequestId())
             .setTable(table)
             .setTableId(calls.fetchTableId(table));
     key.forEach(cell -> request.addKey(ByteString.copyFrom(cell.getBytes())));
-    calls.awaitCommit(calls.changeState(AdminMethods.PURGE_ROW, request.build()));
+    try {
+      calls.awaitCommit(calls.changeState(AdminMethods.PURGE_ROW, request.build()));
+      return true;
+    } catch (FdRepairException failure) {
+      if (AdminMethods.UNKNOWN_KEY_REASON.equals(failure.getMessage())) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   /**

@@ -60,6 +60,9 @@ public final class AdminMethods {
   public static final Method<DropTableRequest, OperationId> DROP_TABLE =
       Method.of("admin.dropTable", Role.ADMIN, DropTableRequest.parser(), OperationId.parser());
 
+  /** The abort reason of a purge whose key is in none of the table's files. */
+  public static final String UNKNOWN_KEY_REASON = "the table has no data of a row with this key";
+
   public static final Method<PurgeRowRequest, OperationId> PURGE_ROW =
       Method.of("admin.purgeRow", Role.ADMIN, PurgeRowRequest.parser(), OperationId.parser());
 

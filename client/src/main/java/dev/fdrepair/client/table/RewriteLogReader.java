@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,11 +109,35 @@ public final class RewriteLogReader {
 
   /** Returns the rewrites of one row by all committed passes and dry runs, in order of pass. */
   public List<RowRewrites> findRewritesByPass(Key key) {
+    ListMultimap<Long, LoggedRewrite> rewritesByOperation = LinkedListMultimap.create();
+    visitMessages(key, rewrite -> rewritesByOperation.put(rewrite.getOperationId(), rewrite));
+    return table
+        .getPasses()
+        .findPasses(table.descriptor().getName(), rewritesByOperation.keySet())
+        .stream()
+        .map(PassKind::resolveRunningApply)
+        .filter(RewriteLogReader::hasResult)
+        .map(pass ->
+            new RowRewrites(
+                pass,
+                List.copyOf(decodeEntries(pass, rewritesByOperation.get(pass.getOperationId())))))
+        .toList();
+  }
+
+  /**
+   * Passes the rewrites of one row in all logs to {@code visitor}, with 0 as their pass. It holds
+   * only one page of them at a time.
+   */
+  public void visitRewrites(Key key, Consumer<RewriteEntry> visitor) {
+    visitMessages(
+        key, message -> visitor.accept(RewriteEntry.fromMessage(0, message, table.schema())));
+  }
+
+  private void visitMessages(Key key, Consumer<LoggedRewrite> visitor) {
     var request =
         RowRewritesRequest.newBuilder()
             .setTableId(table.getTableId())
             .setKey(CellWriter.encodeCells(key.values()));
-    ListMultimap<Long, LoggedRewrite> rewritesByOperation = LinkedListMultimap.create();
     RewritePage page;
     do {
       page =
@@ -125,21 +150,10 @@ public final class RewriteLogReader {
                       .setShardCount(current.getShardCount())
                       .build()));
       for (LoggedRewrite rewrite : page.getRewritesList()) {
-        rewritesByOperation.put(rewrite.getOperationId(), rewrite);
+        visitor.accept(rewrite);
         request.setFirstOperationId(rewrite.getOperationId() + 1);
       }
     } while (page.getHasMore());
-    return table
-        .getPasses()
-        .findPasses(table.descriptor().getName(), rewritesByOperation.keySet())
-        .stream()
-        .map(PassKind::resolveRunningApply)
-        .filter(RewriteLogReader::hasResult)
-        .map(pass ->
-            new RowRewrites(
-                pass,
-                List.copyOf(decodeEntries(pass, rewritesByOperation.get(pass.getOperationId())))))
-        .toList();
   }
 
   /** Whether {@code pass} has a rewrite log. */

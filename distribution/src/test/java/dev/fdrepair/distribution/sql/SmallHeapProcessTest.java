@@ -92,6 +92,20 @@ class SmallHeapProcessTest {
   }
 
   @Test
+  void rowOfSeveralMegabytesIsPurged() {
+    int columnCount = 7;
+    Table table = createTable(TABLE, columnCount);
+    Key key = Key.of("p", "large");
+    for (int column = 0; column < columnCount; column++) {
+      table.put(key, Map.of("c" + column, Integer.toString(column).repeat(1_000_000)));
+    }
+
+    assertThat(client.getAdminClient().purgeRow(TABLE, key.values())).isTrue();
+
+    assertThat(table.count(Filter.ALL)).isZero();
+  }
+
+  @Test
   void writesOfTheMostCellsSucceed() {
     Table table = createTable(TABLE, MAX_NULL_CELLS_PER_ROW);
     for (String partition : List.of("p", "q", "p")) {

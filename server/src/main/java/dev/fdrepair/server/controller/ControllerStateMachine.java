@@ -54,7 +54,7 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
     FormatVersion.CATALOG.checkReadable(command.getFormatVersion(), "a controller log entry");
     try {
       catalog = catalog.applyCommand(position, command);
-      if (command.hasRedactPasses()) {
+      if (command.hasRedactPasses() || command.getDecide().hasRedaction()) {
         purgePosition = position;
       }
       watch.publishCatalog(catalog);
@@ -84,6 +84,19 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
   @Override
   public long getPurgePosition() {
     return purgePosition;
+  }
+
+  @Override
+  public boolean hasMissedPurge(ByteString manifest) {
+    return !manifest.isEmpty()
+        && findLatestPurge(parseCatalog(manifest)) > findLatestPurge(catalog);
+  }
+
+  private static long findLatestPurge(Catalog source) {
+    return source.listTables().stream()
+        .mapToLong(table -> table.getTable().getPurgeOperationId())
+        .max()
+        .orElse(0);
   }
 
   @Override

@@ -113,8 +113,12 @@ final class OperationTransitions {
       return LoadGroups.abortMember(
           catalog, decided.clearLoad().setIsExcluded(command.getIsExclusion()).build());
     }
+    Catalog redacted =
+        command.hasRedaction()
+            ? PurgeTransitions.redactPasses(catalog, command.getRedaction())
+            : catalog;
     return LoadGroups.decideMembers(
-        applyDecisionToTable(catalog, decided.build(), command)
+        applyDecisionToTable(redacted, decided.build(), command)
             .withOperation(decided.clearLoad().clearPurgedKey().build()),
         operation.getId());
   }

@@ -47,6 +47,7 @@ public final class DelegateService {
     }
     return sum.setSupersededRewrites(
             counts.stream().mapToLong(OperationCounts::getSupersededRewrites).sum())
+        .setLacksPurgedKey(counts.stream().anyMatch(OperationCounts::getLacksPurgedKey))
         .setRestoredCells(counts.stream().mapToLong(OperationCounts::getRestoredCells).sum())
         .setSkippedCells(counts.stream().mapToLong(OperationCounts::getSkippedCells).sum())
         .build();
@@ -72,10 +73,7 @@ public final class DelegateService {
           shards
               .stageUndo(shard, request.getStageUndo())
               .thenApply(_ -> OperationCounts.getDefaultInstance());
-      case SPLIT ->
-          shards
-              .splitShard(shard, request.getSplit())
-              .thenApply(_ -> OperationCounts.getDefaultInstance());
+      case SPLIT -> shards.splitShard(shard, request.getSplit());
       case COMMAND, STEP_NOT_SET -> shards.appendCommand(shard, request.getCommand());
     };
   }

@@ -19,6 +19,7 @@ import dev.fdrepair.server.controller.ClusterStability;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.NodeLostException;
+import dev.fdrepair.server.controller.PassRedactor;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.CloseOperation;
 import dev.fdrepair.server.controller.proto.DecideOperation;
@@ -26,6 +27,7 @@ import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.handler.OperationHandler;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -239,7 +241,9 @@ final class OperationDriver {
           statistics,
           () -> participants.prepareAll(attempt.operation(), stagingCancellation));
     }
-    return DecideOperation.newBuilder()
+    DecideOperation.Builder decision = DecideOperation.newBuilder();
+    staged.redaction().ifPresent(decision::setRedaction);
+    return decision
         .setOutcome(staged.outcome())
         .setAttempt(attempt.operation().getAttempt())
         .setAbortReason(staged.abortReason())
@@ -317,8 +321,11 @@ final class OperationDriver {
   @CanIgnoreReturnValue
   private Catalog executeCommand(String phase, CatalogCommand.Builder command) {
     leadership.getCancellation().throwIfCancelled();
+    List<String> files = PassRedactor.listNewFiles(command.getDecide().getRedaction());
     try (var _ = startSpan(phase)) {
-      return leadership.getCancellation().await(dependencies.controller().executeCommand(command));
+      return leadership
+          .getCancellation()
+          .await(dependencies.controller().executeCommand(command, files));
     }
   }
 

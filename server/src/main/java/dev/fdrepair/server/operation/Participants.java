@@ -99,8 +99,10 @@ public final class Participants {
   }
 
   /** Has the table's shards send their rows to their children. It completes {@code request}. */
-  void splitAll(OperationRecord operation, SplitRequest request, Cancellation cancellation) {
-    runStep(
+  @CanIgnoreReturnValue
+  OperationCounts splitAll(
+      OperationRecord operation, SplitRequest request, Cancellation cancellation) {
+    return runStep(
         StepRequest.newBuilder()
             .setSplit(request.toBuilder().setOperation(describeWithShardCount(operation)))
             .setTimeoutMillis(SPLIT_TIMEOUT.toMillis())

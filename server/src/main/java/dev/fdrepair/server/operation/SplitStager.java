@@ -1,6 +1,7 @@
 package dev.fdrepair.server.operation;
 
 import com.google.common.collect.Comparators;
+import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
@@ -8,10 +9,13 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.RedactPasses;
 import dev.fdrepair.server.shard.proto.SplitRequest;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,12 +23,10 @@ import org.slf4j.LoggerFactory;
  * Copies a table's rows to its new shards while it takes writes, in rounds that get shorter. Only
  * the last round runs while the shards are prepared, and so hold back their writes.
  *
- * @param requestFactory runs in each attempt, and returns what the requests of its rounds share
+ * @param planner runs in each attempt
  */
 public record SplitStager(
-    Scheduler scheduler,
-    Participants participants,
-    Function<StagingAttempt, SplitRequest> requestFactory)
+    Scheduler scheduler, Participants participants, Function<StagingAttempt, Plan> planner)
     implements Stager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SplitStager.class);
   private static final int MAX_ROUND_COUNT = 5;
@@ -46,8 +48,17 @@ public record SplitStager(
   private static final Deadline DEADLINE =
       new Deadline(Duration.ofDays(1), "the operation took more than a day");
 
+  /**
+   * What distinguishes a purge from a split.
+   *
+   * @param request what the requests of all rounds share
+   * @param redactionFactory runs directly before the last round, so that its files are recent
+   */
+  public record Plan(SplitRequest request, Supplier<Optional<RedactPasses>> redactionFactory) {}
+
   public SplitStager(Scheduler scheduler, Participants participants) {
-    this(scheduler, participants, _ -> SplitRequest.getDefaultInstance());
+    this(
+        scheduler, participants, _ -> new Plan(SplitRequest.getDefaultInstance(), Optional::empty));
   }
 
   @Override
@@ -68,10 +79,16 @@ public record SplitStager(
     if (split.getAttempt() > 1) {
       cancellation.sleep(RETRY_DELAY);
     }
-    SplitRequest request = requestFactory.apply(attempt);
-    Duration timeout = runEarlyRounds(split, request, cancellation);
-    runLastRound(split, request.toBuilder().setIsFinal(true).build(), timeout, cancellation);
-    return Result.forCommit(PassStatistics.getDefaultInstance());
+    Plan plan = planner.apply(attempt);
+    Optional<Duration> timeout = runEarlyRounds(split, plan.request(), cancellation);
+    if (timeout.isEmpty()) {
+      return new Result(
+          Outcome.ABORTED, PassStatistics.getDefaultInstance(), AdminMethods.UNKNOWN_KEY_REASON);
+    }
+    Optional<RedactPasses> redaction = plan.redactionFactory().get();
+    runLastRound(
+        split, plan.request().toBuilder().setIsFinal(true).build(), timeout.get(), cancellation);
+    return new Result(Outcome.COMMITTED, PassStatistics.getDefaultInstance(), "", redaction);
   }
 
   @Override
@@ -81,21 +98,25 @@ public record SplitStager(
 
   /**
    * Runs rounds until one is short, or until their time no longer halves and twice that time is an
-   * acceptable pause. Returns the timeout of the last round.
+   * acceptable pause. Returns the timeout of the last round, or nothing if a purge has found no
+   * trace of its key.
    */
-  private Duration runEarlyRounds(
+  private Optional<Duration> runEarlyRounds(
       OperationRecord split, SplitRequest request, Cancellation cancellation) {
     Duration minTimeout = PAUSE_PER_ATTEMPT.multipliedBy(split.getAttempt());
     Duration previousTime = DEADLINE.timeout();
     for (int round = 1; ; round++) {
       long startNanos = scheduler.getNanoTime();
-      participants.splitAll(split, request, cancellation);
+      if (participants.splitAll(split, request, cancellation).getLacksPurgedKey()
+          && !request.getPurge().getHasLogLines()) {
+        return Optional.empty();
+      }
       Duration time = Duration.ofNanos(scheduler.getNanoTime() - startNanos);
       Duration timeout = Comparators.max(minTimeout, time.multipliedBy(2));
       boolean isAcceptable = timeout.compareTo(MAX_PAUSE) <= 0;
       boolean hasConverged = isAcceptable && time.compareTo(previousTime.dividedBy(2)) > 0;
       if (time.compareTo(SHORT_ROUND_TIME) < 0 || hasConverged || round == MAX_ROUND_COUNT) {
-        return isAcceptable ? timeout : minTimeout;
+        return Optional.of(isAcceptable ? timeout : minTimeout);
       }
       previousTime = time;
     }

@@ -3,7 +3,9 @@ package dev.fdrepair.server.operation;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.RedactPasses;
 import java.time.Duration;
+import java.util.Optional;
 
 /** What the controller's leader does for one kind of operation between marker and prepare. */
 @FunctionalInterface
@@ -34,8 +36,20 @@ public interface Stager {
         new Deadline(Duration.ofSeconds(60), "a shard is unavailable");
   }
 
-  /** The decision that the staged change calls for. */
-  record Result(Outcome outcome, PassStatistics statistics, String abortReason) {
+  /**
+   * The decision that the staged change calls for.
+   *
+   * @param redaction what the commit of a purge removes from the controller's records
+   */
+  record Result(
+      Outcome outcome,
+      PassStatistics statistics,
+      String abortReason,
+      Optional<RedactPasses> redaction) {
+    public Result(Outcome outcome, PassStatistics statistics, String abortReason) {
+      this(outcome, statistics, abortReason, Optional.empty());
+    }
+
     public static Result forCommit(PassStatistics statistics) {
       return new Result(Outcome.COMMITTED, statistics, "");
     }

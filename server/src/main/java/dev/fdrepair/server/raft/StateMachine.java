@@ -55,6 +55,11 @@ public interface StateMachine<R> {
     return 0;
   }
 
+  /** Whether {@code manifest}, of another replica's checkpoint, has a purge that this one lacks. */
+  default boolean hasMissedPurge(ByteString manifest) {
+    return false;
+  }
+
   /** Returns the files that the current state or an open reader needs; they are not deleted. */
   default Collection<String> getLiveFiles() {
     return List.of();

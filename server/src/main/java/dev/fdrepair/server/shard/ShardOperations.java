@@ -40,7 +40,7 @@ public final class ShardOperations {
   }
 
   /** Has the shard send its rows to the shards that get them. */
-  public CompletableFuture<?> splitShard(int shard, SplitRequest request) {
+  public CompletableFuture<OperationCounts> splitShard(int shard, SplitRequest request) {
     return router.callLeader(
         shard, SplitService.SPLIT_SHARD, request.toBuilder().setShard(shard).build(), timeout);
   }

@@ -15,6 +15,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.OperationCounts;
 import dev.fdrepair.server.shard.proto.PurgedRow;
 import dev.fdrepair.server.shard.proto.ReceiveSplitRequest;
 import dev.fdrepair.server.shard.proto.ShardCommand;
@@ -44,8 +45,8 @@ import org.jspecify.annotations.Nullable;
  * 1. Thread-safe.
  */
 final class SplitService {
-  static final Method<SplitRequest, Empty> SPLIT_SHARD =
-      Method.of("shard.split", Role.NODE, SplitRequest.parser(), Empty.parser());
+  static final Method<SplitRequest, OperationCounts> SPLIT_SHARD =
+      Method.of("shard.split", Role.NODE, SplitRequest.parser(), OperationCounts.parser());
   private static final Method<ReceiveSplitRequest, Empty> RECEIVE_PART =
       Method.of("shard.receiveSplit", Role.NODE, ReceiveSplitRequest.parser(), Empty.parser());
 
@@ -88,17 +89,25 @@ final class SplitService {
     dispatcher.register(RECEIVE_PART, new SharedRequests<>(this::receivePart)::handleRequest);
   }
 
-  private CompletableFuture<Empty> splitShard(SplitRequest request) {
+  private CompletableFuture<OperationCounts> splitShard(SplitRequest request) {
     return openSession(request.getShard(), request.getOperation())
-        .thenCompose(session -> session.writeParts(request))
-        .thenCompose(parts ->
-            Futures.collectResults(
-                IntStream.range(0, parts.size())
-                    .mapToObj(child ->
-                        sendPart(
-                            request, request.getShard() * parts.size() + child, parts.get(child)))
-                    .toList()))
-        .handle((_, failure) -> createResponse(failure));
+        .thenCompose(session ->
+            session
+                .writeParts(request)
+                .thenCompose(parts -> sendParts(request, parts))
+                .thenApply(_ ->
+                    OperationCounts.newBuilder()
+                        .setLacksPurgedKey(session.lacksPurgedKey(request))
+                        .build()))
+        .handle(SplitService::createResponse);
+  }
+
+  private CompletableFuture<?> sendParts(SplitRequest request, List<SplitCut> parts) {
+    return Futures.collectResults(
+        IntStream.range(0, parts.size())
+            .mapToObj(child ->
+                sendPart(request, request.getShard() * parts.size() + child, parts.get(child)))
+            .toList());
   }
 
   private CompletableFuture<Empty> sendPart(SplitRequest request, int shard, SplitCut part) {
@@ -115,16 +124,16 @@ final class SplitService {
   private CompletableFuture<Empty> receivePart(ReceiveSplitRequest request) {
     return openSession(request.getShard(), request.getOperation())
         .thenCompose(session -> session.receivePart(request))
-        .handle((_, failure) -> createResponse(failure));
+        .handle((_, failure) -> createResponse(Empty.getDefaultInstance(), failure));
   }
 
   /**
    * A full disk aborts the split, because its retries would keep the table locked and the disk
    * full.
    */
-  private static Empty createResponse(@Nullable Throwable cause) {
+  private static <T> T createResponse(T response, @Nullable Throwable cause) {
     if (cause == null) {
-      return Empty.getDefaultInstance();
+      return response;
     }
     FdRepairException failure = FdRepairException.from(cause);
     if (failure instanceof DiskReserve.DiskFullException) {
@@ -168,6 +177,7 @@ final class SplitService {
     private final SplitFiles files;
     private CompletableFuture<?> lastRound = CompletableFuture.allOf();
     private volatile boolean hasSpace;
+    private volatile boolean hasFoundPurgedKey;
 
     /** Belongs to the running round. */
     private @Nullable TableSplitter splitter;
@@ -196,6 +206,11 @@ final class SplitService {
               .thenCompose(cut -> replica.startReadTask(() -> splitCut(cut, request)));
       lastRound = round;
       return round;
+    }
+
+    /** Whether the purged key belongs to this shard, and no round has found it in a file. */
+    boolean lacksPurgedKey(SplitRequest request) {
+      return request.hasPurge() && createPurge(request).key() != null && !hasFoundPurgedKey;
     }
 
     CompletableFuture<?> receivePart(ReceiveSplitRequest request) {
@@ -281,7 +296,8 @@ final class SplitService {
 
     private TableSplitter createSplitter(SplitRequest request) {
       if (request.hasPurge()) {
-        return TableSplitter.createForPurge(table.files(), createPurge(request), files::addFile);
+        return TableSplitter.createForPurge(
+            table.files(), createPurge(request), files::addFile, () -> hasFoundPurgedKey = true);
       }
       OperationAttempt split = request.getOperation();
       int childCount = split.getNewShardCount() / split.getShardCount();

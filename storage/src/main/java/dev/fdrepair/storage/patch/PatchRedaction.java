@@ -24,14 +24,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A patch without the values of a purged row. Every entry keeps its number, so the superseded flags
  * stay valid. The row's own entries have no effect on a table that lacks the row.
+ *
+ * @param isDryRun whether no row has ever had the patch's new values, so that they are redacted too
  */
-public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge) {
+public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge, boolean isDryRun) {
   /** Whether the redacted patch differs from the original. */
   public boolean isNeeded() {
     if (purge.key() != null && !patch.findEntries(PrimaryKey.of(purge.key())).isEmpty()) {
       return true;
     }
-    return patch.segments().stream().anyMatch(this::hasUniqueVote)
+    return patch.segments().stream().anyMatch(this::hasUniqueValue)
         || IntStream.range(0, patch.decisionBlocks().getBlockCount())
             .mapToObj(patch.decisionBlocks()::readBlock)
             .anyMatch(block -> !Arrays.equals(block, purge.decisionRedactor().apply(block)));
@@ -66,10 +68,13 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge) {
     }
     StoredVotes.Builder votes = readVotes(segment, row).toBuilder();
     votes.getVotesBuilderList().stream()
-        .filter(this::hasUniqueValue)
+        .filter(vote -> isUniqueVote(segment, row, vote))
         .forEach(vote -> vote.setLiteral(Messages.encodeValue(RowPurge.REDACTED_VALUE)));
     cells.set(PatchFormat.VOTES_COLUMN, Messages.encodeCell(votes.build()));
     if (!segment.getKey(row).values().equals(purge.key())) {
+      if (proposesUniqueValue(segment, row)) {
+        cells.set(PatchFormat.NEW_VALUE_COLUMN, RowPurge.REDACTED_VALUE);
+      }
       return cells;
     }
     boolean isLogged =
@@ -93,14 +98,33 @@ public record PatchRedaction(TableFiles files, Patch patch, RowPurge purge) {
     return cells;
   }
 
-  private boolean hasUniqueVote(Segment segment) {
+  private boolean hasUniqueValue(Segment segment) {
     return IntStream.range(0, segment.getRowCount())
-        .anyMatch(
-            row -> readVotes(segment, row).getVotesList().stream().anyMatch(this::hasUniqueValue));
+        .anyMatch(row ->
+            proposesUniqueValue(segment, row)
+                || readVotes(segment, row).getVotesList().stream()
+                    .anyMatch(vote -> isUniqueVote(segment, row, vote)));
   }
 
-  private boolean hasUniqueValue(StoredVoteOrBuilder vote) {
-    return vote.hasLiteral() && purge.isUniqueValue().test(Messages.decodeValue(vote.getLiteral()));
+  private boolean proposesUniqueValue(Segment segment, int row) {
+    Value newValue = isDryRun ? PatchFormat.readNewValue(segment, row) : null;
+    return newValue != null
+        && !newValue.equals(segment.getColumn(PatchFormat.OLD_VALUE_COLUMN).getValue(row))
+        && purge
+            .uniqueValues()
+            .containsCell(PatchFormat.readCause(segment, row).getColumn(), newValue);
+  }
+
+  /** The rewrite of a determinant has the votes of its rule's dependent. */
+  private boolean isUniqueVote(Segment segment, int row, StoredVoteOrBuilder vote) {
+    if (!vote.hasLiteral()) {
+      return false;
+    }
+    Value value = Messages.decodeValue(vote.getLiteral());
+    StoredRewriteCause cause = PatchFormat.readCause(segment, row);
+    return purge.uniqueValues().containsCell(cause.getColumn(), value)
+        || cause.getRuleIndexesList().stream()
+            .anyMatch(rule -> purge.uniqueValues().containsDependent(rule, value));
   }
 
   private static StoredVotes readVotes(Segment segment, int row) {

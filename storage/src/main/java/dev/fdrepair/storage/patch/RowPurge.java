@@ -2,7 +2,7 @@ package dev.fdrepair.storage.patch;
 
 import dev.fdrepair.core.Value;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * What the purge of one row removes from one shard's files.
  *
  * @param key the row's key, or null if another shard has the row
- * @param isUniqueValue selects the row's values that no other row has
+ * @param uniqueValues recognizes the row's values that no other row has
+ * @param isDryRun selects the ids of the operations whose patches have never been committed
  * @param decisionRedactor returns a decision block without those values, or else its argument
  */
 public record RowPurge(
     @Nullable List<Value> key,
-    Predicate<Value> isUniqueValue,
+    UniqueValues uniqueValues,
+    LongPredicate isDryRun,
     UnaryOperator<byte[]> decisionRedactor) {
   /** Replaces a value outside of the row's own log lines. */
   public static final Value REDACTED_VALUE = Value.of("[purged]");
@@ -24,4 +26,12 @@ public record RowPurge(
   static final Value REDACTED_OLD_VALUE = Value.of("[purged old value]");
 
   static final Value REDACTED_NEW_VALUE = Value.of("[purged new value]");
+
+  /** A value is unique within its column, so the same text in another column is unrelated. */
+  public interface UniqueValues {
+    boolean containsCell(int column, Value value);
+
+    /** Like {@link #containsCell}, for the dependent of the rule with {@code ruleIndex}. */
+    boolean containsDependent(int ruleIndex, Value value);
+  }
 }

@@ -11,6 +11,11 @@ interface PatchMapper {
   /** Returns each child's file, which exists even if it has no entry. */
   List<String> splitPatch(String name);
 
+  /** Like {@link #splitPatch}, for the file that the operation with {@code operationId} staged. */
+  default List<String> splitLog(long operationId, String name) {
+    return splitPatch(name);
+  }
+
   boolean hasEntries(String patchName, int child);
 
   ByteString selectFlags(String patchName, ByteString flags, int child);

@@ -20,7 +20,9 @@ import java.util.Optional;
 final class PatchPurger implements PatchMapper {
   private final SplitContext context;
   private final RowPurge purge;
-  private final Map<String, String> replacementsByName = new HashMap<>();
+  private final Map<PatchUse, String> replacementsByUse = new HashMap<>();
+
+  private record PatchUse(String name, boolean isDryRun) {}
 
   PatchPurger(SplitContext context, RowPurge purge) {
     this.context = context;
@@ -29,7 +31,13 @@ final class PatchPurger implements PatchMapper {
 
   @Override
   public List<String> splitPatch(String name) {
-    return List.of(replacementsByName.computeIfAbsent(name, this::redactPatch));
+    return List.of(replacementsByUse.computeIfAbsent(new PatchUse(name, false), this::redactPatch));
+  }
+
+  @Override
+  public List<String> splitLog(long operationId, String name) {
+    var use = new PatchUse(name, purge.isDryRun().test(operationId));
+    return List.of(replacementsByUse.computeIfAbsent(use, this::redactPatch));
   }
 
   @Override
@@ -51,7 +59,9 @@ final class PatchPurger implements PatchMapper {
   public Optional<ArchiveRecord> selectArchivedLog(
       LogArchive archive, ArchiveRecord record, int child) {
     RewriteLog log = archive.decodeLog(record);
-    var redaction = new PatchRedaction(context.files(), log.getPatch(), purge);
+    var redaction =
+        new PatchRedaction(
+            context.files(), log.getPatch(), purge, purge.isDryRun().test(log.getOperationId()));
     if (!redaction.isNeeded()) {
       return Optional.of(record);
     }
@@ -70,11 +80,11 @@ final class PatchPurger implements PatchMapper {
     }
   }
 
-  private String redactPatch(String name) {
-    Patch patch = Patch.open(context.files(), name);
-    var redaction = new PatchRedaction(context.files(), patch, purge);
+  private String redactPatch(PatchUse use) {
+    Patch patch = Patch.open(context.files(), use.name());
+    var redaction = new PatchRedaction(context.files(), patch, purge, use.isDryRun());
     if (!redaction.isNeeded()) {
-      return name;
+      return use.name();
     }
     try (FramedFile.Writer file = context.createFile(FileKind.PATCH, patch.formatVersion())) {
       return file.finishDurably(redaction.writePatch(file));

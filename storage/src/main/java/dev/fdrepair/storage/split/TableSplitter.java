@@ -98,13 +98,23 @@ public final class TableSplitter {
 
   /**
    * Returns a splitter with one child, which gets everything that {@code purge} does not remove.
+   * {@code matchListener} runs on any thread whenever a file has the purged key.
    */
   public static TableSplitter createForPurge(
-      TableFiles storeFiles, RowPurge purge, Consumer<String> newFileListener) {
+      TableFiles storeFiles,
+      RowPurge purge,
+      Consumer<String> newFileListener,
+      Runnable matchListener) {
     return new TableSplitter(
         storeFiles,
         1,
-        key -> key.equals(purge.key()) ? SplitContext.NO_CHILD : 0,
+        key -> {
+          if (!key.equals(purge.key())) {
+            return 0;
+          }
+          matchListener.run();
+          return SplitContext.NO_CHILD;
+        },
         newFileListener,
         _ -> {},
         purge);
@@ -166,7 +176,7 @@ public final class TableSplitter {
     StoredOperation.Builder part = operation.toBuilder();
     String patch = operation.getPatchFileName();
     if (!patch.equals(PatchWriter.NO_FILE)) {
-      part.setPatchFileName(patches.splitPatch(patch).get(child));
+      part.setPatchFileName(patches.splitLog(operation.getOperationId(), patch).get(child));
     }
     if (operation.hasSnapshot()) {
       part.setSnapshot(selectLayers(operation.getSnapshot(), child));

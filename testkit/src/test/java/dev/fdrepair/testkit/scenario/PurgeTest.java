@@ -20,6 +20,7 @@ import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -177,6 +178,24 @@ class PurgeTest {
       assertThat(table.get(KEY)).isEmpty();
       assertThat(table.count(Filter.equalTo("name", "new"))).isEqualTo(expectedCount).isPositive();
       awaitRemoval(fixture, SECRET);
+    }
+  }
+
+  @Test
+  void followerWithAFullDiskLosesTheValuesToo() {
+    try (var fixture = new ClusterFixture(5, 3)) {
+      fixture.loadDirtyTable(10);
+      Table table = fixture.client.openTable(TABLE);
+      table.put(KEY, Map.of("city", "secret"));
+      SimulatedDisk disk = fixture.cluster.getDisk(2);
+      disk.setCapacityBytes(disk.getUsedBytes() + (50 << 20));
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+
+      fixture.admin.purgeRow(TABLE, KEY.values());
+
+      awaitRemoval(fixture, SECRET);
+      disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      fixture.cluster.awaitReady();
     }
   }
 

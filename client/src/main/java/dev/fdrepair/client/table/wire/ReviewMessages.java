@@ -25,6 +25,7 @@ import dev.fdrepair.rpc.TrafficClass;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,5 +105,15 @@ public final class ReviewMessages {
 
   public static String truncateValue(Value value) {
     return Abbreviations.truncateText(value.toString(), MAX_TEXT_LENGTH);
+  }
+
+  /**
+   * Returns the start of the value if {@link #truncateValue} may have shortened it to {@code text}.
+   */
+  public static Optional<String> findTruncatedPrefix(String text) {
+    // A cut before a surrogate pair leaves one character less.
+    return text.length() >= MAX_TEXT_LENGTH - 1 && text.endsWith(Abbreviations.ELLIPSIS)
+        ? Optional.of(text.substring(0, text.length() - Abbreviations.ELLIPSIS.length()))
+        : Optional.empty();
   }
 }

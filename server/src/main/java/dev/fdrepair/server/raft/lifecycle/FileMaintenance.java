@@ -85,8 +85,15 @@ final class FileMaintenance {
     parts.files().collectGarbage(names);
   }
 
-  /** Whether replacing {@code log} with {@code snapshot} would free a useful amount of space. */
+  /**
+   * Whether replacing {@code log} with {@code snapshot} would free a useful amount of space, or
+   * remove purged values.
+   */
   boolean hasObsoleteData(LogStore log, Snapshot snapshot) {
+    if (log.getLogEnd().getPosition() > 0
+        && parts.stateMachine().hasMissedPurge(snapshot.getCheckpointManifest())) {
+      return true;
+    }
     Set<String> names = log.getReferencedFiles();
     EntryCodec.listFiles(snapshot).forEach(names::remove);
     return names.stream()
@@ -151,9 +158,14 @@ final class FileMaintenance {
    * apply.
    */
   private void compactLog(RaftInstance<?> instance, LogStore log, Predicate<String> isObsolete) {
-    log.findLastEntryWithFile(
-            Math.min(lastReleasePosition, log.getSnapshot().getPosition()), isObsolete)
+    long releasablePosition = Math.min(lastReleasePosition, log.getSnapshot().getPosition());
+    log.findLastEntryWithFile(releasablePosition, isObsolete)
         .ifPresent(instance::dropEntriesThrough);
+    // A follower that cannot store a purge's files discards its data only for a later snapshot.
+    long purgePosition = parts.stateMachine().getPurgePosition();
+    if (purgePosition > log.getTruncatedPosition() && purgePosition <= releasablePosition) {
+      instance.dropEntriesThrough(purgePosition);
+    }
     lastReleasePosition = log.getLogEnd().getPosition();
     if (log.getEntries().size() > context.options().getRetainedEntryCount()
         || hasPurgedValues(log.getSnapshot())

@@ -1,7 +1,10 @@
 package dev.fdrepair.server.shard.review;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.client.table.proto.ColumnText;
@@ -16,16 +19,27 @@ import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.patch.RowPurge;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Recognizes the unique values of a purged row by their hashes. Immutable. */
-public final class PurgeFilter {
+/** Recognizes the unique values of a purged row by their columns and hashes. Immutable. */
+public final class PurgeFilter implements RowPurge.UniqueValues {
   /** Decisions, votes and histories abbreviate long values, but keep at least this prefix. */
   private static final int HASHED_PREFIX_BYTES = 128;
 
-  private final Set<Long> hashes;
+  /** The column of a value whose request names none, because its sender has version 8. */
+  private static final int ANY_COLUMN = -1;
 
-  private PurgeFilter(Set<Long> hashes) {
-    this.hashes = hashes;
+  private final SetMultimap<Long, Integer> columnsByHash = HashMultimap.create();
+  private final ListMultimap<Integer, PurgedRow.RuleColumns> rulesByIndex;
+
+  private PurgeFilter(PurgedRow row) {
+    for (int index = 0; index < row.getUniqueValueHashesCount(); index++) {
+      columnsByHash.put(
+          row.getUniqueValueHashes(index),
+          row.getUniqueValueColumnsCount() == 0 ? ANY_COLUMN : row.getUniqueValueColumns(index));
+    }
+    rulesByIndex = Multimaps.index(row.getRulesList(), PurgedRow.RuleColumns::getIndex);
   }
 
   public static long hashValue(Value value) {
@@ -35,15 +49,37 @@ public final class PurgeFilter {
   /** Returns what {@code shard} removes from its files. */
   public static RowPurge createPurge(PurgedRow row, Partitioner partitioner, int shard) {
     List<Value> key = row.getKeyList().stream().map(Messages::decodeValue).toList();
-    var filter = new PurgeFilter(Set.copyOf(row.getUniqueValueHashesList()));
+    var filter = new PurgeFilter(row);
     return new RowPurge(
         partitioner.getShardOfKey(key) == shard ? key : null,
-        filter::isUniqueValue,
+        filter,
+        Set.copyOf(row.getDryRunOperationIdsList())::contains,
         filter::redactBlock);
   }
 
-  private boolean isUniqueValue(Value value) {
-    return hashes.contains(hashValue(value));
+  @Override
+  public boolean containsCell(int column, Value value) {
+    Set<Integer> columns = columnsByHash.get(hashValue(value));
+    return columns.contains(column) || columns.contains(ANY_COLUMN);
+  }
+
+  @Override
+  public boolean containsDependent(int ruleIndex, Value value) {
+    return containsRuleCell(ruleIndex, value, rule -> Stream.of(rule.getDependent()));
+  }
+
+  /**
+   * A log does not record the version of its rules, so each rule that has ever had {@code
+   * ruleIndex} counts. If no such rule is known, every column does.
+   */
+  private boolean containsRuleCell(
+      int ruleIndex, Value value, Function<PurgedRow.RuleColumns, Stream<Integer>> columnSelector) {
+    List<PurgedRow.RuleColumns> rules = rulesByIndex.get(ruleIndex);
+    return columnsByHash.containsKey(hashValue(value))
+        && (rules.isEmpty()
+            || rules.stream()
+                .flatMap(columnSelector)
+                .anyMatch(column -> containsCell(column, value)));
   }
 
   private byte[] redactBlock(byte[] block) {
@@ -60,20 +96,25 @@ public final class PurgeFilter {
   }
 
   private DecisionRecord redactDecision(DecisionRecord decision) {
-    DecisionRecord.Builder redacted =
-        decision.toBuilder()
-            .clearKey()
-            .addAllKey(Lists.transform(decision.getKeyList(), this::redactText));
+    DecisionRecord.Builder redacted = decision.toBuilder();
+    for (int index = 0; index < decision.getKeyCount(); index++) {
+      if (isUniqueKeyCell(decision, index)) {
+        redacted.setKey(index, RowPurge.REDACTED_VALUE.toString());
+      }
+    }
     for (ColumnText.Builder cell :
         Iterables.concat(redacted.getChosenBuilderList(), redacted.getSecondBestBuilderList())) {
-      if (cell.hasValue()) {
-        cell.setValue(redactText(cell.getValue()));
+      if (cell.hasValue() && containsCell(cell.getColumn(), Value.of(cell.getValue()))) {
+        cell.setValue(RowPurge.REDACTED_VALUE.toString());
       }
     }
     return redacted.build();
   }
 
-  private String redactText(String text) {
-    return isUniqueValue(Value.of(text)) ? RowPurge.REDACTED_VALUE.toString() : text;
+  private boolean isUniqueKeyCell(DecisionRecord decision, int index) {
+    return containsRuleCell(
+        decision.getRuleIndex(),
+        Value.of(decision.getKey(index)),
+        rule -> rule.getDeterminantList().stream().skip(index).limit(1));
   }
 }

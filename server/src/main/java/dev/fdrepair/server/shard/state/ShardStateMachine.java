@@ -188,6 +188,12 @@ public final class ShardStateMachine implements StateMachine<CommandResult> {
   }
 
   @Override
+  public boolean hasMissedPurge(ByteString manifest) {
+    return Messages.parseMessage(ShardManifest.parser(), manifest).getPurgePosition()
+        > getPurgePosition();
+  }
+
+  @Override
   public Collection<String> getLiveFiles() {
     // This periodic call releases what has been compacted since the last write.
     measureMemtables();
