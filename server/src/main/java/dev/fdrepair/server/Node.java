@@ -384,7 +384,7 @@ public final class Node implements AutoCloseable {
         new SplitStager(
             environment.scheduler(),
             participants,
-            new PurgePlanner(controller, createClient())::createRequest);
+            new PurgePlanner(controller, createClient())::createPlan);
     return kind ->
         switch (kind) {
           case BACKUP, RESTORE -> new JobStager(controller);

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * controller's records. The table's lock keeps passes from logging further values.
  */
 public record PurgePlanner(Controller controller, FdRepairClient client) {
-  public SplitStager.Plan createRequest(StagingAttempt attempt) {
+  public SplitStager.Plan createPlan(StagingAttempt attempt) {
     OperationRecord purge = attempt.operation();
     Table table = client.openTable(purge.getTable().getName());
     var key = new Key(Lists.transform(purge.getPurgedKeyList(), Messages::decodeValue));
