@@ -8,7 +8,6 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.ClientKind;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryChecker;
@@ -83,8 +82,12 @@ class TransactionsProcessTest {
     sql.connection().commit();
     other.execute("DROP TABLE recreated");
     other.execute(creation);
+    sql.execute(upsert);
+    sql.connection().commit();
 
     sql.execute(upsert);
+    other.execute("DROP TABLE recreated");
+    other.execute(creation);
     SqlClient.assertSqlState("40001", sql.connection()::commit);
     assertThat(other.selectRows("SELECT * FROM recreated")).isEmpty();
     sql.execute(upsert);
@@ -191,12 +194,10 @@ class TransactionsProcessTest {
   void updateCountsOfANonAtomicBatchMatchWhatWasCommitted() throws SQLException {
     other.execute("SET fdrepair.atomic_batches = off");
 
-    long reportedCount = executeFailingBatch(other, "m", 3);
-
-    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'm'")).hasSize(3);
-    ExpectedFailure.expectFailure(
-        "statements reported as applied",
-        () -> assertThat(reportedCount).as("statements reported as applied").isEqualTo(3));
+    assertThat(executeFailingBatch(other, "m", 3)).isZero();
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'm'")).isEmpty();
+    assertThat(executeFailingBatch(other, "m", 300)).isEqualTo(255);
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'm'")).hasSize(255);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.fdrepair.sql.engine.BatchReader;
 import dev.fdrepair.sql.engine.Engine;
 import dev.fdrepair.sql.engine.EngineQuery;
 import dev.fdrepair.sql.engine.PureFunctions;
+import dev.fdrepair.sql.engine.SingleScan;
 import dev.fdrepair.sql.fragment.proto.Fragment;
 import dev.fdrepair.sql.fragment.proto.SmallInput;
 import dev.fdrepair.sql.relation.RowStream;
@@ -36,9 +37,10 @@ public record FragmentExecutor(FdRepairClient client, Engine engine) {
                     input.getColumnCount(), columns -> readSmallInput(input, columns))));
     inputs.put(
         fragment.getScanIndex(),
-        new EngineQuery.Input(
-            table.getSchema().getColumnCount(),
-            columns -> scanShard(table, fragment.getScan(), columns)));
+        SingleScan.restrictInput(
+            new EngineQuery.Input(
+                table.getSchema().getColumnCount(),
+                columns -> scanShard(table, fragment.getScan(), columns))));
     return engine.execute(
         new EngineQuery(
             fragment.getSql(),

@@ -2,9 +2,11 @@ package dev.fdrepair.sql.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.fdrepair.sql.engine.BatchReader;
 import dev.fdrepair.sql.engine.EngineQuery;
+import dev.fdrepair.sql.engine.SingleScan;
 import dev.fdrepair.sql.fragment.FragmentReader;
 import dev.fdrepair.sql.fragment.RowLists;
 import dev.fdrepair.sql.fragment.proto.Fragment;
@@ -43,8 +45,11 @@ final class Inputs {
     this.context = context;
   }
 
-  Map<Integer, EngineQuery.Input> toMap() {
-    return inputsById;
+  /** {@code isRepeatable} says whether the statement's cut gives a second scan the same rows. */
+  Map<Integer, EngineQuery.Input> toMap(boolean isRepeatable) {
+    return isRepeatable
+        ? inputsById
+        : ImmutableMap.copyOf(Maps.transformValues(inputsById, SingleScan::restrictInput));
   }
 
   /** Says that the client receives the rows as they arrive, so that their number has no limit. */

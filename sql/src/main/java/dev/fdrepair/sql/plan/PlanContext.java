@@ -18,6 +18,11 @@ public interface PlanContext {
     throw SqlException.ofUnsupported("fdrepair.changes outside a session");
   }
 
+  /** Whether an earlier read of the statement has chosen the state of all of its tables. */
+  default boolean hasStatementCut() {
+    return false;
+  }
+
   ZoneId getTimeZone();
 
   /** Calls a function that {@code functions.txt} defines as {@code session}. */

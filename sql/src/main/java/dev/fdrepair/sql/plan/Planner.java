@@ -260,7 +260,8 @@ public final class Planner implements AutoCloseable {
         .getExecutor()
         .engine()
         .execute(
-            new EngineQuery(sql, getInputs().toMap(), context.getTimeZone(), this::callFunction))
+            new EngineQuery(
+                sql, getInputs().toMap(mayRepeatScans), context.getTimeZone(), this::callFunction))
         .mapRows(row -> formatRow(row, outputs));
   }
 
@@ -274,10 +275,10 @@ public final class Planner implements AutoCloseable {
 
   /**
    * A statement with several scans reads all tables in one cut. So does a subplan, after which
-   * further scans may be bound.
+   * further scans may be bound, and so does each further planner of the statement.
    */
   private void retainVersions() {
-    if (scans.size() > 1 || hasSubplan) {
+    if (scans.size() > 1 || hasSubplan || context.hasStatementCut()) {
       scans.forEach(scan -> scan.getRelation().retainVersion());
     }
   }

@@ -18,7 +18,6 @@ import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class ChangeReader implements Relation, StatementCut.Reader {
           "the transaction has pinned a version of \"%s\", which lacks changes that precede this cursor; call fdrepair.change_cursor before the first read",
           tableName);
     }
-    return table.table().fetchCursor().toString();
+    return session.getTransaction().fetchCursor(table).toString();
   }
 
   /** A copy would never receive the cells of a column that a cached table lacks. */
@@ -93,8 +92,14 @@ final class ChangeReader implements Relation, StatementCut.Reader {
   }
 
   @Override
-  public Optional<OpenTable> findCutTable() {
-    return Optional.of(table);
+  public OpenTable getTable() {
+    return table;
+  }
+
+  /** One read finds the deleted keys, and another the changed rows. */
+  @Override
+  public int getShardReadCount() {
+    return 2;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.session;
 
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Table;
@@ -34,6 +35,12 @@ public record OpenTable(Table table, Columns columns) {
 
   long getId() {
     return table.getDescriptor().getTableId();
+  }
+
+  /** Whether {@code current} describes the same table with the same columns. */
+  boolean matchesDescriptor(TableDescriptor current) {
+    return current.getTableId() == getId()
+        && current.getSchema().equals(table.getDescriptor().getSchema());
   }
 
   /** Like {@link Table#getAll} for one key, but without pinning a version at the controller. */

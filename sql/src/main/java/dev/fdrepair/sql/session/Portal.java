@@ -54,14 +54,20 @@ public final class Portal implements AutoCloseable {
         : session.describeResult(statement, arguments);
   }
 
-  /** Executes the statement on the first call. A later call returns the remaining rows. */
+  /** Like {@link #execute(Session, ResultCheck)}, for a caller that can use any result. */
   @CanIgnoreReturnValue
   public Result execute(Session session) {
+    return execute(session, ResultCheck.NONE);
+  }
+
+  /** Executes the statement on the first call. A later call returns the remaining rows. */
+  @CanIgnoreReturnValue
+  public Result execute(Session session, ResultCheck check) {
     session.getTransaction().checkAccepts(statement);
     checkNoRowsLost();
     if (result == null) {
       savepointSequence = session.getTransaction().getSavepointSequence();
-      result = session.executeStatement(statement, arguments);
+      result = session.executeStatement(statement, arguments, check);
       successListener.accept(session);
       if (result instanceof Result.Rows) {
         resultMemory = session.getMemory().detachMessageAccount();
@@ -118,10 +124,8 @@ public final class Portal implements AutoCloseable {
     if (resultMemory != null) {
       resultMemory.close();
     }
-    if (result instanceof Result.Rows rows) {
-      rows.stream().close();
-    } else if (result instanceof Result.CopyOut copy) {
-      copy.rows().stream().close();
+    if (result != null) {
+      result.closeRows();
     }
   }
 

@@ -5,8 +5,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.type.Datum;
 import dev.fdrepair.sql.type.Field;
-import dev.fdrepair.sql.type.SqlException;
-import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -114,16 +112,33 @@ public final class PreparedStatement {
 
     @Override
     public Result.Rows execute(Session session, List<Datum> arguments) {
-      Result.Rows rows = query.execute(session, arguments);
+      return execute(session, arguments, ResultCheck.NONE);
+    }
+
+    @Override
+    public Result.Rows execute(Session session, List<Datum> arguments, ResultCheck check) {
+      Result.Rows rows =
+          query.execute(
+              session,
+              arguments,
+              (fields, writtenRows) -> {
+                if (!matchesDescription(fields)) {
+                  throw new ChangedResultException();
+                }
+                check.checkRows(fields, writtenRows);
+              });
+      if (!matchesDescription(rows.fields())) {
+        rows.stream().close();
+        throw new ChangedResultException();
+      }
       if (isDescriptionDeferred) {
         describedFields = rows.fields();
-      } else if (describedFields != null && !describedFields.equals(rows.fields())) {
-        rows.stream().close();
-        throw new SqlException(
-            SqlState.INVALID_SQL_STATEMENT_NAME,
-            "the columns of the result have changed; prepare the statement again");
       }
       return rows;
+    }
+
+    private boolean matchesDescription(List<Field> fields) {
+      return isDescriptionDeferred || describedFields == null || describedFields.equals(fields);
     }
   }
 }

@@ -13,4 +13,9 @@ public interface Query extends Statement {
 
   @Override
   Result.Rows execute(Session session, List<Datum> arguments);
+
+  @Override
+  default Result.Rows execute(Session session, List<Datum> arguments, ResultCheck check) {
+    return execute(session, arguments);
+  }
 }

@@ -10,6 +10,15 @@ import java.util.function.ToLongFunction;
 
 /** What the protocol exchanges with the client after a statement has started. */
 public sealed interface Result {
+  /** Releases the source of the unread rows, if there are any. */
+  default void closeRows() {
+    if (this instanceof Rows rows) {
+      rows.stream().close();
+    } else if (this instanceof CopyOut copy) {
+      copy.rows().closeRows();
+    }
+  }
+
   /** The statement is complete. {@code tag} is empty for an empty query. */
   record Completion(String tag) implements Result {}
 

@@ -86,9 +86,12 @@ public record RowChange(Kind kind, Key key, EncodedCells cells, @Nullable Filter
     return newRow;
   }
 
+  public int getConditionBytes(Schema schema) {
+    return condition == null ? 0 : condition.toMessage(schema).getSerializedSize();
+  }
+
   long getByteCount(Schema schema) {
-    int conditionBytes = condition == null ? 0 : condition.toMessage(schema).getSerializedSize();
-    return conditionBytes
+    return getConditionBytes(schema)
         + cells.values().size()
         + key.values().stream().mapToLong(value -> 1L + value.getLength()).sum();
   }

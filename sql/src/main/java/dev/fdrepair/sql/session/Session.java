@@ -4,9 +4,9 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.ControllerMethods;
-import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
@@ -26,6 +26,7 @@ import dev.fdrepair.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,6 +88,9 @@ public final class Session implements AutoCloseable {
 
   /** The tables that the running statement has opened. */
   private final List<OpenTable> statementTables = new ArrayList<>();
+
+  /** Those of the statement's tables whose columns a shard or the controller has confirmed. */
+  private final Set<Long> confirmedTableIds = new HashSet<>();
 
   /** Lists the reads of the running statement. */
   private Supplier<List<Relation>> readLister = List::of;
@@ -225,6 +229,8 @@ public final class Session implements AutoCloseable {
   }
 
   private OpenTable openCachedTable(RelationName name) {
+    tablesByName.computeIfPresent(
+        name.getTableName(), (_, table) -> table.table().hasAddedColumns() ? null : table);
     if (tablesByName.containsKey(name.getTableName())) {
       tableCacheHitCount++;
       usesCachedTable = true;
@@ -239,16 +245,44 @@ public final class Session implements AutoCloseable {
     tablesByName.clear();
   }
 
-  public Relation openReader(OpenTable table) {
+  Relation openReader(OpenTable table) {
+    return createReader(table);
+  }
+
+  /**
+   * Opens the rows for a statement that changes them only if the cells that it read are unchanged.
+   */
+  public Relation openWriteTarget(OpenTable table) {
+    return createReader(table).markAsWriteTarget();
+  }
+
+  /**
+   * Like {@link #openWriteTarget}, for a statement that reads the rows of {@code keys} one by one.
+   * They are fetched now, so they have all or nothing of each write.
+   */
+  public PrefetchedRows prefetchWriteTarget(OpenTable table, List<Key> keys) {
+    TableReader fetcher = createReader(table).markAsWriteTarget();
+    try {
+      if (hasStatementCut()) {
+        fetcher.retainVersion();
+      }
+      Map<Key, Row> storedRows = fetcher.fetchRows(keys);
+      return new PrefetchedRows(
+          createReader(table).withStoredRows(storedRows),
+          createWriter(table).selectExistingKeys(keys, storedRows));
+    } finally {
+      fetcher.close();
+    }
+  }
+
+  private TableReader createReader(OpenTable table) {
     return new TableReader(
         transaction, table, () -> checkCachedColumns(table), this::acquireCut, memory);
   }
 
   /** Returns {@code columns} of the row with {@code key}, as the transaction sees it. */
   public RowStream readRow(OpenTable table, Key key, List<Integer> columns) {
-    var reader =
-        new TableReader(
-            transaction, table, () -> checkCachedColumns(table), this::acquireCut, memory);
+    TableReader reader = createReader(table);
     try {
       return reader.readKeys(List.of(key), columns);
     } finally {
@@ -258,10 +292,24 @@ public final class Session implements AutoCloseable {
 
   /** Returns the running statement's cut, with the caller as a further user. */
   StatementCut acquireCut() {
+    StatementCut cut = openStatementCut();
+    cut.addUser();
+    return cut;
+  }
+
+  /** Makes all further reads of the running statement see one state of its tables. */
+  public void retainCut() {
+    var _ = openStatementCut();
+  }
+
+  boolean hasStatementCut() {
+    return statementCut != null;
+  }
+
+  private StatementCut openStatementCut() {
     if (statementCut == null) {
       statementCut = StatementCut.open(transaction, readLister.get());
     }
-    statementCut.addUser();
     return statementCut;
   }
 
@@ -274,12 +322,40 @@ public final class Session implements AutoCloseable {
 
   /** Has the statement repeated if its read has shown that the cached table lacks a column. */
   private void checkCachedColumns(OpenTable table) {
-    if (usesCachedTable
-        && table.table().hasAddedColumns()
-        && transaction.findUsedTable(table.getName()) == null) {
-      throw new SqlException(
-          SqlState.UNDEFINED_COLUMN, "columns were added to \"%s\"", table.getName());
+    if (mayBeStale(table)) {
+      if (table.table().hasAddedColumns()) {
+        throw createStaleTableError(table);
+      }
+      confirmedTableIds.add(table.getId());
     }
+  }
+
+  /**
+   * Asks the controller about the cached tables that the statement has not read, because its result
+   * and the rest of the transaction have their columns.
+   */
+  private void confirmUnreadTables() {
+    for (OpenTable table : statementTables) {
+      if (mayBeStale(table)
+          && confirmedTableIds.add(table.getId())
+          && client
+              .getAdminClient()
+              .findTable(table.getName())
+              .filter(table::matchesDescriptor)
+              .isEmpty()) {
+        throw createStaleTableError(table);
+      }
+    }
+  }
+
+  /** Whether {@code table} may be from the cache, and the transaction is not yet bound to it. */
+  private boolean mayBeStale(OpenTable table) {
+    return usesCachedTable && transaction.findUsedTable(table.getName()) == null;
+  }
+
+  private static SqlException createStaleTableError(OpenTable table) {
+    return new SqlException(
+        SqlState.UNDEFINED_COLUMN, "columns were added to \"%s\"", table.getName());
   }
 
   /**
@@ -290,6 +366,7 @@ public final class Session implements AutoCloseable {
     if (!transaction.isSingleStatement()) {
       return write.get();
     }
+    transaction.markAsAtomicWriteStatement();
     Scheduler scheduler = client.getEnvironment().scheduler();
     long deadlineNanos = scheduler.getNanoTime() + CONFLICT_TIMEOUT.toNanos();
     long initialBytes = memory.getMessageAccount().getReservedBytes();
@@ -298,12 +375,13 @@ public final class Session implements AutoCloseable {
         T result = write.get();
         transaction.commitStatement();
         return result;
-      } catch (WriteConflictException | FdRepairException failure) {
+      } catch (SqlException | FdRepairException failure) {
         releaseCut();
         transaction.discardStatement();
         boolean isConflict =
-            !(failure instanceof FdRepairException cause)
-                || cause.getCode() == ErrorCode.VERSION_EXPIRED;
+            failure instanceof WriteConflictException
+                || (failure instanceof FdRepairException cause
+                    && cause.getCode() == ErrorCode.VERSION_EXPIRED);
         if (!isConflict || scheduler.getNanoTime() > deadlineNanos) {
           throw failure;
         }
@@ -318,6 +396,11 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Notes a change whose condition the statement has found not to hold. */
+  public void addSkippedChange(OpenTable table, RowChange change) {
+    transaction.getSkippedChanges().addChange(table, change);
+  }
+
   /** Adds a change to the transaction whose condition the statement has found to hold. */
   public void addCheckedChange(OpenTable table, RowChange change) {
     transaction.getWrites().addChange(table, change);
@@ -325,20 +408,25 @@ public final class Session implements AutoCloseable {
 
   /** Returns a new set of those of {@code keys} whose rows exist for the transaction. */
   public Set<Key> findExistingKeys(OpenTable table, List<Key> keys) {
-    return new TableWriter(transaction, table)
-        .findExistingKeys(
-            keys,
-            Optional.ofNullable(statementCut).flatMap(cut -> cut.findView(table)).orElse(null));
+    return createWriter(table).findExistingKeys(keys);
   }
 
   /** Makes {@code changes} in the transaction, and returns the number whose conditions held. */
   public int changeRows(ChangeSet changes) {
-    var writer = new TableWriter(transaction, changes.getTable());
+    var writer = createWriter(changes.getTable());
     if (!transaction.isSingleStatement()) {
-      return writer.bufferChanges(changes.getChanges());
+      return writer.bufferChanges(changes.getChanges(), mayBeStale(changes.getTable()));
     }
     cancellation.beginWrite();
     return writer.writeChanges(changes.getChanges());
+  }
+
+  private TableWriter createWriter(OpenTable table) {
+    return new TableWriter(
+        transaction,
+        table,
+        Optional.ofNullable(statementCut).flatMap(cut -> cut.findView(table)).orElse(null),
+        () -> checkCachedColumns(table));
   }
 
   /** Returns an empty spool that lasts until the transaction ends. */
@@ -419,33 +507,42 @@ public final class Session implements AutoCloseable {
             .getControllerClient()
             .callLeader(ControllerMethods.GET_TABLE, name, TABLE_CHECK_TIMEOUT);
     try {
-      TableDescriptor current = client.getEnvironment().scheduler().await(response);
-      return current.getTableId() != table.getId()
-          || !current.getSchema().equals(table.table().getDescriptor().getSchema());
+      return !table.matchesDescriptor(client.getEnvironment().scheduler().await(response));
     } catch (FdRepairException failure) {
       return failure.getCode() == ErrorCode.TABLE_NOT_FOUND;
     }
   }
 
-  Result executeStatement(Statement statement, List<Datum> arguments) {
+  Result executeStatement(Statement statement, List<Datum> arguments, ResultCheck check) {
     if (transaction.estimateHeapBytes() > 0 && !statement.isAllowedInFailedTransaction()) {
       memory.admitTransactionGrowth();
     }
-    Result result = retryIfTableIsStale(() -> attemptStatement(statement, arguments));
+    Result result = retryIfTableIsStale(() -> attemptStatement(statement, arguments, check));
     statementTables.forEach(transaction::addUsedTable);
     return result;
   }
 
   /** A subquery can run before the later tables are bound, so only a description has them all. */
-  private Result attemptStatement(Statement statement, List<Datum> arguments) {
+  private Result attemptStatement(Statement statement, List<Datum> arguments, ResultCheck check) {
     readLister =
         () -> {
           Planner planner = createDescriber(arguments);
           statement.bindReads(this, planner);
           return planner.listReads();
         };
+    confirmedTableIds.clear();
+    Result result = null;
     try {
-      return statement.execute(this, arguments);
+      result = statement.execute(this, arguments, check);
+      if (!transaction.isAtomicWriteStatement()) {
+        confirmUnreadTables();
+      }
+      return result;
+    } catch (RuntimeException failure) {
+      if (result != null) {
+        result.closeRows();
+      }
+      throw failure;
     } finally {
       readLister = List::of;
       releaseCut();
@@ -466,20 +563,23 @@ public final class Session implements AutoCloseable {
   private <T> T retryIfTableIsStale(Supplier<T> action) {
     long initialHitCount = tableCacheHitCount;
     int initialWriteCount = transaction.getWrites().size();
+    int initialSkippedCount = transaction.getSkippedChanges().size();
     statementTables.clear();
     try {
       return action.get();
     } catch (SqlException | FdRepairException failure) {
-      boolean mayBeStale = STALE_TABLE_STATES.contains(SqlException.from(failure).getState());
-      if (mayBeStale) {
+      boolean isStaleTableState =
+          STALE_TABLE_STATES.contains(SqlException.from(failure).getState());
+      if (isStaleTableState) {
         statementTables.stream()
             .filter(table -> transaction.findUsedTable(table.getName()) != null)
             .forEach(transaction::fetchCurrentTable);
       }
-      if (tableCacheHitCount == initialHitCount || !mayBeStale) {
+      if (tableCacheHitCount == initialHitCount || !isStaleTableState) {
         throw failure;
       }
       transaction.getWrites().truncate(initialWriteCount);
+      transaction.getSkippedChanges().truncate(initialSkippedCount);
       clearTableCache();
       statementTables.clear();
       usesCachedTable = false;

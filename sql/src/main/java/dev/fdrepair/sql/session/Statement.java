@@ -13,6 +13,14 @@ public interface Statement {
   Result execute(Session session, List<Datum> arguments);
 
   /**
+   * Like {@link #execute(Session, List)}. A write that returns rows runs {@code check} before it
+   * commits.
+   */
+  default Result execute(Session session, List<Datum> arguments, ResultCheck check) {
+    return execute(session, arguments);
+  }
+
+  /**
    * Binds the statement with {@code planner}, which only describes. Returns the columns of the
    * result, or none if it is not {@link Result.Rows}.
    */

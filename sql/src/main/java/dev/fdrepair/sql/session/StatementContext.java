@@ -72,6 +72,11 @@ final class StatementContext implements PlanContext {
   }
 
   @Override
+  public boolean hasStatementCut() {
+    return session.hasStatementCut();
+  }
+
+  @Override
   public ZoneId getTimeZone() {
     return getSettings().timeZone();
   }
@@ -126,6 +131,7 @@ final class StatementContext implements PlanContext {
   private String splitTable(String name) {
     session.getTransaction().checkExplicit("fdrepair.split_table");
     OpenTable table = session.openTable(RelationName.ofTable(name));
+    session.getTransaction().retainCursor(table);
     TableView version = session.getTransaction().openView(table);
     session.getTransaction().addEndAction(version::close);
     TableView view = version.openCut(Filter.ALL);

@@ -1,7 +1,8 @@
 package dev.fdrepair.sql.session;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import dev.fdrepair.client.table.CommonCut;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.sql.plan.Planner;
@@ -10,9 +11,10 @@ import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The one state of all tables that a statement with several reads sees. It lasts until each of its
@@ -24,30 +26,42 @@ final class StatementCut {
 
   private final List<TableView> versions;
   private final CommonCut cut;
+  private final Multiset<Long> readTableIds;
   private int userCount = 1;
 
   /** A relation whose rows come from a table. */
   interface Reader {
-    /** Returns nothing if the relation has a cut of its own. */
-    Optional<OpenTable> findCutTable();
+    OpenTable getTable();
+
+    /** Whether the relation has a cut of its own, and needs no view of the statement's. */
+    default boolean hasOwnCut() {
+      return false;
+    }
+
+    /** Returns how often one scan of the relation reads each shard. */
+    default int getShardReadCount() {
+      return 1;
+    }
   }
 
-  private StatementCut(List<TableView> versions, CommonCut cut) {
+  private StatementCut(List<TableView> versions, CommonCut cut, Multiset<Long> readTableIds) {
     this.versions = versions;
     this.cut = cut;
+    this.readTableIds = readTableIds;
   }
 
   /** Returns a cut with one user. {@code reads} are those of {@link Planner#listReads}. */
   static StatementCut open(Transaction transaction, List<Relation> reads) {
-    ListMultimap<Long, OpenTable> readsByTableId =
-        Multimaps.index(
-            reads.stream()
-                .flatMap(read ->
-                    read instanceof Reader reader ? reader.findCutTable().stream() : Stream.empty())
-                .toList(),
-            OpenTable::getId);
+    Multiset<Long> readTableIds = HashMultiset.create();
+    Map<Long, OpenTable> tablesById = new LinkedHashMap<>();
+    for (Reader reader : Iterables.filter(reads, Reader.class)) {
+      readTableIds.add(reader.getTable().getId(), reader.getShardReadCount());
+      if (!reader.hasOwnCut()) {
+        tablesById.putIfAbsent(reader.getTable().getId(), reader.getTable());
+      }
+    }
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      Optional<StatementCut> cut = tryOpen(transaction, Multimaps.asMap(readsByTableId).values());
+      Optional<StatementCut> cut = tryOpen(transaction, tablesById.values(), readTableIds);
       if (cut.isPresent()) {
         return cut.get();
       }
@@ -58,17 +72,18 @@ final class StatementCut {
   }
 
   private static Optional<StatementCut> tryOpen(
-      Transaction transaction, Collection<List<OpenTable>> readsOfTables) {
+      Transaction transaction, Collection<OpenTable> tables, Multiset<Long> readTableIds) {
     List<TableView> versions = new ArrayList<>();
     List<CommonCut.Member> members = new ArrayList<>();
     Optional<CommonCut> cut = Optional.empty();
     try {
-      for (List<OpenTable> reads : readsOfTables) {
-        versions.add(transaction.openView(reads.getFirst()));
-        members.add(new CommonCut.Member(versions.getLast(), reads.size() > 1));
+      for (OpenTable table : tables) {
+        versions.add(transaction.openView(table));
+        members.add(
+            new CommonCut.Member(versions.getLast(), readTableIds.count(table.getId()) > 1));
       }
       cut = CommonCut.tryOpen(members);
-      return cut.map(opened -> new StatementCut(versions, opened));
+      return cut.map(opened -> new StatementCut(versions, opened, readTableIds));
     } finally {
       if (cut.isEmpty()) {
         versions.forEach(TableView::close);
@@ -76,7 +91,17 @@ final class StatementCut {
     }
   }
 
-  /** Returns nothing if the statement does not read {@code table}. */
+  /** Whether the statement can read a shard of {@code table} more than once. */
+  boolean isReadRepeatedly(OpenTable table) {
+    return readTableIds.count(table.getId()) > 1;
+  }
+
+  /** A subquery can run before its statement's reference to {@code table} has become a split. */
+  boolean readsOnlySplits(OpenTable table) {
+    return readTableIds.contains(table.getId()) && findView(table).isEmpty();
+  }
+
+  /** Returns nothing if the statement reads at most splits of {@code table}. */
   Optional<TableView> findView(OpenTable table) {
     return cut.getViews().stream()
         .filter(view -> view.getSelector().getTableId() == table.getId())

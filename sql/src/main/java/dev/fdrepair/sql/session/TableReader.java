@@ -45,6 +45,10 @@ final class TableReader implements Relation, StatementCut.Reader {
   private final List<TableView> cuts = new ArrayList<>();
   private @Nullable TableView wholeCut;
   private boolean isSplit;
+  private boolean isWriteTarget;
+
+  /** If not null, these whole rows serve all reads by key. */
+  private @Nullable Map<Key, Row> prefetchedRows;
 
   /** {@code columnCheck} runs after each read that can reveal added columns. */
   TableReader(
@@ -59,6 +63,17 @@ final class TableReader implements Relation, StatementCut.Reader {
     this.transaction = transaction;
     this.table = table;
     this.changesByKey = transaction.getWrites().getChangesByKey(table);
+  }
+
+  /** Says that the statement changes the rows that it reads, if their cells are still the same. */
+  TableReader markAsWriteTarget() {
+    isWriteTarget = true;
+    return this;
+  }
+
+  TableReader withStoredRows(Map<Key, Row> rows) {
+    prefetchedRows = rows;
+    return this;
   }
 
   @Override
@@ -85,7 +100,7 @@ final class TableReader implements Relation, StatementCut.Reader {
 
   /** The rows are in memory when this returns. */
   RowStream readKeys(List<Key> keys, List<Integer> columns) {
-    if (!changesByKey.isEmpty()) {
+    if (!changesByKey.isEmpty() || prefetchedRows != null) {
       return RowStream.of(lookUpRows(keys, columns, Filter.ALL));
     }
     Collection<Row> rows =
@@ -142,8 +157,13 @@ final class TableReader implements Relation, StatementCut.Reader {
 
   @Override
   public void retainVersion() {
-    if (statementCut == null && !isSplit) {
-      statementCut = cutAcquirer.get();
+    if (statementCut != null || prefetchedRows != null) {
+      return;
+    }
+    statementCut = cutAcquirer.get();
+    if (isSplit) {
+      view = statementCut.isReadRepeatedly(table) ? getView().toRepeatableCut() : view;
+    } else if (!statementCut.readsOnlySplits(table)) {
       view = statementCut.getView(table);
       wholeCut = view;
       changesByKey = ImmutableListMultimap.copyOf(changesByKey);
@@ -152,8 +172,13 @@ final class TableReader implements Relation, StatementCut.Reader {
   }
 
   @Override
-  public Optional<OpenTable> findCutTable() {
-    return isSplit ? Optional.empty() : Optional.of(table);
+  public OpenTable getTable() {
+    return table;
+  }
+
+  @Override
+  public boolean hasOwnCut() {
+    return isSplit;
   }
 
   @Override
@@ -184,7 +209,7 @@ final class TableReader implements Relation, StatementCut.Reader {
     if (wholeCut != null) {
       return wholeCut;
     }
-    cuts.add(getView().openCut(filter));
+    cuts.add(getView().openSingleReadCut(filter));
     if (getView().selectShards(filter).equals(getView().selectShards(Filter.ALL))) {
       wholeCut = cuts.getLast();
     }
@@ -197,14 +222,17 @@ final class TableReader implements Relation, StatementCut.Reader {
       return Optional.empty();
     }
     Optional<LookupResult> result = table.table().tryVersionedLookup(scan);
-    if (result.isPresent() && !transaction.isSingleStatement()) {
+    if (result.isPresent() && transaction.recordsVersions()) {
       transaction.getVersions().recordRead(table, table.table().openView(result.get().version()));
+    }
+    if (result.isPresent()) {
+      columnCheck.run();
     }
     return result.map(LookupResult::rows);
   }
 
   private boolean allowsLiveRead() {
-    return view == null && transaction.allowsLiveRead(table);
+    return view == null && transaction.allowsLiveRead(table, isWriteTarget);
   }
 
   private Optional<List<Key>> findKeys(Selection selection) {
@@ -221,7 +249,6 @@ final class TableReader implements Relation, StatementCut.Reader {
           .limitRows(limit);
     }
     Optional<List<Row>> rows = tryIndexLookup(scan);
-    columnCheck.run();
     return rows.isPresent()
         ? RowStream.of(Iterators.transform(rows.get().iterator(), Row::values))
         : streamRows(openCut(filter).scan(scan));
@@ -267,7 +294,7 @@ final class TableReader implements Relation, StatementCut.Reader {
   /** Fetches whole rows, applies the pending writes, and evaluates the filter on this node. */
   private Iterator<List<@Nullable Value>> lookUpRows(
       List<Key> keys, List<Integer> columns, Filter filter) {
-    Map<Key, Row> storedRows = fetchRows(keys);
+    Map<Key, Row> storedRows = prefetchedRows != null ? prefetchedRows : fetchRows(keys);
     List<List<@Nullable Value>> rows = new ArrayList<>();
     for (Key key : keys) {
       Row storedRow = storedRows.get(key);
@@ -284,7 +311,7 @@ final class TableReader implements Relation, StatementCut.Reader {
   }
 
   /** A read of one row without a pin does not involve the controller. */
-  private Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
+  Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
     Map<Key, Row> rows =
         keys.size() == 1 && allowsLiveRead()
             ? table.fetchRow(keys.getFirst(), columns)

@@ -5,6 +5,7 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -18,7 +19,7 @@ import java.util.regex.Pattern;
 record TableSplit(ViewSelector view, int shard) {
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9}):(\\d{1,18})");
+          "(\\p{XDigit}{1,16}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})/(\\d{1,9}):(\\d{1,18})(?::(\\d{1,18}))?");
   private static final Pattern CONDITION = Pattern.compile("fdrepair\\.in_split\\('(.*)'\\)");
 
   static TableSplit parseToken(String token) {
@@ -29,16 +30,18 @@ record TableSplit(ViewSelector view, int shard) {
           "\"%s\" is not a split that fdrepair.split_table has returned",
           token);
     }
-    return new TableSplit(
+    int shard = Integer.parseInt(parts.group(4));
+    ViewSelector.Builder view =
         ViewSelector.newBuilder()
             .setTableId(Long.parseUnsignedLong(parts.group(1), 16))
             .setVersion(Long.parseLong(parts.group(2)))
             .setStartTimeMillis(Long.parseLong(parts.group(3)))
-            .putTransactionPositions(
-                Integer.parseInt(parts.group(4)), Long.parseLong(parts.group(6)))
-            .setShardCount(Integer.parseInt(parts.group(5)))
-            .build(),
-        Integer.parseInt(parts.group(4)));
+            .putTransactionPositions(shard, Long.parseLong(parts.group(6)))
+            .setShardCount(Integer.parseInt(parts.group(5)));
+    if (parts.group(7) != null) {
+      view.putPreferredWritePositions(shard, Long.parseLong(parts.group(7)));
+    }
+    return new TableSplit(view.build(), shard);
   }
 
   /** Takes a result of {@link #formatCondition}. */
@@ -48,14 +51,17 @@ record TableSplit(ViewSelector view, int shard) {
   }
 
   String formatCondition() {
-    return "fdrepair.in_split('%x:%d:%d:%d/%d:%d')"
+    return "fdrepair.in_split('%x:%d:%d:%d/%d:%d%s')"
         .formatted(
             view.getTableId(),
             view.getVersion(),
             view.getStartTimeMillis(),
             shard,
             view.getShardCount(),
-            view.getTransactionPositionsOrDefault(shard, 0));
+            view.getTransactionPositionsOrDefault(shard, 0),
+            Release.getActiveVersion().hasWritePositionsInSplits()
+                ? ":" + view.getPreferredWritePositionsOrThrow(shard)
+                : "");
   }
 
   /** Returns the SQL address of the node that last served this node as the shard's leader. */

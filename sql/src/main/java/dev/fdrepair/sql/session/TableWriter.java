@@ -9,13 +9,21 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the row changes of one statement. Each method returns the number that applied. */
-record TableWriter(Transaction transaction, OpenTable table) {
+/**
+ * Executes the row changes of one statement. Each method returns the number that applied.
+ *
+ * @param statementCut the table in the state of the statement's other reads, if it has one
+ * @param columnCheck runs after each read, which can reveal added columns
+ */
+record TableWriter(
+    Transaction transaction,
+    OpenTable table,
+    @Nullable TableView statementCut,
+    Runnable columnCheck) {
   /** Lets the shard evaluate the conditions, in one atomic write. */
   int writeChanges(List<RowChange> changes) {
 
@@ -33,24 +41,33 @@ record TableWriter(Transaction transaction, OpenTable table) {
 
   /**
    * Evaluates the conditions here, and adds the changes that apply to the pending writes. The shard
-   * evaluates those again at the commit.
+   * evaluates those again at the commit. If it {@code confirmsColumns}, it reads at least one row.
    */
-  int bufferChanges(List<RowChange> changes) {
+  int bufferChanges(List<RowChange> changes, boolean confirmsColumns) {
     PendingWrites writes = transaction.getWrites();
-    Map<Key, Row> storedRows =
-        fetchRows(
-            changes.stream()
-                .filter(change -> change.kind() != RowChange.Kind.PUT)
-                .map(RowChange::key)
-                .distinct()
-                .toList());
+    List<Key> keys =
+        changes.stream()
+            .filter(change -> change.kind() != RowChange.Kind.PUT)
+            .map(RowChange::key)
+            .distinct()
+            .toList();
+    if (keys.isEmpty() && confirmsColumns && !changes.isEmpty()) {
+      var _ =
+          table.fetchRow(
+              changes.getFirst().key(), table.columns().getSchema().getKeyNames().getFirst());
+      columnCheck.run();
+    }
+    Map<Key, Row> storedRows = fetchRows(keys);
     int appliedCount = 0;
+    List<RowChange> skippedChanges = new ArrayList<>();
+    Set<Key> changedKeys = new HashSet<>();
     for (RowChange change : changes) {
       if (change.appliesTo(
           table.columns(),
           writes.applyChanges(table, change.key(), storedRows.get(change.key())))) {
         writes.addChange(table, change);
         appliedCount++;
+        changedKeys.add(change.key());
       } else if (change.kind() == RowChange.Kind.INSERT) {
         if (transaction.getVersions().findPinnedView(table).isPresent()) {
           // An outdated version keeps rows that have since been deleted.
@@ -59,17 +76,22 @@ record TableWriter(Transaction transaction, OpenTable table) {
         throw change.createDuplicateKeyError();
       } else {
         transaction.recordSkippedChange();
+        skippedChanges.add(change);
       }
     }
+    // The condition of an upsert's other change covers the row.
+    skippedChanges.removeIf(change -> changedKeys.contains(change.key()));
+    skippedChanges.forEach(change -> transaction.getSkippedChanges().addChange(table, change));
     return appliedCount;
   }
 
-  /**
-   * Returns those of {@code keys} whose rows exist after the pending writes. {@code cut} is the
-   * statement's, if it has one.
-   */
-  Set<Key> findExistingKeys(List<Key> keys, @Nullable TableView cut) {
-    Map<Key, Row> storedRows = cut == null ? fetchRows(keys) : cut.getAll(keys);
+  /** Returns those of {@code keys} whose rows exist after the pending writes. */
+  Set<Key> findExistingKeys(List<Key> keys) {
+    return selectExistingKeys(keys, fetchRows(keys));
+  }
+
+  /** Like {@link #findExistingKeys}, for rows that have been fetched. */
+  Set<Key> selectExistingKeys(List<Key> keys, Map<Key, Row> storedRows) {
     return keys.stream()
         .filter(
             key -> transaction.getWrites().applyChanges(table, key, storedRows.get(key)) != null)
@@ -81,10 +103,17 @@ record TableWriter(Transaction transaction, OpenTable table) {
     if (keys.isEmpty()) {
       return Map.of();
     }
-    Optional<TableView> view = transaction.getVersions().findPinnedView(table);
-    if (view.isPresent()) {
-      return view.get().getAll(keys);
+    TableView view =
+        statementCut != null
+            ? statementCut
+            : transaction.getVersions().findPinnedView(table).orElse(null);
+    Map<Key, Row> rows;
+    if (view != null) {
+      rows = view.getAll(keys);
+    } else {
+      rows = keys.size() == 1 ? table.fetchRow(keys.getFirst()) : table.table().getAll(keys);
     }
-    return keys.size() == 1 ? table.fetchRow(keys.getFirst()) : table.table().getAll(keys);
+    columnCheck.run();
+    return rows;
   }
 }

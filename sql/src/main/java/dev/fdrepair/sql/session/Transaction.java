@@ -6,6 +6,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.WriteBatch;
 import dev.fdrepair.client.table.WriteResult;
@@ -46,6 +47,7 @@ public final class Transaction {
       String name,
       long sequence,
       int writeCount,
+      int skippedChangeCount,
       boolean hasSkippedChange,
       Settings settings,
       Settings sessionSettings,
@@ -56,11 +58,15 @@ public final class Transaction {
   private final Cancellation cancellation;
   private final ReadVersions versions = new ReadVersions();
   private final PendingWrites writes = new PendingWrites();
+  private final SkippedChanges skippedChanges = new SkippedChanges(writes, versions);
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> endActions = new ArrayList<>();
 
   /** What each name means until the transaction ends, whatever other sessions drop or create. */
   private final Map<String, OpenTable> usedTablesByName = new HashMap<>();
+
+  /** The cursor that precedes the first splits of each table. */
+  private final Map<Long, ChangeCursor> splitCursorsByTableId = new HashMap<>();
 
   private State state = State.IMPLICIT;
   private Settings committedSettings;
@@ -71,6 +77,13 @@ public final class Transaction {
 
   private boolean isReadOnly;
   private boolean isAtEndOfBatch;
+
+  /** Whether the running statement commits by itself, although its batch has others. */
+  private boolean commitsAlone;
+
+  /** Whether the running statement is a write that was the whole transaction when it began. */
+  private boolean isAtomicWriteStatement;
+
   private boolean hasSkippedChange;
   private long savepointSequence;
 
@@ -113,9 +126,15 @@ public final class Transaction {
     isReadOnly = newIsReadOnly;
   }
 
-  public void beginStatement(boolean isLastOfBatch) {
+  /**
+   * {@code canReportPartialBatch} says whether the driver can report a part of this batch as
+   * committed.
+   */
+  public void beginStatement(boolean isLastOfBatch, boolean canReportPartialBatch) {
     isAtEndOfBatch = isLastOfBatch;
-    if (!settings.isEnabled(Setting.ATOMIC_BATCHES) && state == State.IMPLICIT) {
+    commitsAlone = canReportPartialBatch && !settings.isEnabled(Setting.ATOMIC_BATCHES);
+    isAtomicWriteStatement = false;
+    if (commitsAlone && state == State.IMPLICIT) {
       commit();
     }
   }
@@ -139,6 +158,7 @@ public final class Transaction {
             name,
             ++savepointSequence,
             writes.size(),
+            skippedChanges.size(),
             hasSkippedChange,
             settings,
             sessionSettings,
@@ -155,6 +175,7 @@ public final class Transaction {
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     writes.truncate(savepoint.writeCount());
+    skippedChanges.truncate(savepoint.skippedChangeCount());
     hasSkippedChange = savepoint.hasSkippedChange();
     settings = savepoint.settings();
     sessionSettings = savepoint.sessionSettings();
@@ -199,19 +220,25 @@ public final class Transaction {
   /** Whether the running statement is the whole transaction. */
   public boolean isSingleStatement() {
     return state == State.IMPLICIT
-        && (isAtEndOfBatch || !settings.isEnabled(Setting.ATOMIC_BATCHES))
+        && (isAtEndOfBatch || commitsAlone)
         && writes.size() == 0
+        && skippedChanges.size() == 0
         && versions.isEmpty();
   }
 
   long estimateHeapBytes() {
     return writes.estimateHeapBytes()
+        + skippedChanges.estimateHeapBytes()
         + getSavepointBytes()
         + usedTablesByName.values().stream().mapToLong(OpenTable::estimateHeapBytes).sum();
   }
 
   PendingWrites getWrites() {
     return writes;
+  }
+
+  SkippedChanges getSkippedChanges() {
+    return skippedChanges;
   }
 
   ReadVersions getVersions() {
@@ -223,16 +250,47 @@ public final class Transaction {
     return versions.openView(table, settings.isEnabled(Setting.PIN_VERSION));
   }
 
-  /** Whether a read of {@code table} that is atomic by itself needs no pinned version. */
-  boolean allowsLiveRead(OpenTable table) {
-    return isSingleStatement()
+  /**
+   * Whether a write may depend on the running statement's reads, and so requires their versions.
+   */
+  boolean recordsVersions() {
+    return isAtomicWriteStatement || !isSingleStatement();
+  }
+
+  /**
+   * Whether a read of one row of {@code table} needs no pinned version. If that row {@code
+   * isWriteTarget}, the shard checks its cells again in the write.
+   */
+  boolean allowsLiveRead(OpenTable table, boolean isWriteTarget) {
+    return (isWriteTarget ? isSingleStatement() : !recordsVersions())
         || (versions.findFirstView(table).isPresent() && !keepsVersion(table));
+  }
+
+  boolean isAtomicWriteStatement() {
+    return isAtomicWriteStatement;
+  }
+
+  void markAsAtomicWriteStatement() {
+    isAtomicWriteStatement = true;
   }
 
   /** Whether all further reads of {@code table} must have one version. */
   boolean keepsVersion(OpenTable table) {
     return !isSingleStatement()
         && (versions.findPinnedView(table).isPresent() || settings.isEnabled(Setting.PIN_VERSION));
+  }
+
+  /**
+   * Runs before {@code table} is divided into splits, which can be read until the transaction ends.
+   */
+  void retainCursor(OpenTable table) {
+    splitCursorsByTableId.put(table.getId(), fetchCursor(table));
+  }
+
+  /** Returns a cursor that follows no change that a read of the transaction's splits could lack. */
+  ChangeCursor fetchCursor(OpenTable table) {
+    ChangeCursor splitCursor = splitCursorsByTableId.get(table.getId());
+    return splitCursor != null ? splitCursor : table.table().fetchCursor();
   }
 
   @Nullable OpenTable findUsedTable(String name) {
@@ -275,6 +333,7 @@ public final class Transaction {
 
   void discardStatement() {
     writes.truncate(0);
+    skippedChanges.truncate(0);
     versions.releaseAll();
     hasSkippedChange = false;
   }
@@ -295,6 +354,7 @@ public final class Transaction {
   void rollBack() {
     discardStatement();
     usedTablesByName.clear();
+    splitCursorsByTableId.clear();
     savepoints.clear();
     endActions.forEach(Runnable::run);
     endActions.clear();
@@ -305,6 +365,7 @@ public final class Transaction {
 
   /** Writes that may depend on the rows of a version require that it is still current. */
   private WriteResult writeMutations(List<ChangeSet> changeSets) {
+    skippedChanges.confirmChanges();
     var batch = new WriteBatch();
     for (ChangeSet changes : changeSets) {
       OpenTable table = changes.getTable();

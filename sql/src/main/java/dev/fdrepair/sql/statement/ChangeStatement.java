@@ -3,6 +3,7 @@ package dev.fdrepair.sql.statement;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public record ChangeStatement(
     WriteTarget target, @Nullable Assignments assignments, Expression where)
     implements WriteStatement {
+  /** Each key's change has a copy of the condition. Beyond this total, the rows are read first. */
+  private static final int MAX_REPEATED_CONDITION_BYTES = RowLimits.MAX_WRITE_BYTES / 8;
+
   @Override
   public String getCommand() {
     return getKind().name();
@@ -56,9 +60,15 @@ public record ChangeStatement(
         return changer.changeSelectedRows(plan, returning);
       }
       var changes = new ChangeSet(table);
-      keys.get()
-          .forEach(key ->
-              changes.addChange(changer.createChange(key, values.get(), selection.orElseThrow())));
+      long conditionBytes = 0;
+      for (Key key : keys.get()) {
+        RowChange change = changer.createChange(key, values.get(), selection.orElseThrow());
+        conditionBytes += change.getConditionBytes(table.columns().getSchema());
+        if (keys.get().size() > 1 && conditionBytes > MAX_REPEATED_CONDITION_BYTES) {
+          return changer.changeSelectedRows(plan, returning);
+        }
+        changes.addChange(change);
+      }
       return session.changeRows(changes);
     }
   }

@@ -10,12 +10,13 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
 import dev.fdrepair.sql.relation.Columns;
+import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.Selection;
 import dev.fdrepair.sql.session.ChangeSet;
 import dev.fdrepair.sql.session.OpenTable;
+import dev.fdrepair.sql.session.PrefetchedRows;
 import dev.fdrepair.sql.session.RowChange;
 import dev.fdrepair.sql.session.Session;
-import dev.fdrepair.sql.session.WriteConflictException;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
@@ -84,12 +85,7 @@ public record InsertStatement(
     } else {
       var _ = planner.planQuery(source);
     }
-    RowChanger updater = findUpdater(session, table);
-    if (updater != null) {
-      Map<String, @Nullable Value> excludedRow = new HashMap<>();
-      table.columns().getSchema().columnNames().forEach(name -> excludedRow.put(name, null));
-      var _ = updater.planChange(planner, requireNonNull(onConflict).where(), excludedRow);
-    }
+    describeUpdate(session, table, planner);
     return List.of();
   }
 
@@ -97,6 +93,9 @@ public record InsertStatement(
   public int writeRows(
       Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
     checkConflictTarget(table.columns());
+    if (!(source.body() instanceof QueryTree.Values)) {
+      retainCutForUpdate(session, arguments, table);
+    }
     List<NewRow> rows = evaluateRows(session, arguments, table.columns());
     RowChanger updater = findUpdater(session, table);
     var changes = new ChangeSet(table);
@@ -109,6 +108,24 @@ public record InsertStatement(
       alternatives.forEach(changes::addChange);
     }
     return session.changeRows(changes);
+  }
+
+  private void describeUpdate(Session session, OpenTable table, Planner describer) {
+    RowChanger updater = findUpdater(session, table);
+    if (updater != null) {
+      Map<String, @Nullable Value> excludedRow = new HashMap<>();
+      table.columns().getSchema().columnNames().forEach(name -> excludedRow.put(name, null));
+      var _ = updater.planChange(describer, requireNonNull(onConflict).where(), excludedRow);
+    }
+  }
+
+  /** The reads that precede the plan of DO UPDATE must have the state of its subqueries. */
+  private void retainCutForUpdate(Session session, List<Datum> arguments, OpenTable table) {
+    Planner describer = session.createDescriber(arguments);
+    describeUpdate(session, table, describer);
+    if (describer.listReads().size() > 1) {
+      session.retainCut();
+    }
   }
 
   private @Nullable RowChanger findUpdater(Session session, OpenTable table) {
@@ -223,34 +240,44 @@ public record InsertStatement(
       @Nullable ReturnedRows returning) {
     Schema schema = table.columns().getSchema();
     RowChanger updater = findUpdater(session, table);
-    Set<Key> existingKeys = session.findExistingKeys(table, Lists.transform(rows, NewRow::key));
-    int rowCount = 0;
+    List<Key> keys = Lists.transform(rows, NewRow::key);
+    Relation storedRows = null;
+    Set<Key> existingKeys;
+    if (updater == null) {
+      existingKeys = session.findExistingKeys(table, keys);
+    } else {
+      retainCutForUpdate(session, arguments, table);
+      PrefetchedRows prefetched = session.prefetchWriteTarget(table, keys);
+      storedRows = prefetched.relation();
+      existingKeys = prefetched.existingKeys();
+    }
+    // A subquery of a later row must not see the changes of the earlier ones.
+    List<RowChange> changes = new ArrayList<>();
     for (NewRow row : rows) {
       if (existingKeys.add(row.key())) {
         RowChange insertion = row.toChange(RowChange.Kind.INSERT);
-        session.addCheckedChange(table, insertion);
-        rowCount++;
+        changes.add(insertion);
         if (returning != null) {
           returning.rows().add(requireNonNull(insertion.applyTo(schema, null)));
         }
       } else if (onConflict == null) {
         throw row.toChange(RowChange.Kind.INSERT).createDuplicateKeyError();
-      } else if (updater != null) {
+      } else if (updater == null) {
+        session.addSkippedChange(table, row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
+      } else {
         try (Planner planner = session.createPlanner(arguments)) {
           QueryPlan plan =
               updater.planChange(
                   planner,
+                  requireNonNull(storedRows),
                   restrictToKey(onConflict.where(), schema, row.key()),
                   row.toNamedCells(schema));
-          int updatedCount = updater.changeSelectedRows(plan, returning);
-          if (updatedCount == 0 && session.findExistingKeys(table, List.of(row.key())).isEmpty()) {
-            throw new WriteConflictException();
-          }
-          rowCount += updatedCount;
+          changes.addAll(updater.computeChanges(plan, returning));
         }
       }
     }
-    return rowCount;
+    changes.forEach(change -> session.addCheckedChange(table, change));
+    return changes.size();
   }
 
   private static Expression restrictToKey(Expression condition, Schema schema, Key key) {

@@ -8,6 +8,7 @@ import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.session.OpenTable;
 import dev.fdrepair.sql.session.Query;
 import dev.fdrepair.sql.session.Result;
+import dev.fdrepair.sql.session.ResultCheck;
 import dev.fdrepair.sql.session.Session;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
@@ -18,7 +19,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A write with RETURNING. Its rows are computed before it commits, so their errors undo it. */
+/**
+ * A write with RETURNING. Its rows are computed and checked before it commits, so their errors undo
+ * it.
+ */
 public record ReturningStatement(WriteStatement write, List<QueryTree.Item> items)
     implements Query {
   @Override
@@ -29,6 +33,11 @@ public record ReturningStatement(WriteStatement write, List<QueryTree.Item> item
 
   @Override
   public Result.Rows execute(Session session, List<Datum> arguments) {
+    return execute(session, arguments, ResultCheck.NONE);
+  }
+
+  @Override
+  public Result.Rows execute(Session session, List<Datum> arguments, ResultCheck check) {
     return session.runAtomically(() -> {
       OpenTable table = write.openTable(session);
       List<List<@Nullable Value>> rows = new ArrayList<>();
@@ -38,6 +47,7 @@ public record ReturningStatement(WriteStatement write, List<QueryTree.Item> item
             write.writeRows(
                 session, arguments, table, new ReturnedRows(plan.listReferencedColumns(), rows));
         List<List<@Nullable Value>> results = session.getMemory().collectRows(plan.readRows());
+        check.checkRows(plan.getFields(), results);
         return new Result.Rows(write.getCommand(), plan.getFields(), RowStream.of(results));
       }
     });

@@ -2,12 +2,14 @@ package dev.fdrepair.sql.statement;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.sql.plan.Planner;
 import dev.fdrepair.sql.plan.QueryPlan;
+import dev.fdrepair.sql.relation.Relation;
 import dev.fdrepair.sql.relation.Selection;
 import dev.fdrepair.sql.session.ChangeSet;
 import dev.fdrepair.sql.session.OpenTable;
@@ -32,9 +34,18 @@ record RowChanger(
   /** {@code excludedRow} is empty outside ON CONFLICT. */
   QueryPlan planChange(
       Planner planner, Expression where, Map<String, @Nullable Value> excludedRow) {
+    return planChange(planner, session.openWriteTarget(table), where, excludedRow);
+  }
+
+  /** {@code target} has the rows of the table. */
+  QueryPlan planChange(
+      Planner planner,
+      Relation target,
+      Expression where,
+      Map<String, @Nullable Value> excludedRow) {
     var _ = assignments.resolveColumns(table.columns());
     return planner
-        .planProjection(session.openReader(table), alias, assignments.toItems(), where, excludedRow)
+        .planProjection(target, alias, assignments.toItems(), where, excludedRow)
         .castToText();
   }
 
@@ -45,26 +56,35 @@ record RowChanger(
         kind,
         key,
         assignments.assignCells(table.columns(), key, values),
-        selection.isKeyOnly() ? null : selection.filter());
+        selection.isKeyOnly() ? null : selection.filter().bindCells(nameKeyCells(key)));
   }
 
   /**
-   * Reads the rows of {@code plan}, and adds a change of each to the transaction. It applies only
-   * if the cells that the statement names are then unchanged. Returns the number of rows.
+   * Adds the result of {@link #computeChanges} to the transaction, and returns the number of rows.
    */
   int changeSelectedRows(QueryPlan plan, @Nullable ReturnedRows returning) {
+    List<RowChange> changes = computeChanges(plan, returning);
+    changes.forEach(change -> session.addCheckedChange(table, change));
+    return changes.size();
+  }
+
+  /**
+   * Reads the rows of {@code plan}, and returns a change of each. It applies only if the cells that
+   * the statement names are then unchanged.
+   */
+  List<RowChange> computeChanges(QueryPlan plan, @Nullable ReturnedRows returning) {
     Schema schema = table.columns().getSchema();
     Set<Integer> columnSet = new LinkedHashSet<>(schema.keyColumns());
     columnSet.addAll(plan.listReferencedColumns());
     columnSet.addAll(returning == null ? List.of() : returning.columns());
     List<Integer> columns = List.copyOf(columnSet);
     int valueCount = assignments.values().size();
-    // The scan must end before the pending writes, which it includes, change.
     List<List<@Nullable Value>> rows =
         session
             .getMemory()
             .collectRows(plan.appendColumns(columns, ChangeSet.MAX_CHANGE_COUNT + 1L).readRows());
     ChangeSet.checkChangeCount(rows.size());
+    List<RowChange> changes = new ArrayList<>();
     for (List<@Nullable Value> row : rows) {
       List<@Nullable Value> oldCells = row.subList(valueCount, row.size());
       Key key = table.columns().extractKey(columns, oldCells);
@@ -86,7 +106,7 @@ record RowChanger(
               key,
               assignments.assignCells(table.columns(), key, row),
               conditions.isEmpty() ? null : Filter.allOf(conditions));
-      session.addCheckedChange(table, change);
+      changes.add(change);
       if (returning != null) {
         returning.rows().add(requireNonNullElse(change.applyTo(schema, oldRow), oldRow));
       }
@@ -94,6 +114,11 @@ record RowChanger(
     if (rows.isEmpty()) {
       session.getTransaction().recordSkippedChange();
     }
-    return rows.size();
+    return changes;
+  }
+
+  private Map<String, Value> nameKeyCells(Key key) {
+    List<String> names = table.columns().getSchema().getKeyNames();
+    return Maps.toMap(names, name -> key.values().get(names.indexOf(name)));
   }
 }

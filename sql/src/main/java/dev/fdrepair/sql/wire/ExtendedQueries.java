@@ -136,7 +136,7 @@ record ExtendedQueries(
     Portal portal = session.getPortals().getOrThrow(message.readString());
     int maxRowCount = message.readInt();
     message.expectEnd();
-    runner.runExtended(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
+    runner.runExtended(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, isJdbcClient);
   }
 
   private void closeTarget(Target target) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.sql.relation.EncodedBatch;
+import dev.fdrepair.sql.session.ChangedResultException;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -61,14 +62,31 @@ final class MessageWriter implements AutoCloseable {
       drainBuffer();
     }
     int lengthIndex = buffer.writeByte(response.getType()).writerIndex();
+    boolean isComplete = false;
     try {
-      bodyWriter.accept(buffer.writeInt(0));
+      writeBody(buffer.writeInt(0), bodyWriter);
+      buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
+      isComplete = true;
+    } finally {
+      if (!isComplete) {
+        // The client would take the following error for the rest of this message.
+        buffer.writerIndex(lengthIndex - 1);
+      }
+    }
+  }
+
+  /** Throws what {@link #writeMessage(Response, Consumer)} could throw for {@code bodyWriter}. */
+  static void checkMessage(Consumer<ByteBuf> bodyWriter) {
+    writeBody(Unpooled.buffer(0, MAX_MESSAGE_BYTES - EncodedBatch.HEADER_BYTES), bodyWriter);
+  }
+
+  private static void writeBody(ByteBuf body, Consumer<ByteBuf> bodyWriter) {
+    try {
+      bodyWriter.accept(body);
     } catch (IndexOutOfBoundsException _) {
-      buffer.writerIndex(lengthIndex - 1);
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a result row exceeds %d bytes", MAX_MESSAGE_BYTES);
     }
-    buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
   }
 
   /** Writes some plain rows of {@code batch} from {@code firstRow} on, and returns their number. */
@@ -93,16 +111,25 @@ final class MessageWriter implements AutoCloseable {
         Response.ERROR,
         severity,
         error.getState().getCode(),
-        Abbreviations.truncateText(error.getMessage(), MAX_ERROR_LENGTH));
+        Abbreviations.truncateText(error.getMessage(), MAX_ERROR_LENGTH),
+        error instanceof ChangedResultException ? ChangedResultException.ROUTINE : null);
   }
 
   void writeNotice(String notice) {
     writeDiagnostic(
-        Response.NOTICE, "NOTICE", "00000", Abbreviations.truncateText(notice, MAX_ERROR_LENGTH));
+        Response.NOTICE,
+        "NOTICE",
+        "00000",
+        Abbreviations.truncateText(notice, MAX_ERROR_LENGTH),
+        /* routine= */ null);
   }
 
   private void writeDiagnostic(
-      Response response, String severity, String sqlState, String message) {
+      Response response,
+      String severity,
+      String sqlState,
+      String message,
+      @Nullable String routine) {
     writeMessage(
         response,
         body -> {
@@ -110,6 +137,9 @@ final class MessageWriter implements AutoCloseable {
           writeString(body.writeByte('V'), severity);
           writeString(body.writeByte('C'), sqlState);
           writeString(body.writeByte('M'), message);
+          if (routine != null) {
+            writeString(body.writeByte('R'), routine);
+          }
           body.writeByte(0);
         });
   }

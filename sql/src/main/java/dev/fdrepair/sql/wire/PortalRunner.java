@@ -52,8 +52,9 @@ record PortalRunner(
   void runSimple(Portal portal, boolean isLastOfBatch) {
     runStatement(
         isLastOfBatch,
+        /* canReportPartialBatch= */ true,
         () -> {
-          Result result = portal.execute(session);
+          Result result = executePortal(portal);
           if (result instanceof Result.Rows) {
             describePortal(portal);
           }
@@ -61,13 +62,17 @@ record PortalRunner(
         });
   }
 
-  /** Waits for the next message first. A client sends Sync or Flush before it expects a result. */
-  void runExtended(Portal portal, long maxRowCount) {
+  /**
+   * Waits for the next message first. A client sends Sync or Flush before it expects a result.
+   * After an error, pgjdbc reports all statements since its last Sync as failed.
+   */
+  void runExtended(Portal portal, long maxRowCount, boolean isJdbcClient) {
     runStatement(
         input.peekMessage().type() == Message.SYNC,
+        /* canReportPartialBatch= */ !isJdbcClient,
         () -> {
           boolean needsDescription = portal.isDescriptionDeferred();
-          Result result = portal.execute(session);
+          Result result = executePortal(portal);
           if (needsDescription) {
             describePortal(portal);
           }
@@ -75,11 +80,24 @@ record PortalRunner(
         });
   }
 
-  private void runStatement(boolean isLastOfBatch, Runnable statement) {
+  private Result executePortal(Portal portal) {
+    return portal.execute(
+        session,
+        (fields, rows) -> {
+          var encoder = new RowEncoder(fields, portal.getResultFormats());
+          for (List<@Nullable Value> row : rows) {
+            row.forEach(PortalRunner::checkNoNul);
+            MessageWriter.checkMessage(body -> encoder.encodeRow(row, body));
+          }
+        });
+  }
+
+  private void runStatement(
+      boolean isLastOfBatch, boolean canReportPartialBatch, Runnable statement) {
     long startNanos = System.nanoTime();
     boolean isSuccess = false;
     try {
-      session.getTransaction().beginStatement(isLastOfBatch);
+      session.getTransaction().beginStatement(isLastOfBatch, canReportPartialBatch);
       session
           .getCancellation()
           .runCancellably(

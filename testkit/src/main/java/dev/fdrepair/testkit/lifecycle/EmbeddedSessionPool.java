@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.lifecycle;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -40,11 +41,20 @@ public final class EmbeddedSessionPool {
 
   /** Commits {@code statements} in the session that has been idle longest. */
   public void commitTransaction(List<String> statements) {
+    executeStatements(Iterables.concat(List.of("BEGIN"), statements, List.of("COMMIT")));
+  }
+
+  /**
+   * Executes each of {@code statements} as a batch of its own, in the session that has been idle
+   * longest.
+   */
+  public void executeStatements(Iterable<String> statements) {
     Session session = idleSessions.remove();
     try {
-      executeStatement(session, "BEGIN");
-      statements.forEach(sql -> executeStatement(session, sql));
-      executeStatement(session, "COMMIT");
+      for (String sql : statements) {
+        executeStatement(session, sql);
+        session.endBatch();
+      }
     } catch (SqlException | FdRepairException failure) {
       session.failTransaction();
       session.rollBack();
@@ -61,7 +71,9 @@ public final class EmbeddedSessionPool {
             SqlParser.parseStatements(sql, MemoryAccount.createUnlimited()).getFirst(),
             List.of(),
             FormatCodes.TEXT)) {
-      session.getTransaction().beginStatement(/* isLastOfBatch= */ true);
+      session
+          .getTransaction()
+          .beginStatement(/* isLastOfBatch= */ true, /* canReportPartialBatch= */ true);
       portal.execute(session);
     }
   }

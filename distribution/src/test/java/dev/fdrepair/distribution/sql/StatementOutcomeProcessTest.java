@@ -1,0 +1,173 @@
+package dev.fdrepair.distribution.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.rpc.Role;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a statement reports agrees with what it has read and written. */
+@Timeout(120)
+class StatementOutcomeProcessTest {
+  @RegisterExtension static final SharedCluster CLUSTER = new SharedCluster();
+
+  @AutoClose private SqlClient sql;
+  @AutoClose private SqlClient other;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    sql = CLUSTER.connect(0, Role.WRITER);
+    other = CLUSTER.connect(1, Role.ADMIN);
+    other.execute("DROP TABLE IF EXISTS jobs");
+    other.execute("CREATE TABLE jobs (id text PRIMARY KEY, state text)");
+    other.execute("INSERT INTO jobs VALUES (1, 0), (2, 0)");
+  }
+
+  @Test
+  void preparedWriteAppliesOnceAfterItsResultHasGainedAColumn() throws SQLException {
+    try (var update =
+        sql.connection()
+            .prepareStatement(
+                "UPDATE jobs SET state = state::int + 1 WHERE id = '1'",
+                Statement.RETURN_GENERATED_KEYS)) {
+      for (int index = 0; index < 10; index++) {
+        if (index == 8) {
+          other.execute("ALTER TABLE jobs ADD COLUMN note text");
+        }
+        assertThat(update.executeUpdate()).isOne();
+      }
+    }
+
+    assertThat(sql.selectRows("SELECT state FROM jobs WHERE id = '1'")).containsExactly("10");
+  }
+
+  @Test
+  void writeWhoseResultCannotBeSentIsNotApplied() throws SQLException {
+    try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.WRITER)) {
+      client.openTable("jobs").put(Key.of("2"), Map.of("state", "a\0b"));
+    }
+
+    sql.assertFailure("22021", "DELETE FROM jobs RETURNING *");
+
+    assertThat(sql.selectRows("SELECT id FROM jobs")).containsExactly("1", "2");
+  }
+
+  @Test
+  void rowThatCannotBeEncodedLeavesNoPartOfAMessage() throws Exception {
+    try (var client = WireClient.connect(CLUSTER.getDirectory())) {
+      client.sendMessage('P', "\0SELECT 'first', indkey FROM pg_index\0\0\0");
+      // The last field selects the binary format, which this type lacks, for all columns.
+      client.sendMessage('B', "\0".repeat(6) + "\0\1\0\1");
+      client.sendMessage('E', "\0".repeat(5));
+      client.sendMessage('S', "");
+
+      assertThat(client.readBatch()).containsExactly("1", "2", "E0A000");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id IN (%s) AND state = '0'", "id IN (%s) AND state NOT IN (%<s)"})
+  void conditionOfManyKeysIsNotChargedToEachRow(String condition) throws SQLException {
+    List<String> keys = IntStream.range(0, 400).mapToObj("'%036d'"::formatted).toList();
+    other.execute(
+        "INSERT INTO jobs VALUES "
+            + keys.stream().map("(%s, 0)"::formatted).collect(Collectors.joining(", ")));
+    other.execute("UPDATE jobs SET state = %s WHERE id = %<s".formatted(keys.getFirst()));
+
+    assertThat(
+            sql.execute(
+                "UPDATE jobs SET state = 'done' WHERE "
+                    + condition.formatted(String.join(", ", keys))))
+        .isEqualTo(keys.size() - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE jobs SET state = 'closed' WHERE id = '2'",
+        "INSERT INTO jobs (id, state) VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET state = excluded.state",
+        "INSERT INTO jobs (id) VALUES (3) RETURNING id",
+        "SELECT id FROM jobs WHERE 1 = 0"
+      })
+  void transactionHasTheColumnsThatWereAddedBeforeIt(String firstStatement) throws SQLException {
+    assertThat(sql.selectRows("SELECT * FROM jobs WHERE id = '1'")).containsExactly("1,0");
+    other.execute("ALTER TABLE jobs ADD COLUMN note text");
+    other.execute("UPDATE jobs SET note = 'added'");
+    sql.connection().setAutoCommit(false);
+
+    sql.execute(firstStatement);
+
+    assertThat(sql.selectRows("SELECT * FROM jobs WHERE id = '1'")).containsExactly("1,0,added");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE jobs SET state = 'closed' WHERE id IN ('1', '3')",
+        "DELETE FROM jobs WHERE id IN ('1', '3') AND state <> 'locked'",
+        "UPDATE jobs SET state = 'closed' WHERE id = '3'; SELECT 1; DELETE FROM jobs WHERE id = '1'"
+      })
+  void skippedChangeConflictsOnlyWithALoadThatWouldHaveLetItApply(String statement)
+      throws Exception {
+    sql.connection().setAutoCommit(false);
+    sql.execute(statement);
+    other.copyIn("COPY jobs FROM STDIN CSV", "1,loaded\n4,loaded\n");
+    sql.connection().commit();
+
+    other.copyIn("COPY jobs FROM STDIN CSV", "1,loaded\n");
+    sql.execute(statement);
+    other.copyIn("COPY jobs FROM STDIN CSV", "1,loaded\n3,loaded\n");
+
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void cursorAfterSplitsPrecedesTheChangesThatTheyLack() throws Exception {
+    sql.connection().setAutoCommit(false);
+    sql.execute("SELECT fdrepair.split_table('jobs')");
+    other.copyIn("COPY jobs FROM STDIN CSV", "1,loaded\n");
+    String cursor = sql.selectRows("SELECT fdrepair.change_cursor('jobs')").getFirst();
+
+    assertThat(other.selectRows("SELECT * FROM fdrepair.changes('jobs', ?)", cursor))
+        .containsExactly("upsert,1,loaded");
+  }
+
+  @Test
+  void subqueryOfAnUpsertDoesNotSeeItsEarlierRows() throws SQLException {
+    sql.execute(
+        "INSERT INTO jobs VALUES (3, 5), (1, 0), (2, 0) ON CONFLICT (id) DO UPDATE SET state = jobs.state::int + 1 + (SELECT sum(state::int) FROM jobs)");
+
+    assertThat(sql.selectRows("SELECT * FROM jobs")).containsExactly("1,1", "2,1", "3,5");
+  }
+
+  @Test
+  void splitHasTheSameRowsInEachReference() throws SQLException {
+    sql.connection().setAutoCommit(false);
+    List<String> splits = sql.selectRows("SELECT unnest(fdrepair.split_table('jobs'))");
+    other.execute("UPDATE jobs SET state = 'later' WHERE id = '1'");
+    other.execute("CREATE TABLE IF NOT EXISTS job_states (state text PRIMARY KEY)");
+
+    List<String> rows = new ArrayList<>();
+    for (String split : splits) {
+      rows.addAll(
+          other.selectRows(
+              "SELECT * FROM jobs WHERE state NOT IN (SELECT state FROM job_states) AND " + split));
+    }
+
+    assertThat(rows).containsExactlyInAnyOrder("1,0", "2,0");
+  }
+}
