@@ -8,23 +8,22 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a view whose keys have changed since a cursor, each once. For each shard it reads the
- * deleted keys, which it keeps in memory, and then the other rows. Not thread-safe.
+ * deleted keys, and then the other rows. Not thread-safe.
  */
 public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implements AutoCloseable {
   private final TableContext table;
   private final TableView view;
   private final ChangeCursor since;
   private final Iterator<Integer> shards;
-  private final Set<List<@Nullable Value>> deletedKeys = new HashSet<>();
+  private @Nullable DeletedKeyFilter deletedKeys;
+  private Iterator<Row> filteredRows = Collections.emptyIterator();
   private int shard;
   private boolean readsDeletedKeys;
   private @Nullable RowCursor cursor;
@@ -70,23 +69,31 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
   @Override
   protected @Nullable Change computeNext() {
     while (true) {
-      if (rows.hasNext()) {
-        Row row = rows.next();
-        List<@Nullable Value> key = new ArrayList<>();
-        table.schema().keyColumns().forEach(column -> key.add(row.values().get(column)));
-        // A key that is inserted between the two scans is a change after the next cursor too.
-        if (readsDeletedKeys ? deletedKeys.add(key) : !deletedKeys.contains(key)) {
-          return new Change(readsDeletedKeys, row);
+      if (filteredRows.hasNext()) {
+        return new Change(false, filteredRows.next());
+      } else if (deletedKeys == null) {
+        if (!shards.hasNext()) {
+          close();
+          return endOfData();
         }
+        shard = shards.next();
+        deletedKeys =
+            new DeletedKeyFilter(
+                table.schema(), table.client().getDisk(), table.resultMemory().get().openChild());
+        startScan(true);
+      } else if (rows.hasNext()) {
+        Row row = rows.next();
+        if (readsDeletedKeys) {
+          deletedKeys.addDeletedRow(row);
+          return new Change(true, row);
+        }
+        // A key that is inserted between the two scans is a change after the next cursor too.
+        filteredRows = deletedKeys.filterRow(row).iterator();
       } else if (readsDeletedKeys) {
         startScan(false);
-      } else if (shards.hasNext()) {
-        shard = shards.next();
-        deletedKeys.clear();
-        startScan(true);
       } else {
-        close();
-        return endOfData();
+        filteredRows = deletedKeys.takeDeferredRows().iterator();
+        closeFilter();
       }
     }
   }
@@ -113,7 +120,15 @@ public final class ChangeScan extends AbstractIterator<ChangeScan.Change> implem
   @Override
   public void close() {
     closeCursor();
+    closeFilter();
     view.close();
+  }
+
+  private void closeFilter() {
+    if (deletedKeys != null) {
+      deletedKeys.close();
+      deletedKeys = null;
+    }
   }
 
   private void closeCursor() {

@@ -129,6 +129,7 @@ final class ResumableScan {
   private boolean canResumeAfter(FdRepairException failure) {
     return failure.getCode() == ErrorCode.UNAVAILABLE
         && scan.hasStarted()
+        && returnedKeys.isComplete()
         && resumeCount < MAX_RESUME_COUNT;
   }
 

@@ -17,5 +17,9 @@ final class FragmentMethods {
       Method.of("sql.closeFragment", Role.NODE, FragmentRequest.parser(), Empty.parser())
           .withTrafficClass(TrafficClass.BULK);
 
+  /** No transfer delays it. A node of release 0.3.0 has no leases, and refuses it. */
+  static final Method<FragmentRequest, Empty> RENEW_LEASE =
+      Method.of("sql.renewFragment", Role.NODE, FragmentRequest.parser(), Empty.parser());
+
   private FragmentMethods() {}
 }

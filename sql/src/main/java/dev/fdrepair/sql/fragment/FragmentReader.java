@@ -128,7 +128,9 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
                 SqlState.valueOf(page.getErrorState()), "%s", page.getErrorMessage());
           }
           hasReturnedRows |= page.getRows().getRowCount() > 0;
-          if (!page.getIsLast()) {
+          if (page.getIsLast()) {
+            attempt.lease().stopRenewing();
+          } else {
             nextPage = sendRequest(attempt, attempt.request());
           }
           return page;
@@ -150,6 +152,7 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
     /** Closes the fragment again after its pending request, which may have started it since. */
     void close() {
       Attempt closedAttempt = attempt;
+      closedAttempt.lease().stopRenewing();
       Runnable sender =
           () -> {
             var _ =
@@ -165,20 +168,23 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
     }
 
     private Attempt createAttempt() {
-      return new Attempt(
+      FragmentRequest request =
           FragmentRequest.newBuilder()
               .setFragmentId(client.getEnvironment().random().nextLong())
-              .build(),
-          view.findLeaderAsync(shard));
+              .build();
+      CompletableFuture<Integer> node = view.findLeaderAsync(shard);
+      return new Attempt(request, node, new FragmentLease(client, request, node));
     }
 
     private CompletableFuture<FragmentPage> requestFirstPage(Attempt newAttempt) {
-      FragmentRequest.Builder request = newAttempt.request().toBuilder().setFragment(fragment);
+      FragmentRequest.Builder request =
+          newAttempt.request().toBuilder().setFragment(fragment).setHasLease(true);
       request
           .getFragmentBuilder()
           .getScanBuilder()
           .setShard(shard)
           .setView(view.getSelector(shard));
+      newAttempt.lease().scheduleRenewal();
       return sendRequest(newAttempt, request.build());
     }
 
@@ -191,5 +197,6 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
   }
 
   /** {@code request} names the fragment on {@code node}. */
-  private record Attempt(FragmentRequest request, CompletableFuture<Integer> node) {}
+  private record Attempt(
+      FragmentRequest request, CompletableFuture<Integer> node, FragmentLease lease) {}
 }

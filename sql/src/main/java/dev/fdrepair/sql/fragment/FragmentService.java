@@ -22,14 +22,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Serves the fragments of other nodes' queries. Each has a thread that computes one page ahead of
- * its reader. A request waits briefly, so a long computation is not taken for a lost node.
+ * its reader. A request waits briefly, so a long computation is not taken for a lost node. A
+ * fragment ends when its reader stops renewing its lease.
  */
 public final class FragmentService {
   static final Duration MAX_WAIT = Duration.ofSeconds(2);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Intervals are counted instead of time, so that a pause of this node ends no lease. */
+  private static final int MAX_MISSED_RENEWALS = 8;
 
   /** The thread and one batch. The scan reserves its own pages. */
   private static final long FRAGMENT_OVERHEAD_BYTES = 512 << 10;
@@ -46,6 +53,13 @@ public final class FragmentService {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(FragmentMethods.READ_PAGE, this::readPage);
     dispatcher.register(
+        FragmentMethods.RENEW_LEASE,
+        request -> {
+          Optional.ofNullable(fragmentsById.get(request.getFragmentId()))
+              .ifPresent(fragment -> fragment.missedRenewalCount.set(0));
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+    dispatcher.register(
         FragmentMethods.CLOSE,
         request -> {
           Optional.ofNullable(fragmentsById.get(request.getFragmentId()))
@@ -60,9 +74,10 @@ public final class FragmentService {
     if (fragment == null) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
-          "the query must be repeated: a node restarted, or saw no request for %d minutes"
+          "the query must be repeated: a node restarted, was unreachable, or saw no request for %d minutes"
               .formatted(IDLE_TIMEOUT.toMinutes()));
     }
+    fragment.missedRenewalCount.set(0);
     var response = new CompletableFuture<FragmentPage>();
     fragment.responses.removeIf(CompletableFuture::isDone);
     fragment.responses.add(response);
@@ -88,6 +103,9 @@ public final class FragmentService {
         fragment.release();
       }
     }
+    if (request.getHasLease()) {
+      fragment.scheduleLeaseCheck();
+    }
     return fragment;
   }
 
@@ -99,6 +117,9 @@ public final class FragmentService {
         new LinkedBlockingQueue<>();
     private final Thread thread =
         Thread.ofPlatform().daemon().name("sql-fragment").unstarted(this::run);
+
+    private final AtomicInteger missedRenewalCount = new AtomicInteger();
+    private volatile Scheduler.Timer leaseTimer = () -> {};
 
     RunningFragment(long id, Fragment fragment) {
       this.id = id;
@@ -115,7 +136,20 @@ public final class FragmentService {
       }
     }
 
+    private void scheduleLeaseCheck() {
+      leaseTimer = environment.scheduler().schedule(RENEWAL_INTERVAL, this::checkLease);
+    }
+
+    private void checkLease() {
+      if (missedRenewalCount.incrementAndGet() > MAX_MISSED_RENEWALS) {
+        thread.interrupt();
+      } else if (thread.isAlive()) {
+        scheduleLeaseCheck();
+      }
+    }
+
     private void release() {
+      leaseTimer.cancel();
       fragmentsById.remove(id);
       memory.close();
     }
