@@ -74,6 +74,10 @@ final class CsvEscapeReader extends Reader {
       for (int index = 0; index < readCount; index++) {
         acceptCharacter(buffer[offset + index]);
       }
+      if (unquotedField.length() > CsvFile.MAX_FIELD_LENGTH) {
+        throw new IOException(
+            "a field has more than %d characters".formatted(CsvFile.MAX_FIELD_LENGTH));
+      }
       if (readCount < 0) {
         isAtEnd = true;
         flushLookahead();

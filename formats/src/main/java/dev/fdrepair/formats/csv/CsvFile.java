@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.BadRowListener;
 import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.formats.io.FileErrors;
 import dev.fdrepair.formats.io.FileFormat;
 import dev.fdrepair.formats.io.TableFile;
@@ -21,7 +22,7 @@ public final class CsvFile implements TableFile {
       "; if quotes are ordinary characters in this file, pass --quote none";
   static final String ESCAPE_HINT = ", and if a backslash escapes them, --escape '\\'";
 
-  private static final int MAX_FIELD_LENGTH = 16 << 20;
+  static final int MAX_FIELD_LENGTH = 16 << 20;
 
   private final CsvInput input;
   private final CsvSplitter splitter;
@@ -109,6 +110,9 @@ public final class CsvFile implements TableFile {
             return true;
           });
     } catch (CsvParseException failure) {
+      if (failure.getCause() instanceof FdRepairException refusal) {
+        throw FileErrors.createError(input.describeLine(handler.getLine()), refusal.getMessage());
+      }
       // The parser counts lines from the start of the range.
       String cause = String.valueOf(failure.getMessage()).replaceFirst(" \\(record starting.*", "");
       throw FileErrors.createError(

@@ -4,6 +4,8 @@ import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.LiteralQuoteDetector;
 import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
@@ -22,6 +24,11 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private static final Semaphore LARGE_ROW_PERMIT = new Semaphore(1);
 
   private static final int MAX_ORDINARY_ROW_LENGTH = 2 << 20;
+
+  /** A file without line ends would otherwise be held whole, as one bad row. */
+  private static final int MAX_EXTRA_FIELD_COUNT = 100_000;
+
+  private static final int MAX_ROW_LENGTH = 2 * CsvFile.MAX_FIELD_LENGTH;
 
   private final int firstFieldIndex;
   private final int columnCount;
@@ -120,6 +127,12 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       quoteDetector.addField(buffer, offset, length, isQuoted);
     }
     rowLength += length;
+    if (index - columnCount > MAX_EXTRA_FIELD_COUNT || rowLength > MAX_ROW_LENGTH) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected %d fields, but the record has at least %d, with %d characters; check the file's line ends"
+              .formatted(firstFieldIndex + columnCount, index + 1, rowLength));
+    }
     if (rowLength > MAX_ORDINARY_ROW_LENGTH && !hasLargeRowPermit) {
       LARGE_ROW_PERMIT.acquireUninterruptibly();
       hasLargeRowPermit = true;

@@ -78,7 +78,7 @@ public record ParquetCodec(
       case IntLogicalTypeAnnotation integer -> createSizedIntegerCodec(type, integer);
       case DecimalLogicalTypeAnnotation decimal -> createDecimalCodec(type, decimal);
       case DateLogicalTypeAnnotation _ ->
-          createIntegerCodec(
+          createCodecWithInfinity(
               type, day -> LocalDate.ofEpochDay(day).toString(), ParquetCodec::parseEpochDay);
       case TimeLogicalTypeAnnotation time ->
           createTimeCodec(type, ChronoUnit.valueOf(time.getUnit().name()));
@@ -242,13 +242,35 @@ public record ParquetCodec(
         timestamp.isAdjustedToUTC()
             ? DateTimeFormatter.ISO_INSTANT
             : DateTimeFormatter.ISO_LOCAL_DATE_TIME.withZone(ZoneOffset.UTC);
-    return createIntegerCodec(
-        type,
-        amount -> formatter.format(Instant.EPOCH.plus(amount, unit)),
+    LongFunction<String> amountFormatter =
+        amount -> formatter.format(Instant.EPOCH.plus(amount, unit));
+    ToLongFunction<String> parser =
         text ->
             divideExactly(
                 Duration.between(Instant.EPOCH, parseTimestamp(text, timestamp.isAdjustedToUTC())),
-                unit));
+                unit);
+    // The greatest count of nanoseconds is in the year 2262, and pandas uses it as a timestamp.
+    return unit == ChronoUnit.NANOS
+        ? createIntegerCodec(type, amountFormatter, parser)
+        : createCodecWithInfinity(type, amountFormatter, parser);
+  }
+
+  /** DuckDB stores the infinite dates and timestamps as the greatest integer and its negation. */
+  private static ParquetCodec createCodecWithInfinity(
+      PrimitiveType type, LongFunction<String> formatter, ToLongFunction<String> parser) {
+    long infinity = isInt32(type) ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    return createIntegerCodec(
+        type,
+        amount ->
+            Math.abs(amount) != infinity
+                ? formatter.apply(amount)
+                : amount > 0 ? "infinity" : "-infinity",
+        text ->
+            switch (text) {
+              case "infinity" -> infinity;
+              case "-infinity" -> -infinity;
+              default -> parser.applyAsLong(text);
+            });
   }
 
   /**

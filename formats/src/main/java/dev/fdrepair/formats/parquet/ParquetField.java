@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class ParquetField {
   private static final JsonFactory JSON = new JsonFactory();
 
+  /**
+   * A longer text fails the file. It is more than a cell may have, so shorter ones are bad rows.
+   */
+  private static final int MAX_JSON_LENGTH = 2 << 20;
+
   private final Type type;
   private final int definitionLevel;
   private final int repetitionLevel;
@@ -153,6 +158,7 @@ final class ParquetField {
       if (!skipIfUndefined(leaves)) {
         do {
           readValue(leaves, json);
+          checkLength(json);
         } while (leaves.getFirst().getCurrentRepetitionLevel() == repetitionLevel);
       }
       json.writeEndArray();
@@ -161,6 +167,14 @@ final class ParquetField {
     } else {
       readValue(leaves, json);
     }
+  }
+
+  /** A few bytes of a file can encode a list of any length. */
+  private static void checkLength(JsonGenerator json) {
+    checkArgument(
+        ((StringWriter) json.getOutputTarget()).getBuffer().length() <= MAX_JSON_LENGTH,
+        "the JSON text of a list has more than %s characters",
+        MAX_JSON_LENGTH);
   }
 
   private void readValue(List<ColumnReader> leaves, JsonGenerator json) throws IOException {

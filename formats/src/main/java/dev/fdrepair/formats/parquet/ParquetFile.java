@@ -44,6 +44,7 @@ import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.SeekableInputStream;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
@@ -54,14 +55,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A Parquet input file with one split per row group. A row's position is its number, from 1. */
 public final class ParquetFile implements TableFile {
-  /** A column's dictionary and one page, both uncompressed. */
-  private static final long COLUMN_BUFFER_BYTES = 2 << 20;
-
-  private static final long VALUES_PER_PAGE_CHECK = 100;
-
-  /** A page is copied for its checksum, by the decompressor and for the column's reader. */
-  private static final long PAGE_COPY_COUNT = 3;
-
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path path;
@@ -240,17 +233,18 @@ public final class ParquetFile implements TableFile {
       return 0;
     }
     BlockMetaData group = footer.getBlocks().get(split);
-    return group.getCompressedSize()
-        + group.getColumns().stream().mapToLong(ParquetFile::estimatePageBytes).sum();
-  }
-
-  /** The footer has no page sizes, but writers check a page's size only every so many values. */
-  private static long estimatePageBytes(ColumnChunkMetaData chunk) {
-    long byteCount = chunk.getTotalUncompressedSize();
-    long valueCount = chunk.getValueCount() - Math.max(0, chunk.getStatistics().getNumNulls());
-    long longPageBytes =
-        byteCount * VALUES_PER_PAGE_CHECK / Math.max(VALUES_PER_PAGE_CHECK, valueCount);
-    return Math.max(Math.min(byteCount, COLUMN_BUFFER_BYTES), PAGE_COPY_COUNT * longPageBytes);
+    long byteCount = group.getCompressedSize();
+    try (SeekableInputStream file = new LocalInputFile(path).newStream()) {
+      for (ColumnChunkMetaData chunk : group.getColumns()) {
+        byteCount += PageSizes.estimateHeapBytes(chunk, file);
+      }
+    } catch (IOException | RuntimeException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          path + ": cannot read a page header: " + failure.getMessage(),
+          failure);
+    }
+    return byteCount;
   }
 
   @Override
@@ -297,6 +291,7 @@ public final class ParquetFile implements TableFile {
     List<FieldReader> columns = new ArrayList<>();
     // A field creates the codecs of its leaves in the order of the schema.
     Iterator<ColumnDescriptor> descriptors = schema.getColumns().iterator();
+    var calendar = new LegacyCalendar(metadata.getKeyValueMetaData());
     int leafIndex = 0;
     for (int column = 0; column < schema.getFieldCount(); column++) {
       ParquetColumnTypes types = columnTypes.get(column);
@@ -305,10 +300,12 @@ public final class ParquetFile implements TableFile {
           new ParquetField(
               getType(column),
               type ->
-                  types
-                      .getLeafTypes(descriptors.next())
-                      .createCodec(type)
-                      .multiplyIntegers(factor));
+                  calendar.restrictCodec(
+                      types
+                          .getLeafTypes(descriptors.next())
+                          .createCodec(type)
+                          .multiplyIntegers(factor),
+                      type));
       columns.add(
           new FieldReader(
               field, List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount()))));

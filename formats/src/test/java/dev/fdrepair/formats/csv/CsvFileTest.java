@@ -56,6 +56,14 @@ class CsvFileTest {
   }
 
   @Test
+  void recordWithoutLineEndsIsRefusedBeforeItIsReadWhole() throws IOException {
+    Path file = writeFile("id,city\n" + "1,a\n".repeat(100) + "2,b".repeat(1_000_000));
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContaining(":102: expected 2 fields, but the record has at least 100004");
+  }
+
+  @Test
   void tsvFileWhoseQuotesMayBeLiteralNeedsTheQuoteOption() throws IOException {
     String text = "id\tnote\n1\t\"Open late\n2\tnone\n3\tpipe 12\"\n";
     Path file = writeFile(text);

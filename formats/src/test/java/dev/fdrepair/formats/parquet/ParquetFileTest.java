@@ -587,6 +587,60 @@ class ParquetFileTest {
         writeWithDuckDb("SELECT " + expression + " AS v", "snappy"), directory.resolve(name));
   }
 
+  @ParameterizedTest
+  @CsvSource({"DATE, infinity", "DATE, -infinity", "TIMESTAMP, infinity", "TIMESTAMPTZ, -infinity"})
+  void infiniteValueIsReadAndWrittenAsDuckDbDoes(String type, String text)
+      throws SQLException, IOException {
+    Path file = writePart("a.parquet", "'%s'::%s".formatted(text, type));
+
+    assertThat(readRows(file).getLast()).containsExactly(text);
+    assertThat(readWithDuckDb(replaceCells(text))).isEqualTo(readWithDuckDb(file));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DATE, 0001-01-01, 2.4.8, , true",
+    "DATE, 1582-10-14, 4.0.0, legacyDateTime, true",
+    "DATE, 1582-10-15, 4.0.0, legacyDateTime, false",
+    "DATE, 0001-01-01, 4.0.0, , false",
+    "TIMESTAMPTZ, 1899-06-01, 4.0.0, legacyDateTime, true",
+    "TIMESTAMPTZ, 1950-06-01, 4.0.0, legacyDateTime, false"
+  })
+  void earlyDateInSparksLegacyCalendarIsRefused(
+      String type, String text, String version, String key, boolean isRefused) throws SQLException {
+    Path file =
+        writeWithDuckDb(
+            "SELECT ['%s'::%s] AS v".formatted(text, type),
+            "snappy, KV_METADATA {'org.apache.spark.version': '%s', 'org.apache.spark.%s': ''}"
+                .formatted(version, key));
+
+    if (isRefused) {
+      assertThatThrownBy(() -> readRows(file)).hasMessageContaining("legacy calendar");
+    } else {
+      assertThat(readRows(file)).hasSize(2);
+    }
+  }
+
+  @Test
+  void heapEstimateCoversAPageOfManyLongCells() throws SQLException {
+    int cellBytes = 10_000;
+    int rowCount = 2_000;
+    Path file =
+        writeWithDuckDb(
+            "SELECT i || repeat('x', %d) AS v FROM range(%d) t(i)".formatted(cellBytes, rowCount),
+            "zstd");
+
+    assertThat(ParquetFile.openFile(file).estimateHeapBytes(0))
+        .isGreaterThan(2L * cellBytes * rowCount);
+  }
+
+  @Test
+  void hugeListIsRefusedBeforeItsTextIsComplete() throws SQLException {
+    Path file = writeWithDuckDb("SELECT list(0.123456789::DOUBLE) AS v FROM range(500000)", "zstd");
+
+    assertThatThrownBy(() -> readRows(file)).hasMessageContaining("row 1: the JSON text of a list");
+  }
+
   @Test
   void rewrittenPartWithACoarserUnitKeepsItsTimeZone() throws SQLException, IOException {
     writeArrowPart(

@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 /** The records of a COPY FROM in either format. The end marker is a record without cells. */
 abstract sealed class CopyRecords extends AbstractIterator<List<@Nullable Value>>
     permits CsvRecords, TextRecords {
+  /** A cell takes many times the memory of its delimiter, so a record is not split beyond this. */
+  private static final int MAX_EXTRA_FIELD_COUNT = 1_000;
+
   private final BufferedReader input;
+  private final int fieldCount;
   private final CopyFormat copyFormat;
   private final char escapeCharacter;
   private boolean isFirstLine = true;
   private boolean endsLinesWithCarriageReturn;
 
-  CopyRecords(Reader reader, CopyFormat format, char escapeCharacter) {
+  CopyRecords(Reader reader, CopyFormat format, char escapeCharacter, int fieldCount) {
+    this.fieldCount = fieldCount;
     this.input = new BufferedReader(reader);
     this.copyFormat = format;
     this.escapeCharacter = escapeCharacter;
@@ -37,6 +42,17 @@ abstract sealed class CopyRecords extends AbstractIterator<List<@Nullable Value>
   /** Returns the first record that could be several rows. Call it after the last record. */
   OptionalLong findAmbiguousRecord() {
     return OptionalLong.empty();
+  }
+
+  final void addCell(List<@Nullable Value> cells, @Nullable Value cell) {
+    if (cells.size() == fieldCount + MAX_EXTRA_FIELD_COUNT) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "expected %d fields, but got more than %d",
+          fieldCount,
+          cells.size());
+    }
+    cells.add(cell);
   }
 
   static void appendCharacter(StringBuilder line, int character) {

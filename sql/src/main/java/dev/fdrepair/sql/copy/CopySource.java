@@ -98,7 +98,7 @@ public record CopySource(
   private CopyRecords parseRecords() throws IOException {
     return format.isCsv()
         ? new CsvRecords(spool.openReader(), format, targetColumns.size())
-        : new TextRecords(spool.openReader(), format);
+        : new TextRecords(spool.openReader(), format, targetColumns.size());
   }
 
   private void checkHeader(List<@Nullable Value> cells) {

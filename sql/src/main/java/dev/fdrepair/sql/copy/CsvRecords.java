@@ -26,7 +26,7 @@ final class CsvRecords extends CopyRecords {
   private long recordCount;
 
   CsvRecords(Reader reader, CopyFormat format, int fieldCount) {
-    super(reader, format, format.getQuote());
+    super(reader, format, format.getQuote(), fieldCount);
     quote = format.getQuote();
     detector =
         new LiteralQuoteDetector(
@@ -67,7 +67,7 @@ final class CsvRecords extends CopyRecords {
         if (index < line.length()) {
           detector.startField();
         }
-        cells.add(!hasQuotes && text.equals(format.nullText()) ? null : Value.of(text));
+        addCell(cells, !hasQuotes && text.equals(format.nullText()) ? null : Value.of(text));
         field.setLength(0);
         hasQuotes = false;
       } else if (line.charAt(index) != quote) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses COPY's text format. */
 final class TextRecords extends CopyRecords {
-  TextRecords(Reader reader, CopyFormat format) {
-    super(reader, format, '\\');
+  TextRecords(Reader reader, CopyFormat format, int fieldCount) {
+    super(reader, format, '\\', fieldCount);
   }
 
   @Override
@@ -28,7 +28,8 @@ final class TextRecords extends CopyRecords {
     for (int index = 0; index <= line.length(); index++) {
       if (index == line.length() || line.charAt(index) == format.delimiter()) {
         String field = line.substring(start, index);
-        cells.add(
+        addCell(
+            cells,
             field.equals(format.nullText())
                 ? null
                 : Value.of(TextDecoding.unescapeCopyField(field)));
