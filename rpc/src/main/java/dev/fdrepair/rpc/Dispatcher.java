@@ -19,6 +19,9 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
+  /** All releases send this text, with the code of a refused connection so that callers retry. */
+  private static final String NO_HANDLER_TEXT = "the node has no handler for method id ";
+
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private volatile ObjIntConsumer<Hello> callerCheck = (_, _) -> {};
 
@@ -90,10 +93,15 @@ public final class Dispatcher {
     }
   }
 
+  /** Whether {@code failure} is the answer of a node that has yet to register the method. */
+  public static boolean isNoHandlerError(FdRepairException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE
+        && failure.getMessage().contains(NO_HANDLER_TEXT);
+  }
+
   /** A starting node accepts connections before all of its services are registered. */
   private static FdRepairException createNoHandlerError(int methodId) {
-    return new FdRepairException(
-        ErrorCode.UNAVAILABLE, "the node has no handler for method id " + methodId);
+    return new FdRepairException(ErrorCode.UNAVAILABLE, NO_HANDLER_TEXT + methodId);
   }
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(

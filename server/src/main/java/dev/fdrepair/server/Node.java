@@ -42,6 +42,7 @@ import dev.fdrepair.server.operation.SplitStager;
 import dev.fdrepair.server.operation.Stager;
 import dev.fdrepair.server.operation.TableRecoverer;
 import dev.fdrepair.server.operation.UndoStager;
+import dev.fdrepair.server.operation.UnlistedTableRecoverer;
 import dev.fdrepair.server.pass.IndexCopier;
 import dev.fdrepair.server.pass.IndexScheduler;
 import dev.fdrepair.server.pass.IndexWorker;
@@ -223,7 +224,7 @@ public final class Node implements AutoCloseable {
             rowHashSecret)
         .start(dispatcher, node.shards::getReplica);
     node.startReplicas(dispatcher);
-    node.membership.recordLocalStart();
+    node.membership.recordLocalStart(dispatcher);
     new HeartbeatSender(
             environment.scheduler(),
             node.transport,
@@ -369,7 +370,12 @@ public final class Node implements AutoCloseable {
     indexes.registerHandlers(dispatcher);
     controller.addLeaderTask("indexes", indexes::maintainIndexes);
     controller.addLeaderTask("operations", operations::driveOperations);
-    controller.addLeaderTask("recovery", new TableRecoverer(controller)::recoverTables);
+    controller.addLeaderTask(
+        "recovery", new TableRecoverer(controller, environment.random())::recoverTables);
+    controller.addLeaderTask(
+        "unlisted-tables",
+        new UnlistedTableRecoverer(scheduler, controller, controllerClient.getRouter())
+            ::recoverTables);
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);
     controller.addLeaderTask(

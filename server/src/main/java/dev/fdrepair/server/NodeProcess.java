@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,7 +163,9 @@ public final class NodeProcess implements AutoCloseable {
     Credentials credentials = transport.getCredentials();
     credentials.startReloading(environment.scheduler());
     node.reportCredentials(credentials);
-    replacementError = node.getReplacementError();
+    replacementError =
+        node.getReplacementError()
+            .applyToEither(identity.getSecondClusterError(), Function.identity());
     resources.register(HeapMonitor.start(node.getWorkers())::close);
     BooleanSupplier isWarmingUp =
         WarmUp.start(

@@ -93,11 +93,16 @@ public record RecoveryView(
                 + ".";
     if (!unrecoveredTables.isEmpty()) {
       text +=
-          " The shards of the tables %s have no common version. If repeating the command does not help, drop and restore them."
+          " The shards of the tables %s have no common version, or have yet to repeat a purge. If repeating the command does not help, drop and restore them."
               .formatted(unrecoveredTables);
     }
     if (plan.mayLoseData()) {
-      text += " Repeat the last writes and loads, which may be lost.";
+      text +=
+          " Repeat the last writes and loads, which may be lost. Of a transaction or a load that had rows on a shard at risk, the other shards keep their part, so repeat it as a whole.";
+    }
+    if (plan.listGroupsAtRisk().contains(ShardMap.CONTROLLER_GROUP)) {
+      text +=
+          " The controller may have lost the last changes of tables, rules, indexes and schedules, and the last purges, whose rows may be back. Check those, and repeat them.";
     }
     return plan.lostNodes().isEmpty()
         ? text

@@ -109,12 +109,15 @@ public final class ControllerClient {
   }
 
   /** Asks node {@code nodeId} for a newer shard map at an address that the cached map lacks. */
-  public CompletableFuture<Void> fetchShardMapAt(int nodeId, NodeAddress address) {
+  public CompletableFuture<ShardMapChanges> fetchShardMapAt(int nodeId, NodeAddress address) {
     transport.setAddress(nodeId, address);
     return transport
         .call(
             nodeId, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), SHARD_MAP_TIMEOUT)
-        .thenAccept(this::updateShardMap)
+        .thenApply(changes -> {
+          updateShardMap(changes);
+          return changes;
+        })
         .whenComplete((_, _) -> resetAddress(nodeId));
   }
 

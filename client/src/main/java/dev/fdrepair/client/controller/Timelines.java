@@ -2,6 +2,7 @@ package dev.fdrepair.client.controller;
 
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.Timeline;
+import java.util.Collections;
 
 /** Compares the histories of shard maps. Only their epochs and timelines are read. */
 public final class Timelines {
@@ -28,6 +29,17 @@ public final class Timelines {
     return !includesHistory(first, second) && !includesHistory(second, first);
   }
 
+  /**
+   * Whether {@code young} still has its first timeline, and {@code other} began with a different
+   * one.
+   */
+  public static boolean haveSeparateOrigins(ShardMapChanges young, ShardMapChanges other) {
+    return young.getTimelinesCount() > 0
+        && young.getTimelines(0).getFirstEpoch() == 1
+        && other.getTimelinesCount() > 0
+        && Collections.disjoint(young.getTimelinesList(), other.getTimelinesList());
+  }
+
   public static long getCurrentId(ShardMapChanges changes) {
     return getIdAt(changes, changes.getEpoch());
   }
@@ -38,6 +50,13 @@ public final class Timelines {
         .setEpoch(changes.getEpoch())
         .addAllTimelines(changes.getTimelinesList())
         .build();
+  }
+
+  /** Returns only what {@link #includesHistory} reads of its argument {@code earlier}. */
+  public static ShardMapChanges extractCurrentTimeline(ShardMapChanges changes) {
+    ShardMapChanges.Builder result = ShardMapChanges.newBuilder().setEpoch(changes.getEpoch());
+    result.addTimelinesBuilder().setId(getCurrentId(changes));
+    return result.build();
   }
 
   /**

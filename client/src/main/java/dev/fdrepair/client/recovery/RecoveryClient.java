@@ -13,6 +13,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
@@ -22,7 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -44,6 +47,12 @@ public final class RecoveryClient {
 
   /** Longer than an election, so that a group which recovers by itself is left alone. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Any other failure is the answer of a running node. */
+  private static final Set<ErrorCode> SILENCE_CODES =
+      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.CONNECTION_LOST, ErrorCode.TIMEOUT);
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -95,7 +104,7 @@ public final class RecoveryClient {
     sendRequests(plan.answeringNodes(), plan::createRequest);
     while (true) {
       scheduler.sleep(POLL_INTERVAL);
-      SortedMap<Integer, NodeLogs> logsByNode = readLogs();
+      SortedMap<Integer, NodeLogs> logsByNode = readLogs(deadlineNanos);
       List<Integer> leaderlessGroups = listLeaderlessGroups(logsByNode);
       if ((plan.listGroups(GroupRecovery.Action.WAIT).containsAll(leaderlessGroups)
               && (!leaderlessGroups.isEmpty() || (isRecorded(plan) && areTablesRecovered())))
@@ -130,7 +139,7 @@ public final class RecoveryClient {
 
   private boolean areTablesRecovered() {
     return awaitAnswer(requestUnrecoveredTables())
-        .filter(tables -> tables.getNamesCount() == 0)
+        .filter(tables -> tables.getNamesCount() == 0 && !tables.getMayLackTables())
         .isPresent();
   }
 
@@ -153,13 +162,14 @@ public final class RecoveryClient {
   }
 
   private SortedMap<Integer, NodeLogs> readSettledLogs() {
-    SortedMap<Integer, NodeLogs> logsByNode = readLogs();
+    long deadlineNanos = scheduler.getNanoTime() + START_TIMEOUT.toNanos();
+    SortedMap<Integer, NodeLogs> logsByNode = readLogs(deadlineNanos);
     if (listLeaderlessGroups(logsByNode).isEmpty()
         && logsByNode.size() == controller.getShardMap().getNodeCount()) {
       return logsByNode;
     }
     scheduler.sleep(SETTLING_TIME);
-    return readLogs();
+    return readLogs(deadlineNanos);
   }
 
   private List<Integer> listLeaderlessGroups(SortedMap<Integer, NodeLogs> logsByNode) {
@@ -168,8 +178,11 @@ public final class RecoveryClient {
         GroupRecovery::group);
   }
 
-  /** Asks again for as long as the responses bring a newer map, which may have other addresses. */
-  private SortedMap<Integer, NodeLogs> readLogs() {
+  /**
+   * Asks again for as long as the responses bring a newer map, which may have other addresses, and
+   * until {@code deadlineNanos} while a running node cannot describe its logs yet.
+   */
+  private SortedMap<Integer, NodeLogs> readLogs(long deadlineNanos) {
     while (true) {
       ShardMap shardMap = controller.getShardMap();
       Map<Integer, CompletableFuture<NodeLogs>> calls =
@@ -177,8 +190,30 @@ public final class RecoveryClient {
               shardMap.listNodes(),
               node -> transport.call(node, READ_LOGS, Empty.getDefaultInstance(), CALL_TIMEOUT));
       SortedMap<Integer, NodeLogs> logsByNode = new TreeMap<>();
-      calls.forEach(
-          (node, call) -> awaitAnswer(call).ifPresent(logs -> logsByNode.put(node, logs)));
+      SortedSet<Integer> startingNodes = new TreeSet<>();
+      calls.forEach((node, call) -> {
+        try {
+          logsByNode.put(node, scheduler.await(call));
+        } catch (FdRepairException failure) {
+          if (!failure.getCode().isRetryable()
+              && failure.getCode() != ErrorCode.FAILED_PRECONDITION) {
+            throw failure;
+          }
+          if (!SILENCE_CODES.contains(failure.getCode()) || Dispatcher.isNoHandlerError(failure)) {
+            startingNodes.add(node);
+          }
+        }
+      });
+      if (!startingNodes.isEmpty()) {
+        if (scheduler.getNanoTime() - deadlineNanos > 0) {
+          throw new FdRepairException(
+              ErrorCode.FAILED_PRECONDITION,
+              "the nodes %s are running, but have not read their disks; repeat the command, or stop them if their disks have failed"
+                  .formatted(startingNodes));
+        }
+        scheduler.sleep(POLL_INTERVAL);
+        continue;
+      }
       logsByNode.values().forEach(logs -> controller.updateShardMap(logs.getShardMap()));
       if (logsByNode.isEmpty()) {
         throw new FdRepairException(

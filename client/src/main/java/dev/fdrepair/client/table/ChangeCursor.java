@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.client.controller.Timelines;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ChangePositions;
 import dev.fdrepair.client.table.proto.CutState;
 import dev.fdrepair.core.ErrorCode;
@@ -35,7 +38,9 @@ public record ChangeCursor(ChangePositions positions) {
     }
   }
 
+  /** A recovery may come between the steps, so the earlier id then makes the cursor expire. */
   static ChangeCursor fetchCursor(TableContext table) {
+    long recoveryOperationId = readRecoveryOperationId(table);
     List<Integer> shards = IntStream.range(0, table.partitioner().getShardCount()).boxed().toList();
     List<CutState> cut =
         table
@@ -48,7 +53,8 @@ public record ChangeCursor(ChangePositions positions) {
     return new ChangeCursor(
         ChangePositions.newBuilder()
             .setTableId(table.getTableId())
-            .setRecoveryOperationId(table.descriptor().getRecoveryOperationId())
+            .setRecoveryOperationId(recoveryOperationId)
+            .setHistory(Timelines.extractCurrentTimeline(readHistory(table)))
             .addAllPositions(Lists.transform(cut, CutState::getPosition))
             .build());
   }
@@ -60,7 +66,8 @@ public record ChangeCursor(ChangePositions positions) {
 
   void checkTable(TableContext table) {
     if (positions.getTableId() != table.getTableId()
-        || positions.getRecoveryOperationId() != table.descriptor().getRecoveryOperationId()
+        || positions.getRecoveryOperationId() != readRecoveryOperationId(table)
+        || !Timelines.includesHistory(readHistory(table), positions.getHistory())
         || positions.getPositionsCount() == 0
         || table.getShardCount() % positions.getPositionsCount() != 0) {
       throw new FdRepairException(
@@ -68,6 +75,18 @@ public record ChangeCursor(ChangePositions positions) {
           "the cursor is of another table, or precedes a drop, a restore or a recovery of \"%s\"; start again from an export"
               .formatted(table.descriptor().getName()));
     }
+  }
+
+  /** The descriptor of a handle is as old as the handle, so this asks the controller. */
+  private static long readRecoveryOperationId(TableContext table) {
+    TableDescriptor current =
+        table.await(table.client().getController().getTable(table.descriptor().getName()));
+    table.checkSameTable(current.getTableId());
+    return current.getRecoveryOperationId();
+  }
+
+  private static ShardMapChanges readHistory(TableContext table) {
+    return table.await(table.client().getController().readShardMap()).getChanges();
   }
 
   @Override

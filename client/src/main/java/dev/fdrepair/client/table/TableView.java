@@ -37,6 +37,9 @@ public final class TableView implements AutoCloseable {
   private final @Nullable Lease lease;
   private final IntPredicate isShardScanned;
 
+  /** Spares the controller the same requests for each shard. */
+  private volatile @Nullable ChangeCursor checkedCursor;
+
   TableView(TableContext table, ViewSelector selector, @Nullable Lease lease) {
     this(table, selector, lease, _ -> true);
   }
@@ -266,7 +269,10 @@ public final class TableView implements AutoCloseable {
 
   private ChangeScan scanChanges(List<Integer> shards, ChangeCursor cursor) {
     checkIsPinnedVersion();
-    cursor.checkTable(table);
+    if (!cursor.equals(checkedCursor)) {
+      cursor.checkTable(table);
+      checkedCursor = cursor;
+    }
     TableView cut = openCut(shards, CutKind.RETAINED);
     return new ChangeScan(cut.table, cut, cursor, shards);
   }

@@ -111,9 +111,13 @@ public record Catalog(CatalogState state) {
       case CHANGE_SHARD_MAP -> ShardMapTransitions.applyCommand(base, command.getChangeShardMap());
       case SET_PLACEMENT, SET_ADDRESS -> ShardMapTransitions.applyLegacyCommand(base, command);
       case RESUME_AFTER_PROMOTION ->
-          RecoveryTransitions.resumeAfterPromotion(base, command.getResumeAfterPromotion());
+          RecoveryTransitions.resumeAfterPromotion(
+              base, command.getResumeAfterPromotion(), state.getPosition());
       case BEGIN_RECOVERY -> RecoveryTransitions.beginRecovery(base, command.getBeginRecovery());
       case RECONCILE_TABLE -> RecoveryTransitions.reconcileTable(base, command.getReconcileTable());
+      case ADOPT_TABLE -> RecoveryTransitions.adoptTable(base, command.getAdoptTable());
+      case FINISH_PROMOTIONS ->
+          RecoveryTransitions.finishPromotions(base, command.getFinishPromotions());
       case BEGIN_SPLIT -> SplitTransitions.beginSplit(base, command.getBeginSplit());
       case BEGIN_PURGE -> PurgeTransitions.beginPurge(base, command.getBeginPurge());
       case REDACT_PASSES -> PurgeTransitions.redactPasses(base, command.getRedactPasses());

@@ -181,6 +181,10 @@ final class OperationTransitions {
             LoadTransitions.recordLoad(catalog, table.getLoadHistory(), operation));
       }
     }
+    if (operation.getKind() == OperationKind.PURGE
+        && catalog.getClusterVersion().tracksCommittedColumns()) {
+      RecoveryTransitions.recordPurge(table, operation, command.getRetryable());
+    }
     if (isCommitted) {
       ReviewTransitions.recordCommit(catalog, table, operation, command.getStatistics());
       ResolutionTransitions.recordCommit(table, operation);

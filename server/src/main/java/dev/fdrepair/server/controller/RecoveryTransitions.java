@@ -4,12 +4,16 @@ import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.Promotions;
+import dev.fdrepair.server.controller.proto.PurgeRecord;
 import dev.fdrepair.server.controller.proto.ReconcileTable;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.List;
 
 /**
  * What follows the promotion of a survivor, which may have missed any suffix of its group's log.
@@ -19,6 +23,9 @@ final class RecoveryTransitions {
   /** Exceeds the number of commands, and so of table versions, that a survivor can have missed. */
   private static final long MAX_MISSED_COMMANDS = 10_000_000;
 
+  /** This holds thousands of keys, and a survivor normally misses a minute of purges at most. */
+  private static final int MAX_RECENT_PURGE_BYTES = 128 << 10;
+
   private RecoveryTransitions() {}
 
   /**
@@ -26,18 +33,27 @@ final class RecoveryTransitions {
    * lost replicas had. Reusing such an id would apply a decision to the wrong operation, and a node
    * with such a map would count as abandoned.
    */
-  static Catalog resumeAfterPromotion(Catalog catalog, ShardMapChanges newestMap) {
+  static Catalog resumeAfterPromotion(
+      Catalog catalog, ShardMapChanges newestMap, long lastKnownPosition) {
     CatalogState.Builder next = catalog.state().toBuilder();
     next.setPositionOffset(next.getPositionOffset() + MAX_MISSED_COMMANDS);
     if (!Timelines.includesHistory(next.getShardMap(), newestMap)) {
       next.setShardMap(newestMap);
+    }
+    if (new Catalog(next.build()).getClusterVersion().tracksCommittedColumns()
+        && !next.getPromotions().hasLostAfterPosition()) {
+      next.getPromotionsBuilder().setLostAfterPosition(lastKnownPosition);
     }
     return requireRecovery(new Catalog(next.build()), MAX_MISSED_COMMANDS);
   }
 
   /** Aborts the undecided operations, because a survivor may lack what they have staged. */
   static Catalog requireRecovery(Catalog catalog, long versionIncrease) {
-    Catalog result = catalog;
+    CatalogState.Builder state = catalog.state().toBuilder();
+    if (catalog.getClusterVersion().tracksCommittedColumns()) {
+      state.getPromotionsBuilder().setLastPosition(state.getPosition());
+    }
+    Catalog result = new Catalog(state.build());
     for (OperationRecord operation : catalog.listOpenOperations()) {
       result =
           OperationTransitions.decideOperation(
@@ -84,8 +100,58 @@ final class RecoveryTransitions {
         .skip(schema.getColumnNamesCount())
         .forEach(schema::addColumnNames);
     recovery.getTableBuilder().setSchema(schema.build());
+    table.getRecentPurgesList().stream()
+        .filter(purge -> change.getMissedPurgeIdsList().contains(purge.getOperationId()))
+        .filter(purge -> !table.getMissedPurgesList().contains(purge))
+        .toList()
+        .forEach(table::addMissedPurges);
     return catalog
         .withTable(table.setIsDroppedOnShards(change.getTable().getIsDropped()).build())
         .withOperation(recovery.build());
+  }
+
+  /** The table has no rules and no history, and accepts operations after its RECOVER. */
+  static Catalog adoptTable(Catalog catalog, TableDescriptor table) {
+    if (catalog.findTable(table.getName()).isPresent()
+        || catalog.state().getTablesMap().values().stream()
+            .anyMatch(listed -> listed.getTable().getTableId() == table.getTableId())) {
+      return catalog;
+    }
+    return catalog.withTable(
+        TableRecord.newBuilder()
+            .setTable(table)
+            .setCreationPosition(catalog.state().getPosition())
+            .setRecoveryVersion(table.getVersion() + 1)
+            .build());
+  }
+
+  static Catalog finishPromotions(Catalog catalog, Promotions finished) {
+    return finished.equals(catalog.state().getPromotions())
+        ? new Catalog(catalog.state().toBuilder().clearPromotions().build())
+        : catalog;
+  }
+
+  /** Keeps the key of a committed purge, and ends its repetition unless a retry may succeed. */
+  static void recordPurge(TableRecord.Builder table, OperationRecord purge, boolean isRetryable) {
+    boolean isCommitted = purge.getDecision().getOutcome() == Outcome.COMMITTED;
+    if (isCommitted || !isRetryable) {
+      List<PurgeRecord> missed =
+          table.getMissedPurgesList().stream()
+              .filter(record -> !record.getKeyList().equals(purge.getPurgedKeyList()))
+              .toList();
+      table.clearMissedPurges().addAllMissedPurges(missed);
+    }
+    if (isCommitted) {
+      table.addRecentPurges(
+          PurgeRecord.newBuilder()
+              .setOperationId(purge.getId())
+              .addAllKey(purge.getPurgedKeyList()));
+      long byteCount =
+          table.getRecentPurgesList().stream().mapToLong(PurgeRecord::getSerializedSize).sum();
+      while (byteCount > MAX_RECENT_PURGE_BYTES && table.getRecentPurgesCount() > 1) {
+        byteCount -= table.getRecentPurges(0).getSerializedSize();
+        table.removeRecentPurges(0);
+      }
+    }
   }
 }

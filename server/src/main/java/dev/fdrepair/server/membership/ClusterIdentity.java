@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.Timelines;
 import dev.fdrepair.client.membership.proto.StoredAddress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,6 +64,7 @@ public final class ClusterIdentity implements PeerCheck {
   /** Counts the events after which an open connection must get another chance to supply the map. */
   private final AtomicLong fetchOpportunityCount = new AtomicLong();
 
+  private final CompletableFuture<FdRepairException> secondClusterError = new CompletableFuture<>();
   private volatile @Nullable ControllerClient controller;
   private volatile StoredAddress state;
   private Optional<StoredAddress> savedState;
@@ -147,6 +150,14 @@ public final class ClusterIdentity implements PeerCheck {
   public void setControllerClient(ControllerClient client) {
     controller = client;
     fetchOpportunityCount.incrementAndGet();
+  }
+
+  /**
+   * Yields the error with which the process must end, once an unknown node shows that this one
+   * belongs to a second cluster, which empty nodes with an outdated directory have founded.
+   */
+  public CompletableFuture<FdRepairException> getSecondClusterError() {
+    return secondClusterError;
   }
 
   @Override
@@ -237,10 +248,12 @@ public final class ClusterIdentity implements PeerCheck {
     if (lacksAddress && !isFetchingShardMap.getAndSet(true)) {
       Futures.onCompletion(
           client.fetchShardMapAt(nodeId, address),
-          (_, failure) -> {
+          (changes, failure) -> {
             isFetchingShardMap.set(false);
             if (failure != null) {
               fetchOpportunityCount.incrementAndGet();
+            } else if (Timelines.haveSeparateOrigins(client.getShardMap().getChanges(), changes)) {
+              secondClusterError.complete(createSecondClusterError(nodeId, address));
             }
           });
     }
@@ -292,6 +305,14 @@ public final class ClusterIdentity implements PeerCheck {
         || hash.equals(declaredHashesByNode.get(nodeId))
         || shardMap.getAddressHistory(nodeId).stream()
             .anyMatch(address -> address.computeHash() == hash);
+  }
+
+  private static FdRepairException createSecondClusterError(int nodeId, NodeAddress address) {
+    return new FdRepairException(
+        ErrorCode.FAILED_PRECONDITION,
+        ("node %1$d at %2$s has this cluster's earlier data, but this node has founded a new cluster, because it started with an empty disk and an outdated cluster directory."
+                + " Start it with its former disk, or with an empty one and the cluster directory of node %1$d. To keep the new cluster instead, stop node %1$d")
+            .formatted(nodeId, address));
   }
 
   private static FdRepairException createRefusal(String expectedProperty) {

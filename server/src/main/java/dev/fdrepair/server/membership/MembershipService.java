@@ -104,7 +104,6 @@ public final class MembershipService {
     });
     dispatcher.register(ShardMapView.CONFIRM_SHARD_MAP, _ -> writer.readMapOnOwnTimeline());
     dispatcher.register(StartRecorder.RECORD_START, this::recordStart);
-    recovery.registerHandlers(dispatcher);
 
     dispatcher.register(
         SAVE_SHARD_MAP,
@@ -138,8 +137,12 @@ public final class MembershipService {
     return splitScheduler;
   }
 
-  /** Must be called after the Raft groups are registered. */
-  public void recordLocalStart() {
+  /**
+   * Must be called after the Raft groups are registered, whose logs a recovery would otherwise
+   * miss.
+   */
+  public void recordLocalStart(Dispatcher dispatcher) {
+    recovery.registerHandlers(dispatcher);
     startRecorder.start();
     recovery.recordPromotions();
   }

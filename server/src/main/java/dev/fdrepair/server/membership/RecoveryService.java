@@ -13,6 +13,8 @@ import dev.fdrepair.client.recovery.proto.DeclareLostRequest;
 import dev.fdrepair.client.recovery.proto.NodeLogs;
 import dev.fdrepair.client.recovery.proto.Promotion;
 import dev.fdrepair.client.recovery.proto.TableNames;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -38,9 +40,11 @@ record RecoveryService(
   private static final Method<GroupPlacement, ShardMapChanges> RECORD_PROMOTION =
       Method.of(
           "recovery.recordPromotion", Role.NODE, GroupPlacement.parser(), ShardMapChanges.parser());
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   void registerHandlers(Dispatcher dispatcher) {
+
     dispatcher.register(RecoveryClient.READ_LOGS, _ -> readLogs());
     dispatcher.register(RecoveryClient.DECLARE_LOST, this::declareLost);
     dispatcher.register(RecoveryClient.LIST_UNRECOVERED_TABLES, _ -> listUnrecoveredTables());
@@ -55,12 +59,22 @@ record RecoveryService(
     raft.getPlacements().forEach(this::recordPromotion);
   }
 
+  /** A node whose disk is slow says so in time, because a silent one may be taken as lost. */
   private CompletableFuture<NodeLogs> readLogs() {
-    return raft.describeLogs()
+    return scheduler
+        .withTimeout(raft.describeLogs(), READ_TIMEOUT, "reading its logs")
+        .exceptionally(failure -> {
+          throw new FdRepairException(
+              ErrorCode.FAILED_PRECONDITION, FdRepairException.from(failure).getMessage(), failure);
+        })
         .thenApply(logs -> {
           ShardMap shardMap = view.getControllerClient().getShardMap();
           NodeLogs.Builder response =
               NodeLogs.newBuilder().addAllReplicas(logs).setShardMap(shardMap.getChanges());
+          if (view.isUnconfirmedCopy()) {
+            // No survivor may have seen the starts of the copy's original.
+            response.getReplicasBuilderList().forEach(log -> log.setStartNumber(-1));
+          }
           raft.getPlacements()
               .forEach((group, placement) -> {
                 int promotionCount =
@@ -78,9 +92,11 @@ record RecoveryService(
         .readCatalog()
         .thenApply(catalog ->
             TableNames.newBuilder()
+                .setMayLackTables(catalog.state().hasPromotions())
                 .addAllNames(
                     catalog.listTables().stream()
-                        .filter(table -> table.getRecoveryVersion() > 0)
+                        .filter(table ->
+                            table.getRecoveryVersion() > 0 || table.getMissedPurgesCount() > 0)
                         .map(table -> table.getTable().getName())
                         .toList())
                 .build());

@@ -42,6 +42,8 @@ public final class ShardMapView implements MembershipView {
   private final Transport transport;
   private final ControllerClient controller;
   private final ShardMapFile file;
+  private final CopyMarker copyMarker;
+  private volatile boolean isUnconfirmedCopy;
   private final int localNode;
   private final Duration retryInterval;
   private final CompletableFuture<Void> leaderConfirmation = new CompletableFuture<>();
@@ -67,6 +69,8 @@ public final class ShardMapView implements MembershipView {
       Path dataDirectory,
       int localNode) {
     this.file = new ShardMapFile(environment, controller, dataDirectory);
+    this.copyMarker = new CopyMarker(environment.disk(), dataDirectory);
+    this.isUnconfirmedCopy = copyMarker.isCopy();
     this.localNode = localNode;
     this.scheduler = environment.scheduler();
     this.transport = transport;
@@ -83,6 +87,17 @@ public final class ShardMapView implements MembershipView {
 
   ShardMapFile getFile() {
     return file;
+  }
+
+  /** Whether the data directory is a copy whose replicas have yet to catch up. */
+  boolean isUnconfirmedCopy() {
+    return isUnconfirmedCopy;
+  }
+
+  /** Records that every replica has caught up. It blocks. */
+  void confirmDirectory() {
+    isUnconfirmedCopy = false;
+    copyMarker.markOriginal();
   }
 
   int getLocalNode() {

@@ -14,6 +14,7 @@ import dev.fdrepair.server.raft.RaftService;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 
 /**
  * Has the controller record this start, once every local replica has caught up and stored its
@@ -101,7 +102,9 @@ final class StartRecorder {
         hasSucceeded,
         (result, failure) -> {
           if (failure == null && result) {
-            isRecorded = true;
+            Futures.onCompletion(
+                scheduler.startTask("copy-marker", Executors.callable(view::confirmDirectory)),
+                (_, _) -> isRecorded = true);
           } else {
             Duration nextDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
             scheduler.schedule(retryDelay, () -> recordStart(nextDelay));

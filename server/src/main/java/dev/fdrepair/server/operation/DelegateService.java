@@ -57,7 +57,9 @@ public final class DelegateService {
     if (shard.getColumnNamesCount() > merged.getColumnNamesCount()) {
       merged.clearColumnNames().addAllColumnNames(shard.getColumnNamesList());
     }
-    merged.setIsDropped(merged.getIsDropped() || shard.getIsDropped());
+    merged
+        .setIsDropped(merged.getIsDropped() || shard.getIsDropped())
+        .putAllPurgeOperationIdsByShard(shard.getPurgeOperationIdsByShardMap());
   }
 
   private CompletableFuture<OperationCounts> runStep(StepRequest request) {

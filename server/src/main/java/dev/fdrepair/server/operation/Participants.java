@@ -72,6 +72,7 @@ public final class Participants {
         .setAttempt(operation.getAttempt())
         .setNewShardCount(operation.getNewShardCount())
         .setSourceOperationId(operation.getSourceOperationId())
+        .setTableName(operation.getTable().getName())
         .setCommittedColumnCount(operation.getCommittedColumnCount())
         .setTimeOffsetMillis(operation.getTable().getTimeOffsetMillis())
         .build();

@@ -1,14 +1,21 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.client.admin.proto.PurgeRowRequest;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.TableRecord;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
-/** Begins a RECOVER for each table that needs one after a promotion, until one commits. */
-public record TableRecoverer(Controller controller) {
+/**
+ * Begins a RECOVER for each table that needs one after a promotion, until one commits, and then
+ * repeats the purges that its shards have missed.
+ */
+public record TableRecoverer(Controller controller, RandomGenerator random) {
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(1);
 
   /** Lets the other shards' promotions arrive, and a drop take the lock between two attempts. */
@@ -23,19 +30,41 @@ public record TableRecoverer(Controller controller) {
               controller.awaitCatalog(
                   catalog -> !listDueTables(catalog).isEmpty(), CATALOG_WAIT_TIMEOUT));
       leadership.getCancellation().sleep(START_DELAY);
-      for (String table : listDueTables(controller.getLocalCatalog())) {
-        leadership
-            .getCancellation()
-            .await(controller.executeCommand(CatalogCommand.newBuilder().setBeginRecovery(table)));
+      for (TableRecord table : listDueTables(controller.getLocalCatalog())) {
+        if (table.getRecoveryVersion() > 0) {
+          leadership
+              .getCancellation()
+              .await(
+                  controller.executeCommand(
+                      CatalogCommand.newBuilder().setBeginRecovery(table.getTable().getName())));
+        } else {
+          beginPurge(table, leadership);
+        }
       }
     }
   }
 
-  private static List<String> listDueTables(Catalog catalog) {
+  /** If another operation takes the lock first, the table stays due. */
+  private void beginPurge(TableRecord table, Leadership leadership) {
+    var request =
+        PurgeRowRequest.newBuilder()
+            .setRequestId(random.nextLong())
+            .setTable(table.getTable().getName())
+            .setTableId(table.getTable().getTableId())
+            .addAllKey(table.getMissedPurges(0).getKeyList());
+    leadership
+        .getCancellation()
+        .await(
+            controller
+                .executeCommand(CatalogCommand.newBuilder().setBeginPurge(request))
+                .handle((_, _) -> true));
+  }
+
+  private static List<TableRecord> listDueTables(Catalog catalog) {
     return catalog.state().getTablesMap().values().stream()
-        .filter(table -> table.getRecoveryVersion() > 0 && table.getLockOperationId() == 0)
-        .map(table -> table.getTable().getName())
-        .sorted()
+        .filter(table -> table.getRecoveryVersion() > 0 || table.getMissedPurgesCount() > 0)
+        .filter(table -> table.getLockOperationId() == 0)
+        .sorted(Comparator.comparing(table -> table.getTable().getName()))
         .toList();
   }
 }

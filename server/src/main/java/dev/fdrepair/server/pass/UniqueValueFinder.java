@@ -17,6 +17,8 @@ import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.CellVersion;
 import dev.fdrepair.client.table.proto.CellVersions;
 import dev.fdrepair.client.table.wire.ReviewMessages;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.server.controller.Cancellation;
@@ -68,6 +70,12 @@ final class UniqueValueFinder {
     for (Pass pass : Iterables.filter(passes, Pass::getSnapshotRetained)) {
       try (TableView snapshot = table.openBeforePass(pass.getNumber())) {
         snapshot.get(key).ifPresent(this::examineRow);
+      } catch (FdRepairException failure) {
+        // A promoted shard that has missed the pass has no such snapshot.
+        if (failure.getCode() != ErrorCode.VERSION_EXPIRED
+            || pass.getOperationId() > table.getDescriptor().getRecoveryOperationId()) {
+          throw failure;
+        }
       }
     }
     List<CellVersions> histories =

@@ -47,6 +47,7 @@ final class ParticipantService {
 
   void registerHandlers(Dispatcher dispatcher) {
     loadUndos.registerHandlers(dispatcher);
+    new UnlistedTableService(replicas).registerHandlers(dispatcher);
     dispatcher.register(
         ShardOperations.APPEND_COMMAND, new SharedRequests<>(this::appendCommand)::handleRequest);
     dispatcher.register(
@@ -96,7 +97,7 @@ final class ParticipantService {
       long tableId = step.getOperation().getTableId();
       return resolvePreparedOperation(replica, tableId)
           .thenCompose(_ -> proposal.get())
-          .thenCompose(_ -> describeRecoveredTable(replica, tableId))
+          .thenCompose(_ -> describeRecoveredTable(replica, request.getShard(), tableId))
           .thenApply(table -> OperationCounts.newBuilder().setRecoveredTable(table).build());
     }
     CompletableFuture<CommandResult> applied = proposal.get();
@@ -121,14 +122,20 @@ final class ParticipantService {
 
   /** The marker creates a missing table, unless the shard has dropped it. */
   private static CompletableFuture<RecoveredTable> describeRecoveredTable(
-      ShardReplica replica, long tableId) {
+      ShardReplica replica, int shard, long tableId) {
     return replica
         .readLiveTable(
             tableId,
-            table ->
-                RecoveredTable.newBuilder()
-                    .addAllColumnNames(table.getCommittedSchema().columnNames())
-                    .build())
+            table -> {
+              RecoveredTable.Builder result =
+                  RecoveredTable.newBuilder()
+                      .addAllColumnNames(table.getCommittedSchema().columnNames());
+              if (table.store().getVersion() > 0) {
+                result.putPurgeOperationIdsByShard(
+                    shard, table.participant().getRetained().getPurgeOperationId());
+              }
+              return result.build();
+            })
         .exceptionallyCompose(failure ->
             FdRepairException.from(failure).getCode() == ErrorCode.TABLE_NOT_FOUND
                 ? CompletableFuture.completedFuture(

@@ -248,19 +248,22 @@ public final class RecoveryScenario {
       Table table = client.openTable(descriptor);
       TableModel actual = TableModel.readTable(table);
       changes.getModels().put(descriptor.getName(), actual);
-      boolean hasIntactShard =
-          IntStream.range(0, table.getShardCount())
-              .anyMatch(shard -> !plan.listGroupsAtRisk().contains(shard));
+
       TableModel expected = expectedModels.remove(descriptor.getName());
-      if (hasIntactShard || !isCatalogAtRisk) {
+      if (hasIntactShard(plan, table.getShardCount()) || !isCatalogAtRisk) {
         checkState(expected != null, "the dropped table %s exists", descriptor.getName());
         checkEqual("columns", expected.columns(), actual.columns());
         checkRecoveredRows(table, expected, actual, plan);
       }
     }
-    if (!isCatalogAtRisk) {
+    if (!isCatalogAtRisk || hasIntactShard(plan, 2 * cluster.getNodeCount())) {
       checkEqual("missing tables", Set.of(), expectedModels.keySet());
     }
+  }
+
+  private static boolean hasIntactShard(RecoveryPlan plan, int shardCount) {
+    return IntStream.range(0, shardCount)
+        .anyMatch(shard -> !plan.listGroupsAtRisk().contains(shard));
   }
 
   private void checkRecoveredRows(
@@ -268,6 +271,11 @@ public final class RecoveryScenario {
     // A restored table may have been split while the survivor was down.
     boolean mayHaveMissedSplit = hasSplit && table.getDescriptor().getName().startsWith("copy");
     for (String key : Sets.union(expected.rowsByKey().keySet(), actual.rowsByKey().keySet())) {
+      checkState(
+          plan.listGroupsAtRisk().contains(ShardMap.CONTROLLER_GROUP)
+              || !changes.isPurged(actual.tableId(), key),
+          "the purged row %s is back",
+          key);
       if (!plan.listGroupsAtRisk().contains(table.getShard(Key.of(key))) && !mayHaveMissedSplit) {
         checkEqual("row " + key, expected.rowsByKey().get(key), actual.rowsByKey().get(key));
       }

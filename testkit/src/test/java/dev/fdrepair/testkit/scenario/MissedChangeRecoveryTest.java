@@ -2,17 +2,24 @@ package dev.fdrepair.testkit.scenario;
 
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.recovery.RecoveryClient;
 import dev.fdrepair.client.recovery.RecoveryPlan;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.testkit.ExpectedFailure;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +77,127 @@ class MissedChangeRecoveryTest {
     assertThat(fixture.admin.listTables()).isEmpty();
     fixture.loadDirtyTable(2);
     assertThat(fixture.client.openTable(TABLE).count(Filter.ALL)).isEqualTo(10);
+  }
+
+  @Test
+  void controllerAdoptsARecreatedTableThatItHasMissed() {
+    RecoveryPlan plan =
+        recoverController(() -> {
+          fixture.admin.dropTable(TABLE);
+          fixture.loadDirtyTable(2 * ROW_COUNT / 5);
+        });
+
+    Table table = fixture.client.openTable(TABLE);
+    assertThat(IntStream.range(0, 2 * ROW_COUNT).mapToObj(row -> Key.of(Integer.toString(row))))
+        .filteredOn(key -> !plan.listGroupsAtRisk().contains(table.getShard(key)))
+        .isNotEmpty()
+        .allMatch(key -> table.get(key).isPresent());
+    assertThat(fixture.admin.listTables()).hasSize(1);
+  }
+
+  @Test
+  void shardThatHasMissedADropAcceptsNoWrite() {
+    Table table = fixture.client.openTable(TABLE);
+
+    recoverShards(() -> fixture.admin.dropTable(TABLE));
+
+    for (int row = 0; row < ROW_COUNT; row++) {
+      Key key = Key.of(Integer.toString(row));
+      assertThatThrownBy(() -> table.put(key, Map.of("city", "lost")))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.TABLE_NOT_FOUND);
+    }
+  }
+
+  @Test
+  void missedPurgesAreRepeatedAlthoughASnapshotIsMissing() {
+    List<Key> keys = IntStream.range(0, 12).mapToObj(row -> Key.of(Integer.toString(row))).toList();
+    Table table = fixture.client.openTable(TABLE);
+
+    RecoveryPlan plan =
+        recoverShards(() -> {
+          var _ =
+              fixture.passes.repairTable(
+                  TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+          keys.forEach(key -> fixture.admin.purgeRow(TABLE, key.values()));
+        });
+
+    assertThat(keys).anyMatch(key -> plan.listGroupsAtRisk().contains(table.getShard(key)));
+    assertThat(table.count(Filter.ALL)).isEqualTo(ROW_COUNT - keys.size());
+  }
+
+  @Test
+  void globalIndexFindsTheValuesThatHaveComeBack() {
+    fixture.admin.createIndex(TABLE, "city", "by_city");
+    Table table = fixture.client.openTable(TABLE);
+    writeCities(table, "old");
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    Table reader =
+        fixture.cluster.connectClient(process).openTable(TABLE).withTimeout(Duration.ofMillis(300));
+
+    recoverShards(() -> {
+      writeCities(table, "new");
+      process
+          .getScheduler()
+          .startDetachedTask(
+              "lookups",
+              () -> {
+                for (int row = 0; ; row++) {
+                  var _ = reader.countAsync(Filter.equalTo("city", "new" + row % ROW_COUNT));
+                  process.getScheduler().sleep(Duration.ofMillis(20));
+                }
+              });
+      fixture.simulation.runFor(Duration.ofSeconds(5));
+    });
+
+    assertThat(table.scan(Scan.ALL).toList())
+        .anyMatch(row -> row.getText("city").startsWith("old"))
+        .allMatch(row ->
+            table
+                    .scan(Scan.ALL.withFilter(Filter.equalTo("city", row.getText("city"))))
+                    .toList()
+                    .size()
+                == 1);
+  }
+
+  @Test
+  void startingNodeIsNotTakenAsLost() {
+    fixture.cluster.getProcess(survivor).losePower();
+    SimulatedProcess withoutHandlers =
+        fixture.simulation.startProcess(survivor, fixture.simulation.createDisk());
+    fixture.simulation.schedule(
+        Duration.ofSeconds(30),
+        () -> {
+          withoutHandlers.kill();
+          fixture.cluster.startNode(survivor);
+        });
+
+    assertThat(fixture.client.getRecoveryClient().planForSilentNodes().lostNodes()).isEmpty();
+  }
+
+  /** No survivor knows of a transaction that the promoted shard has missed. */
+  @Test
+  void transactionIsWholeOrAbsent() {
+    Table table = fixture.client.openTable(TABLE);
+    List<Mutation> mutations =
+        IntStream.range(0, ROW_COUNT)
+            .<Mutation>mapToObj(
+                row -> Mutation.put(Key.of(Integer.toString(row))).set("city", "new"))
+            .toList();
+
+    recoverShards(() -> {
+      var _ = table.writeAll(mutations);
+    });
+
+    long changedCount = table.count(Filter.equalTo("city", "new"));
+    ExpectedFailure.expectFailure(
+        "changed rows",
+        () -> assertThat(changedCount).as("changed rows").isIn(0L, (long) ROW_COUNT));
+  }
+
+  private static void writeCities(Table table, String prefix) {
+    IntStream.range(0, ROW_COUNT)
+        .forEach(row -> table.put(Key.of(Integer.toString(row)), Map.of("city", prefix + row)));
   }
 
   private void addFilledColumn() {

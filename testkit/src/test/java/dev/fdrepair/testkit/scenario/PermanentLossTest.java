@@ -268,7 +268,8 @@ class PermanentLossTest {
     try (var fixture = createCluster(nodeCount)) {
       int survivor = 2;
       List<Integer> lostNodes = nodeCount == 3 ? List.of(0, 1) : List.of(3, 4);
-      ChangeCursor cursor = fixture.client.openTable(TABLE).fetchCursor();
+      Table table = fixture.client.openTable(TABLE);
+      ChangeCursor cursor = table.fetchCursor();
       fixture.cluster.getProcess(survivor).losePower();
       assertUsable(fixture);
       fixture.loadDirtyTable(2 * GROUP_COUNT);
@@ -277,7 +278,6 @@ class PermanentLossTest {
 
       recoverFromSilentNodes(fixture);
 
-      Table table = fixture.client.openTable(TABLE);
       assertThat(table.count(Filter.ALL)).isBetween((long) ROW_COUNT, 2L * ROW_COUNT - 1);
       try (TableView view = table.pinVersion()) {
         assertThatThrownBy(() -> view.scanChanges(cursor)).hasMessageContaining("a recovery");

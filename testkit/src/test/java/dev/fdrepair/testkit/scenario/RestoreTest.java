@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableList;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.ChangeCursor;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -103,6 +104,19 @@ class RestoreTest {
 
     assertThat(runPass().getOperationId()).isEqualTo(removed.getOperationId());
     assertIsExpired(() -> view.count(Filter.ALL));
+  }
+
+  @Test
+  void cursorOfTheAbandonedHistoryExpires() {
+    Table table = fixture.client.openTable(TABLE);
+    ChangeCursor cursor = table.fetchCursor();
+
+    restoreBackup();
+
+    try (TableView view = table.pinVersion()) {
+      assertIsExpired(() -> view.scanChanges(cursor));
+      view.scanChanges(table.fetchCursor()).close();
+    }
   }
 
   @Test

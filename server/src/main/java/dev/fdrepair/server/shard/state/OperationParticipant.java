@@ -256,6 +256,7 @@ public final class OperationParticipant {
             .setShardCount(operation.getShardCount())
             .setCommittedColumnCount(operation.getCommittedColumnCount())
             .setTimeOffsetMillis(operation.getTimeOffsetMillis())
+            .setTableName(operation.getTableName())
             .build();
     if (hasOwnPatch(operation)) {
       store.addMarker(operation.getOperationId(), position);

@@ -347,7 +347,9 @@ final class ShardState implements AutoCloseable {
     if (mayBeOutdated && schema.getColumnCount() < committedSchema.getColumnCount()) {
       schema = committedSchema;
     }
-    if (!schema.equals(table.getSchema())) {
+    // A new store also ends the global indexes, which lack the values that a promotion brings back.
+    boolean beginsRecovery = !isRepeated && begin.getOperation().getKind() == OperationKind.RECOVER;
+    if (beginsRecovery || !schema.equals(table.getSchema())) {
       tables.put(begin.getOperation().getTableId(), table.reopenWithSchema(schema));
       table.store().close();
     }
