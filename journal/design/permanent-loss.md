@@ -60,5 +60,4 @@ and 50 of the test that interrupts a split.
 
 ## Open
 
-- A survivor that has missed a drop keeps that table's files.
-- A promoted controller that has missed a drop lists the table until it is dropped again. One that has missed the addition of a column is untested.
+Missed drops, creations, columns and purges are [reconciled](recovery-reconciliation.md) since 0.3.1, which also lists what remains open.

@@ -1,0 +1,13 @@
+# After a recovery, a global index missed rows
+
+**Found by** a tester of the operator's tools, on 0.3.0.
+
+**Symptom.** Lookups missed 17 of the 135 rows that were back at an earlier value, and went on missing them.
+
+**Cause.** The parts on intact shards outlived the recovery, which looked to them like a commit without values.
+
+**Fix.** The marker of a RECOVER reopens the store on every shard, which ends its parts and its commit history, as a split does.
+
+**Cost.** The indexes are built again. For the second between a promotion and that marker, a lookup can still miss such a row.
+
+**Test.** `MissedChangeRecoveryTest.globalIndexFindsTheValuesThatHaveComeBack`.

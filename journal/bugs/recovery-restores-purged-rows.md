@@ -1,0 +1,15 @@
+# A recovery brought purged rows back, and prevented later purges
+
+**Found by** independent tests of 0.3.0.
+
+**Symptom.** 3 of 12 purged rows were readable again. On a shard that had missed a pass, every purge failed with "the snapshot is no longer retained".
+
+**Cause.** Nothing repeated a purge, and the catalog had forgotten its key. A purge opened every snapshot that the catalog listed.
+
+**Fix.** The catalog keeps the latest purged keys, which were never secret. A RECOVER compares them with each shard's last purge, and the controller repeats those
+that the row's own shard has missed. A purge skips a snapshot from before a recovery that the shard lacks.
+
+**Cost.** Up to 128 KiB per table in the catalog and in backups. A write of such a key to a shard at risk, while `recover` is still running, is purged too.
+If the controller has missed the purge as well, no survivor knows the key, so the command can only say so.
+
+**Test.** `MissedChangeRecoveryTest.missedPurgesAreRepeatedAlthoughASnapshotIsMissing`.

@@ -1,0 +1,28 @@
+# Reconciling the catalog with the shards after a promotion
+
+**Problem.** A RECOVER imposed the catalog on the shards. But either side may be the one that has missed something, and a shard applies only what was committed. Imposing an
+older catalog [stopped intact shards](../bugs/recovery-removes-committed-column.md), and [left tables that nobody could read](../bugs/recovery-leaves-unlisted-tables.md).
+
+| Missed | By | Now |
+|---|---|---|
+| A column | The controller | It adopts the longest committed list, and repeats the marker |
+| A column | A shard | It gets the column as NULL |
+| A drop | The controller | A shard reports it, and the controller drops the table |
+| A drop | A shard | The controller lists every shard's unknown tables, and drops them |
+| A creation | The controller | It adopts the table, whose name the shards store, if its last operation follows the survivor's log |
+| A purge | A shard | The controller repeats it |
+
+Refusing the RECOVER, as for a missed split, was the simpler option. It would have told the operator to drop a table of which most shards are intact. Dropping all unknown tables
+would have done the same without asking. Until `cluster upgrade finalize`, the catalog cannot adopt anything, so the RECOVER aborts and the table stays unrecovered.
+
+## Entries that throw
+
+Catching every exception in `apply` was rejected. An exception may be one replica's own, from its disk or a race, and that replica would then skip a write that the others have.
+Stopping it is the safe reaction. Instead, the entries whose content a lagging sender chooses are validated first: markers, retentions and writes. `RecoveryScenario` looks for others.
+
+## What stays open
+
+- **Partial transactions are not named.** A commit record is deleted once all shards have applied it, and the survivor has never seen the transaction, so no one knows it.
+  Naming them needs a record of every commit for as long as any replica may be down, which is unbounded in a cluster of three. The command says that they may be partial.
+- A missed split still empties the shard or, if the controller has missed it, refuses the table.
+- A purge that both the controller and the row's shard have missed is known nowhere.
