@@ -67,6 +67,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -673,6 +674,18 @@ public final class TableStore implements AutoCloseable {
   public TableSnapshot openBeforePatch(long operationId) {
     synchronized (state) {
       return new TableSnapshot(files, getSnapshotLayers(operationId));
+    }
+  }
+
+  /** Returns the retained rows at the markers after {@code position}, the earliest first. */
+  public List<TableSnapshot> openSnapshotsAfter(long position) {
+    synchronized (state) {
+      return state.operations.values().stream()
+          .filter(operation -> operation.markerPosition > position)
+          .sorted(Comparator.comparingLong(operation -> operation.markerPosition))
+          .flatMap(operation -> Stream.ofNullable(operation.snapshot))
+          .map(layers -> new TableSnapshot(files, layers))
+          .toList();
     }
   }
 

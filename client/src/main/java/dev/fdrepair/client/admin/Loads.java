@@ -2,6 +2,7 @@ package dev.fdrepair.client.admin;
 
 import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.stream.IntStream;
@@ -40,6 +41,35 @@ public final class Loads {
               .formatted(load.getNumber(), indexes.length, name));
     }
     return indexes[0];
+  }
+
+  /** Whether the load has been undone, as a whole or file by file. */
+  public static boolean isUndone(LoadRecord load) {
+    return load.getUndosList().stream().anyMatch(undo -> undo.getFile().isEmpty())
+        || load.getUndosCount() >= Math.max(1, load.getFileCount());
+  }
+
+  /** Sets what the shards need to know about the history, for the undo of {@code load}. */
+  public static void describeHistory(LoadHistory history, LoadRecord load, LoadUndo.Builder undo) {
+    undo.clearLoads().setHasDuplicates(load.getCounts().getDuplicates() > 0);
+    for (LoadRecord later : history.getLoadsList()) {
+      if (later.getNumber() < load.getNumber()) {
+        continue;
+      }
+      LoadUndo.Load.Builder status =
+          undo.addLoadsBuilder()
+              .setOperationId(later.getOperationId())
+              .setIsUndone(isUndone(later));
+      for (LoadRecord.Undo earlier : later.getUndosList()) {
+        status.addUndoIds(earlier.getOperationId());
+        if (!status.getIsUndone()) {
+          status.addUndoneFiles(
+              earlier.hasFileIndex()
+                  ? earlier.getFileIndex()
+                  : later.getFilesList().indexOf(earlier.getFile()));
+        }
+      }
+    }
   }
 
   /** Names a load, or one of its files unless {@code file} is empty. */

@@ -1,8 +1,12 @@
 package dev.fdrepair.client.load;
 
+import dev.fdrepair.client.admin.Loads;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.proto.LoadCounts;
 import dev.fdrepair.client.load.proto.LoadHistory;
+import dev.fdrepair.client.load.proto.LoadRecord;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,13 +31,22 @@ public record LoadResult(
     boolean isSkippedRowCountExact,
     List<ColumnChange> columnChanges,
     List<String> notices) {
-  /** Returns the result of the load of {@code history}, which is that of one load id. */
+  /**
+   * Returns the result of the load of {@code history}, which is that of one load id, unless it has
+   * been undone. Throws FAILED_PRECONDITION if only some of its files have.
+   */
   public static Optional<LoadResult> findRepeated(TableDescriptor table, LoadHistory history) {
-    return history.getLoadsList().stream()
-        .findFirst()
-        .map(load ->
-            new LoadResult(
-                table, load.getNumber(), true, load.getCounts(), true, List.of(), List.of()));
+    Optional<LoadRecord> earlier =
+        history.getLoadsList().stream().filter(load -> !Loads.isUndone(load)).findFirst();
+    if (earlier.isPresent() && earlier.get().getUndosCount() > 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "load %d has this --load-id, but some of its files have been undone; load their corrections with another id, or undo the rest of that load first"
+              .formatted(earlier.get().getNumber()));
+    }
+    return earlier.map(load ->
+        new LoadResult(
+            table, load.getNumber(), true, load.getCounts(), true, List.of(), List.of()));
   }
 
   /** Returns the number of rows in the source. */

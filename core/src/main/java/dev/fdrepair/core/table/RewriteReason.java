@@ -23,7 +23,17 @@ public enum RewriteReason {
   /** The undo of a load inserted the row again, with this cell. */
   UNDO_DELETE,
   /** A reviewer chose the value of the cell's group. */
-  RESOLVE;
+  RESOLVE,
+  /**
+   * The undo of a load restored the key's tombstone, which is both values of the entry. No log
+   * shows it.
+   */
+  UNDO_TOMBSTONE,
+  /**
+   * The undo of a load removed some of the votes for a rewrite of the cell, but too few to revert
+   * it. The entry changes nothing, and no log shows it.
+   */
+  UNDO_SUPPORT;
 
   /** Whether a repair, and not an undo or a reviewer, has this reason. */
   public boolean isRepair() {

@@ -1,5 +1,9 @@
 package dev.fdrepair.server.controller;
 
+import static dev.fdrepair.server.controller.LoadHistoryLimits.MAX_HISTORY_BYTES;
+import static dev.fdrepair.server.controller.LoadHistoryLimits.MAX_LOAD_COUNT;
+import static dev.fdrepair.server.controller.LoadHistoryLimits.MIN_LOAD_COUNT;
+
 import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.Loads;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -20,16 +24,7 @@ import java.util.List;
 
 /** The commands that change a table's {@link LoadHistory}. */
 final class LoadTransitions {
-  private static final int MAX_LOAD_COUNT = 1000;
-
-  /** The tables share this equally. Beyond its share, a table loses its oldest loads. */
-  private static final int MAX_HISTORY_BYTES = 2 << 20;
-
-  private static final int MIN_LOAD_COUNT = 4;
-
-  /**
-   * The names of a load's files are omitted beyond this size, or a quarter of the table's share.
-   */
+  /** The names of a load's files are omitted beyond this size. */
   private static final int MAX_RECORD_BYTES = 64 << 10;
 
   private LoadTransitions() {}
@@ -43,12 +38,15 @@ final class LoadTransitions {
       return OperationTransitions.requestCommit(catalog, operation.getId());
     }
     LoadRecord.Builder record = request.getRecord().toBuilder();
-    if (request.getRecord().getSerializedSize()
-        > Math.min(MAX_RECORD_BYTES, getShareBytes(catalog) / MIN_LOAD_COUNT)) {
+    int maxRecordBytes =
+        catalog.getClusterVersion().sharesLoadHistoryByUse()
+            ? MAX_RECORD_BYTES
+            : Math.min(MAX_RECORD_BYTES, getShareBytes(catalog) / MIN_LOAD_COUNT);
+    if (request.getRecord().getSerializedSize() > maxRecordBytes) {
       record.clearFiles();
     }
-    return catalog.withOperation(
-        operation.toBuilder().setCommitRequested(true).setLoad(record).build());
+    return LoadHistoryLimits.shrinkHistories(catalog)
+        .withOperation(operation.toBuilder().setCommitRequested(true).setLoad(record).build());
   }
 
   /** Returns {@code history} with the load of the committed {@code operation}. */
@@ -69,10 +67,13 @@ final class LoadTransitions {
             .build());
     long byteCount = loads.stream().mapToLong(LoadRecord::getSerializedSize).sum();
     while (loads.size() > MAX_LOAD_COUNT
-        || (loads.size() > MIN_LOAD_COUNT && byteCount > getShareBytes(catalog))) {
+        || (!catalog.getClusterVersion().sharesLoadHistoryByUse()
+            && loads.size() > MIN_LOAD_COUNT
+            && byteCount > getShareBytes(catalog))) {
       byteCount -= loads.removeFirst().getSerializedSize();
     }
-    return history.toBuilder().clearLoads().addAllLoads(loads).setLastNumber(number).build();
+    return LoadHistoryLimits.expireEvictedIds(
+        history.toBuilder().clearLoads().addAllLoads(loads).setLastNumber(number).build());
   }
 
   static Catalog startUndo(Catalog catalog, TableRecord table, StartPassRequest request) {
@@ -104,6 +105,9 @@ final class LoadTransitions {
         later.getUndosList().forEach(earlier -> undo.addEarlierUndoIds(earlier.getOperationId()));
       }
     }
+    if (catalog.getClusterVersion().recordsReplacedWrites()) {
+      Loads.describeHistory(table.getLoadHistory(), load, undo);
+    }
     Pass.Builder pass =
         Pass.newBuilder()
             .setOptions(PassTransitions.resolveOptions(PassOptions.getDefaultInstance()))
@@ -126,10 +130,15 @@ final class LoadTransitions {
     LoadUndo undo = operation.getReview().getLoadUndo();
     for (LoadRecord.Builder load : history.getLoadsBuilderList()) {
       if (load.getNumber() == undo.getLoad()) {
-        load.addUndosBuilder()
-            .setPass(operation.getPassNumber())
-            .setOperationId(operation.getId())
-            .setFile(undo.getFile());
+        LoadRecord.Undo.Builder record =
+            load.addUndosBuilder()
+                .setPass(operation.getPassNumber())
+                .setOperationId(operation.getId())
+                .setFile(undo.getFile());
+        // Another table's load can have removed the names since the undo began.
+        if (undo.hasFileIndex() && load.getFilesCount() == 0) {
+          record.setFileIndex(undo.getFileIndex());
+        }
       }
     }
   }
@@ -154,6 +163,9 @@ final class LoadTransitions {
     }
     return history.toBuilder()
         .clearLoads()
+        .clearEvictedIdHashes()
+        .clearEvictedIdNumbers()
+        .addAllLoads(LoadHistoryLimits.findEvictedLoads(history, request.getLoadId()))
         .addAllLoads(
             Iterables.filter(
                 history.getLoadsList(),
@@ -162,6 +174,7 @@ final class LoadTransitions {
         .build();
   }
 
+  /** Returns a table's space before {@code ClusterVersion.sharesLoadHistoryByUse}. */
   private static int getShareBytes(Catalog catalog) {
     return MAX_HISTORY_BYTES / catalog.state().getTablesCount();
   }

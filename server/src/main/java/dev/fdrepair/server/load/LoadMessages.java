@@ -26,7 +26,7 @@ import java.util.TreeMap;
 final class LoadMessages {
   private LoadMessages() {}
 
-  static LoadOptions createOptions(LoadPlan plan) {
+  static LoadOptions createOptions(LoadPlan plan, long maxRowBytes) {
     long[] startTags = Longs.toArray(plan.getFileStartTagsList());
     return new LoadOptions(
         plan.getColumnsList(),
@@ -39,7 +39,8 @@ final class LoadMessages {
           int index = Arrays.binarySearch(startTags, sourceTag);
           int range = index >= 0 ? index : -index - 2;
           return range < 0 ? 0 : plan.getFiles(range);
-        });
+        },
+        maxRowBytes);
   }
 
   static DuplicateKey encodeDuplicate(DuplicateKeyException duplicate) {

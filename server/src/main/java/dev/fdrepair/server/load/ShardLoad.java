@@ -14,6 +14,7 @@ import dev.fdrepair.client.load.proto.RecountResponse;
 import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.Trace;
@@ -91,7 +92,10 @@ final class ShardLoad {
     this.openedVersion = store.getVersion();
     this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
     var firstWriter =
-        new LoadWriter(store.getFiles(), LoadMessages.createOptions(plan), this::replicateFile);
+        new LoadWriter(
+            store.getFiles(),
+            LoadMessages.createOptions(plan, ShardRowSink.getMaxRowBytes(context)),
+            this::replicateFile);
     this.writer = firstWriter;
     MemoryAccount memory = context.memory().openAccount(MemoryPool.LOADS);
     memory.reserveBytes(
@@ -189,9 +193,9 @@ final class ShardLoad {
         }));
   }
 
-  /** Does all that needs no lock. Only an if-newer load combines its rows with stored ones. */
+  /** Does all that needs no lock. An older cluster combines if-newer rows with stored ones. */
   private void completeUpload(LoadWriter openWriter) {
-    if (!plan.hasIfNewerColumn()) {
+    if (!plan.hasIfNewerColumn() || Release.getActiveVersion().appliesEventsAtCommit()) {
       uploadedLoad = openWriter.finish();
       replicateFile(uploadedLoad.fileName());
     }

@@ -81,8 +81,12 @@ final class ShardRowSink implements RowSink {
     this.memory = memory;
     this.isCancelled = isCancelled;
     partitioner = new RowPartitioner(plan, plan.getShardCount());
-    maxRowBytes =
-        Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
+    maxRowBytes = getMaxRowBytes(context);
+  }
+
+  /** Returns the size to which a load may grow a row. */
+  static long getMaxRowBytes(LoadContext context) {
+    return Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.fdrepair.client.admin.proto.Resolution;
 import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.proto.LoadHistory;
 import dev.fdrepair.client.load.proto.LoadRecord;
 import dev.fdrepair.client.load.proto.LoadUndo;
 import dev.fdrepair.client.table.GroupFilter;
@@ -175,10 +176,12 @@ final class ReviewPlanner {
   private LoadUndo.Builder planLoadUndo(String tableName, LoadUndo requested) {
     AdminClient admin = client.getAdminClient();
     TableDescriptor table = admin.getTable(tableName);
-    LoadRecord load =
-        Loads.getLoad(tableName, admin.getLoadHistory(tableName), requested.getLoad());
-    return requested.toBuilder()
-        .clearDependencies()
+    LoadHistory history = admin.getLoadHistory(tableName);
+    LoadRecord load = Loads.getLoad(tableName, history, requested.getLoad());
+    LoadUndo.Builder undo = requested.toBuilder();
+    // From cluster version 9 on, the controller repeats this with the history under the lock.
+    Loads.describeHistory(history, load, undo);
+    return undo.clearDependencies()
         .addAllDependencies(
             IntStream.rangeClosed(Math.max(1, load.getRulesVersion()), table.getRulesVersion())
                 .mapToObj(version -> admin.readRules(table, version))

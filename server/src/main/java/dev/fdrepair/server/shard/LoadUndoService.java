@@ -25,6 +25,7 @@ import dev.fdrepair.server.shard.state.ShardReplica;
 import dev.fdrepair.server.shard.state.ShardTable;
 import dev.fdrepair.storage.undo.Dependency;
 import dev.fdrepair.storage.undo.HashCounts;
+import dev.fdrepair.storage.undo.LoadStatus;
 import dev.fdrepair.storage.undo.LoadUndoWriter;
 import dev.fdrepair.storage.undo.SupportCounter;
 import dev.fdrepair.storage.undo.UndoneLoad;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -113,14 +115,26 @@ final class LoadUndoService {
 
   private static UndoneLoad openLoad(ShardTable table, OperationAttempt undo) {
     LoadUndo request = undo.getReview().getLoadUndo();
+    // A node of 0.3.0 lists no loads, so that each later write protects its cell.
+    List<LoadStatus> loads =
+        request.getLoadsCount() == 0
+            ? List.of(new LoadStatus(undo.getSourceOperationId(), List.of(), false, Set.of()))
+            : request.getLoadsList().stream()
+                .map(load ->
+                    new LoadStatus(
+                        load.getOperationId(),
+                        load.getUndoIdsList(),
+                        load.getIsUndone(),
+                        Set.copyOf(load.getUndoneFilesList())))
+                .toList();
     return new UndoneLoad(
         table.store(),
         new UndoneLoad.Request(
             undo.getOperationId(),
-            undo.getSourceOperationId(),
+            loads.getFirst(),
             request.hasFileIndex() ? OptionalInt.of(request.getFileIndex()) : OptionalInt.empty(),
-            request.getUndoneLoadIdsList(),
-            request.getEarlierUndoIdsList(),
+            loads.subList(1, loads.size()),
+            request.getHasDuplicates(),
             request.getDependenciesList().stream()
                 .map(dependency ->
                     new Dependency(dependency.getDeterminantList(), dependency.getDependent()))

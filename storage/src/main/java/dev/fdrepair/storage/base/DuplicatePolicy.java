@@ -9,7 +9,7 @@ public enum DuplicatePolicy {
   ERROR,
   /** Like {@link #ERROR}, but combines rows that write no common column apart from the key. */
   DISJOINT,
-  /** Keeps the row with the lowest source tag. */
+  /** Keeps the row with the lowest source tag, and later ones that {@link #DISJOINT} would. */
   FIRST,
   /** Keeps the row with the highest source tag. */
   LAST,

@@ -12,13 +12,15 @@ import java.util.function.LongToIntFunction;
  *     {@linkplain dev.fdrepair.core.SequenceValue value} in this column at the commit
  * @param isUpdateOnly whether a row whose key the table lacks is skipped
  * @param fileFinder returns the index of the input file of a source tag
+ * @param maxRowBytes the size to which the events of one key may grow a row
  */
 public record LoadOptions(
     List<Integer> columns,
     DuplicatePolicy duplicatePolicy,
     OptionalInt ifNewerColumn,
     boolean isUpdateOnly,
-    LongToIntFunction fileFinder) {
+    LongToIntFunction fileFinder,
+    long maxRowBytes) {
   public LoadOptions {
     columns = List.copyOf(columns);
   }
@@ -26,6 +28,6 @@ public record LoadOptions(
   /** Creates the options of an upsert of one file. */
   public LoadOptions(
       List<Integer> columns, DuplicatePolicy duplicatePolicy, OptionalInt ifNewerColumn) {
-    this(columns, duplicatePolicy, ifNewerColumn, false, _ -> 0);
+    this(columns, duplicatePolicy, ifNewerColumn, false, _ -> 0, Integer.MAX_VALUE);
   }
 }

@@ -16,6 +16,8 @@ public final class RowActions {
 
   private final BitSet deletingRows;
   private final BitSet replacingRows;
+  private final BitSet earlierEventRows;
+  private final BitSet mergedFileRows;
   private final Map<Integer, BitSet> keptRowsByColumn = new TreeMap<>();
   private final FileRuns files;
   private final Map<Integer, FileRuns> filesByColumn = new TreeMap<>();
@@ -23,6 +25,8 @@ public final class RowActions {
   public RowActions(StoredRowActions message) {
     deletingRows = Messages.decodeBitmap(message.getDeletingRows());
     replacingRows = Messages.decodeBitmap(message.getReplacingRows());
+    earlierEventRows = Messages.decodeBitmap(message.getEarlierEventRows());
+    mergedFileRows = Messages.decodeBitmap(message.getMergedFileRows());
     message
         .getKeptRowsByColumnMap()
         .forEach((column, rows) -> keptRowsByColumn.put(column, Messages.decodeBitmap(rows)));
@@ -39,10 +43,34 @@ public final class RowActions {
 
   /**
    * Whether the input deletes the row's key and then inserts it, so that the row writes all columns
-   * of the table, including those that the load lacks.
+   * of the table, including those that the load lacks. Only a load that has combined its events
+   * when it was staged has such rows.
    */
   public boolean isReplacing(int row) {
     return replacingRows.get(row);
+  }
+
+  /**
+   * Returns the first row of the key of the live {@code row}. The rows from there to {@code row}
+   * are that key's events, in order, and the segment has all but the last as deleted rows.
+   */
+  public int findFirstEvent(int row) {
+    return earlierEventRows.previousClearBit(row - 1) + 1;
+  }
+
+  /** Whether the live {@code row} must be applied together with the rows that precede it. */
+  public boolean hasEventChain(int row) {
+    return (row > 0 && earlierEventRows.get(row - 1)) || mergedFileRows.get(row);
+  }
+
+  /** Whether the events of the live {@code row} lack some that the undo of one file would need. */
+  public boolean hasMergedFiles(int row) {
+    return mergedFileRows.get(row);
+  }
+
+  /** Whether the table's row of some key can have cells of several files or several rows. */
+  public boolean hasCombinedRows() {
+    return hasCellFiles() || !earlierEventRows.isEmpty() || !mergedFileRows.isEmpty();
   }
 
   /** Returns the rows that keep the stored cell of {@code column}. Their own cell is NULL. */
@@ -64,11 +92,6 @@ public final class RowActions {
       }
     });
     return columns;
-  }
-
-  /** Whether every row writes exactly the columns of its load. */
-  public boolean isPlainUpsert() {
-    return deletingRows.isEmpty() && replacingRows.isEmpty() && keptRowsByColumn.isEmpty();
   }
 
   public int getFile(int row) {
@@ -96,6 +119,12 @@ public final class RowActions {
       if (replacingRows.get(row)) {
         selected.setReplacing(index);
       }
+      if (earlierEventRows.get(row)) {
+        selected.setEarlierEvent(index);
+      }
+      if (mergedFileRows.get(row)) {
+        selected.setMergedFiles(index);
+      }
       for (int column : keptRowsByColumn.keySet()) {
         if (getKeptRows(column).get(row)) {
           selected.setKept(index, column);
@@ -114,6 +143,8 @@ public final class RowActions {
         StoredRowActions.newBuilder()
             .setDeletingRows(Messages.encodeBitmap(deletingRows))
             .setReplacingRows(Messages.encodeBitmap(replacingRows))
+            .setEarlierEventRows(Messages.encodeBitmap(earlierEventRows))
+            .setMergedFileRows(Messages.encodeBitmap(mergedFileRows))
             .setFiles(files.toMessage());
     keptRowsByColumn.forEach(
         (column, rows) -> message.putKeptRowsByColumn(column, Messages.encodeBitmap(rows)));
@@ -131,6 +162,15 @@ public final class RowActions {
 
     public void setReplacing(int row) {
       actions.replacingRows.set(row);
+    }
+
+    /** Notes that the next row is a later event of the same key. */
+    public void setEarlierEvent(int row) {
+      actions.earlierEventRows.set(row);
+    }
+
+    public void setMergedFiles(int row) {
+      actions.mergedFileRows.set(row);
     }
 
     public void setKept(int row, int column) {

@@ -12,8 +12,11 @@ import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.change.RowChange.ChangedCell;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
 import dev.fdrepair.storage.change.proto.StoredChangedCell;
+import dev.fdrepair.storage.change.proto.StoredEvents;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.RowEvent;
 import java.io.IOException;
 import java.util.List;
 
@@ -51,24 +54,37 @@ public final class ChangeCodec {
     }
   }
 
-  static List<Value> decodeKey(StoredRowChange row) {
+  public static List<Value> decodeKey(StoredRowChange row) {
     return row.getKeyList().stream().map(Messages::decodeValue).toList();
   }
 
-  static RowChange decodeChange(ChangeBlock block, StoredRowChange row) {
+  static RowChange decodeChange(long position, StoredRowChange row) {
     return new RowChange(
         decodeKey(row),
         switch (row.getType()) {
           case INSERT -> RowChange.Type.INSERT;
           case UPDATE -> RowChange.Type.UPDATE;
           case DELETE -> RowChange.Type.DELETE;
-          case UNRECOGNIZED ->
+          case NONE, UNRECOGNIZED ->
               throw new FdRepairException(
                   ErrorCode.CORRUPT_DATA, "a row change has the type " + row.getTypeValue());
         },
-        block.getPosition(),
-        row.getCellsList().stream().map(cell -> decodeCell(cell, row.getFileNumber())).toList(),
+        position,
+        decodeCells(row),
         row.getFileNumber());
+  }
+
+  public static List<ChangedCell> decodeCells(StoredRowChange row) {
+    return row.getCellsList().stream().map(cell -> decodeCell(cell, row.getFileNumber())).toList();
+  }
+
+  public static RowEvent decodeEvent(StoredEvents.Event event) {
+    return new RowEvent(
+        event.getFileNumber(),
+        event.getIsDeletion(),
+        event.getCellsList().stream()
+            .map(cell -> new Cell(cell.getColumn(), decodeCell(cell, 0).newValue()))
+            .toList());
   }
 
   private static ChangedCell decodeCell(StoredChangedCell cell, int rowFileNumber) {

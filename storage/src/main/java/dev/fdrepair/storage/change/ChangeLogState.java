@@ -39,6 +39,7 @@ public final class ChangeLogState {
             .setPosition(commit.position())
             .setTime(commit.time())
             .setOverlayPosition(overlay.stamp().position())
+            .setRecordsReplacedWrites(overlay instanceof Load load && load.recordsReplacedWrites())
             .build();
     StoredChangeLog.Builder next = stored.toBuilder();
     if (overlay.estimateKeyCount() > 0) {

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  * What a load did to one row.
  *
  * @param position the log position of the load's commit
- * @param cells for an update, the cells whose value changed; for a delete, all that were not NULL;
- *     for an insert, none, unless the row combines the rows of several files
+ * @param cells for an update, the cells whose value changed, or that several files wrote; for a
+ *     delete, all that were not NULL; for an insert, none, unless the row combines the rows of
+ *     several files
  * @param fileNumber the load's input file that had the row, or {@link #UNKNOWN_FILE}
  */
 public record RowChange(

@@ -12,11 +12,12 @@ import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.merge.LayerStack;
+import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -56,7 +57,8 @@ public final class RowChangeLog {
         block -> {
           forEachInitialRow(block, action);
           for (StoredRowChange row : block.getRowsList()) {
-            if (block.getPosition() - row.getPositionOffset() > position) {
+            if (row.getType() != StoredRowChange.Type.NONE
+                && block.getPosition() - row.getPositionOffset() > position) {
               action.accept(ChangeCodec.decodeKey(row));
             }
           }
@@ -66,39 +68,44 @@ public final class RowChangeLog {
   }
 
   /**
-   * Passes on each change of the committed load {@code operationId}. Of a large load into an empty
-   * shard, it omits the rows that have since been deleted.
+   * Passes on all that the committed load {@code operationId} has recorded. Of a large load into an
+   * empty shard, it omits the rows that have since been deleted.
    */
-  public void forEachLoadChange(long operationId, Consumer<RowChange> action) {
-    readLoad(operationId, /* includesInitialRows= */ true, action);
+  public void forEachStoredChange(long operationId, Consumer<StoredRowChange> action) {
+    readLoad(
+        operationId,
+        block -> {
+          forEachInitialRow(
+              block,
+              key ->
+                  action.accept(
+                      ChangeCodec.encodeKey(key)
+                          .setType(StoredRowChange.Type.INSERT)
+                          .setFileNumber(RowChange.UNKNOWN_FILE)
+                          .build()));
+          block.getRowsList().forEach(action);
+        });
   }
 
   /**
-   * Like {@link #forEachLoadChange}, without a large load into an empty shard, which takes a scan.
+   * Passes on each row that the committed load {@code operationId} has changed, unless that was a
+   * large load into an empty shard, which takes a scan.
    */
   public void forEachRecordedLoadChange(long operationId, Consumer<RowChange> action) {
-    readLoad(operationId, /* includesInitialRows= */ false, action);
+    readLoad(
+        operationId,
+        block -> {
+          for (StoredRowChange row : block.getRowsList()) {
+            if (row.getType() != StoredRowChange.Type.NONE) {
+              action.accept(ChangeCodec.decodeChange(block.getPosition(), row));
+            }
+          }
+        });
   }
 
-  private void readLoad(long operationId, boolean includesInitialRows, Consumer<RowChange> action) {
+  private void readLoad(long operationId, Consumer<ChangeBlock> reader) {
     checkRetained(
         operationId > compacted.getExpiredOperationId(), "the changes of operation " + operationId);
-    Consumer<ChangeBlock> reader =
-        block -> {
-          if (includesInitialRows) {
-            forEachInitialRow(
-                block,
-                key ->
-                    action.accept(
-                        new RowChange(
-                            key,
-                            RowChange.Type.INSERT,
-                            block.getPosition(),
-                            List.of(),
-                            RowChange.UNKNOWN_FILE)));
-          }
-          block.getRowsList().forEach(row -> action.accept(ChangeCodec.decodeChange(block, row)));
-        };
     blocks.readLoadBlocks(compacted.getArchive(), operationId).forEachRemaining(reader);
     pending.forEachBlock(
         header ->
@@ -108,28 +115,56 @@ public final class RowChangeLog {
 
   /** Returns the commit of the load {@code operationId}. */
   public WriteStamp getLoadCommit(long operationId) {
+    StoredCommit commit = getStoredCommit(operationId);
+    return new WriteStamp(commit.getPosition(), commit.getTime());
+  }
+
+  /** See {@link Load#recordsReplacedWrites}. */
+  public boolean recordsReplacedWrites(long loadOperationId) {
+    return getStoredCommit(loadOperationId).getRecordsReplacedWrites();
+  }
+
+  private StoredCommit getStoredCommit(long operationId) {
     Optional<StoredCommit> commit =
         loads.stream().filter(load -> load.getOperationId() == operationId).findAny();
     checkRetained(
         commit.isPresent() && operationId > compacted.getExpiredOperationId(),
         "the changes of the load");
-    return new WriteStamp(commit.orElseThrow().getPosition(), commit.orElseThrow().getTime());
+    return commit.orElseThrow();
   }
 
-  /** Returns, in order, the operations whose patches have committed after {@code position}. */
-  public List<Long> listPatchesAfter(long position) {
-    Set<Long> operationIds = new LinkedHashSet<>();
+  /**
+   * Returns the logical times of the patches that have committed after {@code position}, by
+   * operation id and in order.
+   */
+  public Map<Long, Long> listPatchesAfter(long position) {
+    Map<Long, Long> timesByOperation = new LinkedHashMap<>();
+    forEachBlockAfter(
+        position,
+        ChangeBlock.Source.PATCH,
+        block -> timesByOperation.put(block.getOperationId(), block.getTime()));
+    return timesByOperation;
+  }
+
+  /** Passes on the key of each row that a client wrote after {@code position}, at least once. */
+  public void forEachWrittenKey(long position, Consumer<List<Value>> action) {
+    forEachBlockAfter(
+        position,
+        ChangeBlock.Source.CLIENT,
+        block -> block.getRowsList().forEach(row -> action.accept(ChangeCodec.decodeKey(row))));
+  }
+
+  private void forEachBlockAfter(
+      long position, ChangeBlock.Source source, Consumer<ChangeBlock> action) {
     blocks
         .readBlocksAfter(compacted.getArchive(), position)
         .forEachRemaining(block -> {
-          if (block.getSource() == ChangeBlock.Source.PATCH) {
-            operationIds.add(block.getOperationId());
+          if (block.getSource() == source) {
+            action.accept(block);
           }
         });
     pending.forEachBlock(
-        header -> header.getSource() == ChangeBlock.Source.PATCH && header.getPosition() > position,
-        block -> operationIds.add(block.getOperationId()));
-    return List.copyOf(operationIds);
+        header -> header.getSource() == source && header.getPosition() > position, action);
   }
 
   private void forEachInitialRow(ChangeBlock block, Consumer<List<Value>> action) {

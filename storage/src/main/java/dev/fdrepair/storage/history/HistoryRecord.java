@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,16 @@ public final class HistoryRecord {
 
   public long getInsertPosition() {
     return insertPosition;
+  }
+
+  /** Passes on each position at which some columns were last written since the insert. */
+  public void forEachWrite(ObjLongConsumer<BitSet> action) {
+    writes.forEach(write -> action.accept(write.columns(), write.position()));
+  }
+
+  /** Whether the row was inserted before the logical {@code time}, and no cell has ever changed. */
+  public boolean isUnchangedSince(long time) {
+    return cells.isEmpty() && insertion.insertTime() < time;
   }
 
   /**

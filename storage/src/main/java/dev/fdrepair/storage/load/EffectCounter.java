@@ -1,14 +1,18 @@
 package dev.fdrepair.storage.load;
 
+import static dev.fdrepair.storage.row.RowGrowthLimit.getLength;
+
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.storage.base.KeyJoin;
+import dev.fdrepair.storage.base.LoadOptions;
 import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.RowPairs;
 import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.merge.EventReplay;
 import dev.fdrepair.storage.merge.IfNewerCondition;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins a load with a snapshot to count its {@link LoadEffect}. An instance counts once. */
 final class EffectCounter {
   private final Load load;
-  private final boolean checksOrder;
+  private final @Nullable LoadOptions checkedOptions;
   private final boolean comparesCells;
   private final Table<Integer, Integer, CellCounter> cellCounters = TreeBasedTable.create();
   private long insertedCount;
@@ -41,10 +45,13 @@ final class EffectCounter {
     long changedCount;
   }
 
-  /** With {@code checksOrder}, an if-newer cell that cannot be ordered is an error, not a skip. */
-  EffectCounter(Load load, boolean checksOrder, boolean comparesCells) {
+  /**
+   * With {@code checkedOptions}, an if-newer cell that cannot be ordered is an error, not a skip,
+   * and so is a row that several events grow beyond the limit.
+   */
+  EffectCounter(Load load, @Nullable LoadOptions checkedOptions, boolean comparesCells) {
     this.load = load;
-    this.checksOrder = checksOrder;
+    this.checkedOptions = checkedOptions;
     this.comparesCells = comparesCells;
   }
 
@@ -79,6 +86,9 @@ final class EffectCounter {
         removeDeletedKeys(loaded, insertedRows, snapshot.getTombstones(), commitTime);
         insertedCount += insertedRows.cardinality();
         insertListener.accept(insertedRows, index);
+        if (actions.hasCombinedRows()) {
+          countInsertedChains(loaded, actions, insertedRows, snapshot.getTombstones(), commitTime);
+        }
         if (comparesCells) {
           countInsertedCells(actions, insertedRows);
         }
@@ -112,6 +122,10 @@ final class EffectCounter {
     for (int pair = 0; pair < matches.getCount(); pair++) {
       var source = new RowLocation(loaded, matches.getSourceRow(pair));
       var target = new RowLocation(stored, matches.getTargetRow(pair));
+      if (actions.hasEventChain(source.row())) {
+        countMatchedChain(actions, source, target);
+        continue;
+      }
       boolean isDeleting = actions.getDeletingRows().get(source.row());
       if (!supersedes(source, isDeleting, target::getValue)) {
         continue;
@@ -123,7 +137,7 @@ final class EffectCounter {
       updatedCount++;
       updatingPairs.set(pair);
       if (mayHaveEdit.test(target.row())) {
-        countOverwrittenEdits(source, load.getWrittenColumns(actions, source), target);
+        countOverwrittenEdits(source::getValue, load.getWrittenColumns(actions, source), target);
       }
     }
     if (comparesCells) {
@@ -138,6 +152,88 @@ final class EffectCounter {
     }
   }
 
+  private void countMatchedChain(RowActions actions, RowLocation source, RowLocation target) {
+    for (int row = actions.findFirstEvent(source.row());
+        checkedOptions != null && row <= source.row();
+        row++) {
+      var _ =
+          supersedes(
+              new RowLocation(source.segment(), row), /* isDeleting= */ false, target::getValue);
+    }
+    EventReplay replay =
+        load.replayEvents(actions, source, /* time= */ 0, target::getValue, /* tombstone= */ null);
+    if (!replay.hasRow()) {
+      deletedCount++;
+    } else if (!replay.getAppliedEvents().isEmpty()) {
+      updatedCount++;
+      countOverwrittenEdits(replay::getValue, replay.getWrittenColumns(), target);
+      countChainCells(replay, source, target);
+    }
+  }
+
+  /** Counts the cells of those inserted {@code rows} that end a chain, and removes these rows. */
+  private void countInsertedChains(
+      TableSegment loaded,
+      RowActions actions,
+      BitSet rows,
+      TombstoneList tombstones,
+      long commitTime) {
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      if (actions.hasEventChain(row)) {
+        var source = new RowLocation(loaded, row);
+        Tombstone tombstone = tombstones.findTombstone(loaded.segment().getKey(row));
+        countChainCells(
+            load.replayEvents(actions, source, commitTime, null, tombstone), source, null);
+        rows.clear(row);
+      }
+    }
+  }
+
+  private void countChainCells(
+      EventReplay replay, RowLocation source, @Nullable RowLocation target) {
+    if (checkedOptions != null) {
+      checkRowSize(replay, source, target, checkedOptions);
+    }
+    if (!comparesCells) {
+      return;
+    }
+    for (int column : replay.getWrittenColumns().stream().toArray()) {
+      CellCounter counter =
+          cellCounters
+              .column(column)
+              .computeIfAbsent(replay.getFile(column), _ -> new CellCounter());
+      counter.writtenCount++;
+      if (target != null && !Objects.equals(target.getValue(column), replay.getValue(column))) {
+        counter.changedCount++;
+      }
+    }
+  }
+
+  /**
+   * As for a single row, only a cell above its column's share of the limit costs a read, and an
+   * event that has all of the row's cells may exceed the limit.
+   */
+  private static void checkRowSize(
+      EventReplay replay, RowLocation source, @Nullable RowLocation target, LoadOptions options) {
+    int columnCount = source.segment().base().getColumnCount();
+    if (replay.getAppliedEvents().getLast().cells().size() == columnCount
+        || replay.getWrittenColumns().stream()
+            .allMatch(column ->
+                getLength(replay.getValue(column)) * columnCount <= options.maxRowBytes())) {
+      return;
+    }
+    long rowBytes = 0;
+    long storedBytes = 0;
+    for (int column = 0; column < columnCount; column++) {
+      rowBytes += getLength(replay.getValue(column));
+      storedBytes += target == null ? 0 : getLength(target.getValue(column));
+    }
+    if (rowBytes > Math.max(storedBytes, options.maxRowBytes())) {
+      throw EventChainBuilder.createSizeError(
+          source.segment().segment().getKey(source.row()).values(), options);
+    }
+  }
+
   private void removeDeletedKeys(
       TableSegment loaded, BitSet rows, TombstoneList tombstones, long commitTime) {
     if (load.condition().isEmpty() || tombstones.isEmpty()) {
@@ -145,11 +241,12 @@ final class EffectCounter {
     }
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       Tombstone tombstone = tombstones.findTombstone(loaded.segment().getKey(row));
-      if (tombstone != null
-          && tombstone.isInForce(commitTime)
-          && !supersedes(
-              new RowLocation(loaded, row), /* isDeleting= */ false, tombstone::getValue)) {
-        rows.clear(row);
+      for (Tombstone deletion :
+          tombstone == null ? List.<Tombstone>of() : tombstone.listInForce(commitTime)) {
+        if (!supersedes(
+            new RowLocation(loaded, row), /* isDeleting= */ false, deletion::getValue)) {
+          rows.clear(row);
+        }
       }
     }
   }
@@ -163,14 +260,14 @@ final class EffectCounter {
     Value loaded = source.getValue(condition.column());
     Value stored = storedCells.apply(condition.column());
     Supplier<List<Value>> key = () -> source.segment().segment().getKey(source.row()).values();
-    return checksOrder
+    return checkedOptions != null
         ? IfNewerCondition.compareCells(key, loaded, stored, "the stored row")
             >= (isDeleting ? 0 : 1)
         : condition.supersedes(loaded, isDeleting, stored);
   }
 
   private void countOverwrittenEdits(
-      RowLocation source, BitSet writtenColumns, RowLocation target) {
+      IntFunction<@Nullable Value> loadedCells, BitSet writtenColumns, RowLocation target) {
     target
         .segment()
         .getHistory(target.row())
@@ -178,7 +275,7 @@ final class EffectCounter {
         .forEach((column, cell) -> {
           if (cell.getOrigin() == CellOrigin.EDIT
               && writtenColumns.get(column)
-              && !Objects.equals(source.getValue(column), target.getValue(column))) {
+              && !Objects.equals(loadedCells.apply(column), target.getValue(column))) {
             overwrittenEditCount++;
           }
         });

@@ -30,7 +30,7 @@ public final class LoadRecounter implements AutoCloseable {
   /** Returns the effect of the commit that ended {@code version}. */
   public LoadEffect countAtCommit(long version) {
     return store.readRows(() ->
-        new EffectCounter(load, /* checksOrder= */ false, /* comparesCells= */ false)
+        new EffectCounter(load, /* checkedOptions= */ null, /* comparesCells= */ false)
             .countEffect(
                 store.openVersion(version).selectKeys(load),
                 store.getEndTime(version),

@@ -1,11 +1,12 @@
 package dev.fdrepair.storage.load;
 
-import static java.util.Objects.requireNonNullElse;
-
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.base.BaseSegment;
@@ -18,20 +19,28 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.load.EventChainBuilder.EventChain;
+import dev.fdrepair.storage.merge.EventReplay;
 import dev.fdrepair.storage.merge.IfNewerCondition;
 import dev.fdrepair.storage.merge.LayerStack;
 import dev.fdrepair.storage.merge.Load;
+import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
+import dev.fdrepair.storage.tombstone.Tombstone;
+import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +68,7 @@ public final class LoadWriter implements AutoCloseable {
   private final ColumnBuilder[] absentColumns;
   private final int[] keyCellIndexes;
   private final RowActions.Builder actions = new RowActions.Builder();
+  private final BitSet earlierEventRows = new BitSet();
 
   /** The output of the {@link RowCombiner}. Null while rows can be added. */
   private @Nullable List<TaggedSegment> combinedSegments;
@@ -126,7 +136,10 @@ public final class LoadWriter implements AutoCloseable {
         actions.setKept(sourceTags.size(), options.columns().get(i));
       }
     }
-    endRow(sourceTag);
+    endRow(sourceTag, options.fileFinder().applyAsInt(sourceTag));
+    if (builder.isFull()) {
+      writeSegment();
+    }
   }
 
   /** Like {@link #addRow}, for a row that deletes its key. */
@@ -135,32 +148,93 @@ public final class LoadWriter implements AutoCloseable {
     addRow(buffer, offsets, lengths, sourceTag);
   }
 
-  private void addCombinedRow(RowCombiner.CombinedRow combined) {
+  /** A chain lies in one segment, so that a split keeps its rows adjacent. */
+  private void addEventChain(EventChain chain) {
+    for (int index = 0; index < chain.events().size(); index++) {
+      if (index < chain.events().size() - 1) {
+        earlierEventRows.set(sourceTags.size());
+        actions.setEarlierEvent(sourceTags.size());
+      } else if (chain.hasMergedFiles()) {
+        actions.setMergedFiles(sourceTags.size());
+      }
+      addEvent(chain.events().get(index), chain.lastSourceTag());
+    }
+  }
+
+  /**
+   * Adds one row with the result of {@code chain}, for a cluster whose nodes may not know {@link
+   * ClusterVersion#appliesEventsAtCommit}. It is exact unless the key is written before the commit.
+   *
+   * @param layers null if the result does not depend on the stored row's cells
+   */
+  private void addCombinedRow(PrimaryKey key, EventChain chain, @Nullable LayerStack layers) {
+    IntFunction<@Nullable Value> storedCells = _ -> null;
+    Tombstone tombstone = null;
+    if (layers != null) {
+      var slot = new TombstoneSlot(layers.base().tombstones(), key);
+      MergedRow storedRow = layers.findRow(key, slot);
+      storedCells = storedRow == null ? null : storedRow::getValue;
+      tombstone = slot.findTombstone();
+    }
+    var replay =
+        new EventReplay(
+            files.getSchema().getColumnCount(),
+            createCondition(),
+            options.isUpdateOnly(),
+            /* time= */ 0,
+            storedCells,
+            tombstone);
+    chain.events().forEach(replay::applyEvent);
+    RowEvent event = chain.events().getLast();
     int row = sourceTags.size();
-    for (int i = 0; i < loadedColumns.length; i++) {
-      int column = options.columns().get(i);
-      RowCombiner.InputRow source = combined.sources().get(i);
-      loadedColumns[i].addValue(source == null ? null : source.getValue(column));
-      actions.setFile(row, column, requireNonNullElse(source, combined.winner()).getFile());
-      if (source == null && !combined.isReplacing()) {
+    boolean combinesCells = replay.hasRow() && !replay.getAppliedEvents().isEmpty();
+    if (combinesCells) {
+      event =
+          new RowEvent(
+              event.file(),
+              /* isDeletion= */ false,
+              options.columns().stream()
+                  .filter(replay.getWrittenColumns()::get)
+                  .map(column -> new Cell(column, replay.getValue(column)))
+                  .toList());
+      if (replay.hasDeletion()) {
+        actions.setReplacing(row);
+      }
+    } else if (replay.hasDeletion()) {
+      event = Iterables.find(chain.events().reversed(), RowEvent::isDeletion);
+    }
+    for (int column : options.columns()) {
+      boolean isWritten = combinesCells && replay.getWrittenColumns().get(column);
+      actions.setFile(row, column, isWritten ? replay.getFile(column) : event.file());
+    }
+    addEvent(event, chain.lastSourceTag());
+  }
+
+  private void addEvent(RowEvent event, long sourceTag) {
+    int row = sourceTags.size();
+    var writtenColumns = new BitSet();
+    for (Cell cell : event.cells()) {
+      builder.getColumn(cell.column()).addValue(cell.value());
+      writtenColumns.set(cell.column());
+    }
+    for (int column : options.columns()) {
+      if (!writtenColumns.get(column)) {
+        builder.getColumn(column).addNull();
         actions.setKept(row, column);
       }
     }
-    if (combined.isReplacing()) {
-      actions.setReplacing(row);
+    if (event.isDeletion()) {
+      actions.setDeleting(row);
     }
-    endRow(combined.winner().getSourceTag());
+    endRow(sourceTag, event.file());
   }
 
-  private void endRow(long sourceTag) {
+  private void endRow(long sourceTag, int file) {
     for (ColumnBuilder column : absentColumns) {
       column.addNull();
     }
-    actions.setFile(sourceTags.size(), options.fileFinder().applyAsInt(sourceTag));
+    actions.setFile(sourceTags.size(), file);
     sourceTags.add(sourceTag);
-    if (builder.isFull()) {
-      writeSegment();
-    }
   }
 
   /** Sizes the buffers for {@code factor} times the rows that they have. */
@@ -197,15 +271,12 @@ public final class LoadWriter implements AutoCloseable {
    */
   public LoadEffect computeEffect(StagingBase base, int sampleSize, boolean comparesCells) {
     flushSegment();
-    List<Integer> ifNewerColumns = options.ifNewerColumn().stream().boxed().toList();
+
     return base.store()
         .readRows(() -> {
           LayerStack layers = base.copyLayers();
-          List<TaggedSegment> segments =
-              combineRows(key -> {
-                MergedRow row = layers.findRow(PrimaryKey.of(key));
-                return row == null ? null : row.getValues(ifNewerColumns);
-              });
+          List<TaggedSegment> segments = combineRows(layers);
+
           var columns = new BitSet();
           options.columns().forEach(columns::set);
           var load =
@@ -213,14 +284,12 @@ public final class LoadWriter implements AutoCloseable {
                   SegmentList.EMPTY.withSegments(Lists.transform(segments, TaggedSegment::rows)),
                   Lists.transform(segments, TaggedSegment::actions),
                   columns,
-                  ifNewerColumns.stream()
-                      .findFirst()
-                      .map(column -> new IfNewerCondition(column, true)),
+                  createCondition(),
                   options.isUpdateOnly(),
                   FormatVersion.STORAGE_FILE.getCurrent());
           var sampler =
               new InsertSampler(segments, files.getSchema(), options.columns(), sampleSize);
-          return new EffectCounter(load, /* checksOrder= */ true, comparesCells)
+          return new EffectCounter(load, options, comparesCells)
               .countEffect(
                   base.openSnapshot().selectKeys(load), /* commitTime= */ 0, sampler::addRows)
               .withSample(
@@ -239,7 +308,7 @@ public final class LoadWriter implements AutoCloseable {
    */
   public StagedLoad finish() {
     flushSegment();
-    List<TaggedSegment> tagged = ReadScope.readVerified(() -> combineRows(_ -> null));
+    List<TaggedSegment> tagged = ReadScope.readVerified(() -> combineRows(/* layers= */ null));
     List<TableSegment> segments = Lists.transform(tagged, TaggedSegment::rows);
     String fileName =
         SegmentList.writeLoad(
@@ -253,17 +322,38 @@ public final class LoadWriter implements AutoCloseable {
   }
 
   /** Returns all segments. Only the first call combines rows. */
-  private List<TaggedSegment> combineRows(
-      Function<List<Value>, @Nullable List<@Nullable Value>> storedRowReader) {
+  private List<TaggedSegment> combineRows(@Nullable LayerStack layers) {
     List<TaggedSegment> combined = combinedSegments;
     if (combined == null) {
       combined = new ArrayList<>();
       combinedSegments = combined;
-      new RowCombiner(duplicates.getSegments(), options, files.getSchema())
-          .combineRows(storedRowReader, this::addCombinedRow);
+      boolean keepsEvents = Release.getActiveVersion().appliesEventsAtCommit();
+      new RowCombiner(files, duplicates.getSegments(), options, keepsEvents)
+          .combineRows((key, chain) -> {
+            if (sourceTags.size() + chain.events().size() > Segment.MAX_ROW_COUNT) {
+              writeSegment();
+            }
+            if (keepsEvents) {
+              addEventChain(chain);
+            } else {
+              addCombinedRow(key, chain, options.ifNewerColumn().isPresent() ? layers : null);
+            }
+            // The load's reservation has ended with its input, so these segments are smaller.
+            if (builder.isFull()
+                || builder.estimateHeapBytes()
+                    >= files.getLimits().otherSegments().maxHeapBytes()) {
+              writeSegment();
+            }
+          });
       flushSegment();
     }
     return Stream.concat(duplicates.getSegments().stream(), combined.stream()).toList();
+  }
+
+  private Optional<IfNewerCondition> createCondition() {
+    return options.ifNewerColumn().stream()
+        .mapToObj(column -> new IfNewerCondition(column, /* isExact= */ true))
+        .findAny();
   }
 
   /** Lets the files be unmapped. It deletes none. */
@@ -274,7 +364,10 @@ public final class LoadWriter implements AutoCloseable {
 
   private void writeSegment() {
     long[] keyHashes = builder.hashKeys();
-    BitSet duplicateRows = duplicates.resolveWithinSegment(builder, keyHashes, sourceTags);
+    BitSet duplicateRows =
+        combinedSegments == null
+            ? duplicates.resolveWithinSegment(builder, keyHashes, sourceTags)
+            : (BitSet) earlierEventRows.clone();
     builder.excludeFromIndex(duplicateRows);
     var segment = new TableSegment(BaseSegment.writeDurably(files, builder), WriteStamp.NONE);
     onSegmentWritten.accept(segment.base().getFileName());
@@ -289,6 +382,7 @@ public final class LoadWriter implements AutoCloseable {
       combinedSegments.add(tagged);
     }
     sourceTags.clear();
+    earlierEventRows.clear();
   }
 
   private static void checkColumns(Schema schema, LoadOptions options) {

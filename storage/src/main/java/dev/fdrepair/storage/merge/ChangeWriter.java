@@ -5,15 +5,23 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.base.ChangeChunk;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
 import dev.fdrepair.storage.change.proto.StoredChangedCell;
+import dev.fdrepair.storage.change.proto.StoredEvents;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
+import dev.fdrepair.storage.change.proto.StoredWrite;
+import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.Tombstone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +39,7 @@ final class ChangeWriter {
   private final MessageBuffer row = new MessageBuffer();
 
   private final MessageBuffer cell = new MessageBuffer();
+  private boolean hasCells;
   private long fullChunkBytes;
 
   private record FullChunk(long position, MemorySegment content) {}
@@ -59,9 +68,61 @@ final class ChangeWriter {
       cell.addNumber(StoredChangedCell.FILE_NUMBER_FIELD_NUMBER, fileNumber);
     }
     row.addMessage(StoredRowChange.CELLS_FIELD_NUMBER, cell);
+    hasCells = true;
   }
 
-  /** Ends a row of the load that committed at {@code position}. It omits an update of no cell. */
+  /**
+   * Adds to the next row who had last written its cells, which an undo must know once this load has
+   * been undone.
+   *
+   * @param history that of the stored row
+   * @param writtenColumns null for all
+   */
+  void addReplacedWrites(HistoryRecord history, @Nullable BitSet writtenColumns) {
+    row.addNumber(StoredRowChange.INSERT_POSITION_FIELD_NUMBER, history.getInsertPosition());
+    history.forEachWrite((columns, position) -> {
+      if (writtenColumns == null || writtenColumns.intersects(columns)) {
+        cell.clear();
+        cell.addNumber(StoredWrite.POSITION_FIELD_NUMBER, position);
+        cell.addBytes(StoredWrite.COLUMNS_FIELD_NUMBER, columns.toByteArray());
+        row.addMessage(StoredRowChange.REPLACED_WRITES_FIELD_NUMBER, cell);
+      }
+    });
+  }
+
+  /** Notes that the next row's key has a new tombstone, in place of {@code replaced}. */
+  void addDeletion(@Nullable Tombstone replaced) {
+    row.addNumber(StoredRowChange.HAS_DELETION_FIELD_NUMBER, 1);
+    if (replaced != null) {
+      row.addBytes(
+          StoredRowChange.REPLACED_TOMBSTONE_FIELD_NUMBER, replaced.stored().toByteArray());
+    }
+  }
+
+  /** Adds the next row's events, from which the undo of one of their files computes the row. */
+  void addEvents(Load load, List<RowEvent> events) {
+    StoredEvents.Builder stored = StoredEvents.newBuilder().setUpdateOnly(load.isUpdateOnly());
+    load.condition().ifPresent(condition -> stored.setIfNewerColumn(condition.column()));
+    for (RowEvent event : events) {
+      StoredEvents.Event.Builder message =
+          stored.addEventsBuilder().setFileNumber(event.file()).setIsDeletion(event.isDeletion());
+      for (Cell written : event.cells()) {
+        StoredChangedCell.Builder storedCell =
+            message.addCellsBuilder().setColumn(written.column());
+        if (written.value() != null) {
+          storedCell.setNewValue(Messages.encodeValue(written.value()));
+        }
+      }
+    }
+    row.addBytes(StoredRowChange.EVENTS_FIELD_NUMBER, stored.build().toByteArray());
+  }
+
+  /** Notes that the undo of one file cannot compute the next row. */
+  void addMergedFiles() {
+    row.addNumber(StoredRowChange.HAS_MERGED_FILES_FIELD_NUMBER, 1);
+  }
+
+  /** Ends a row of the load that committed at {@code position}. It omits an empty update. */
   void addRow(long position, PrimaryKey key, StoredRowChange.Type type, int fileNumber) {
     if (type == StoredRowChange.Type.UPDATE && row.getSize() == 0) {
       return;
@@ -71,6 +132,8 @@ final class ChangeWriter {
     }
     if (type != StoredRowChange.Type.UPDATE) {
       row.addNumber(StoredRowChange.TYPE_FIELD_NUMBER, type.getNumber());
+    } else if (!hasCells) {
+      row.addNumber(StoredRowChange.TYPE_FIELD_NUMBER, StoredRowChange.Type.NONE_VALUE);
     }
     if (fileNumber != 0) {
       row.addNumber(StoredRowChange.FILE_NUMBER_FIELD_NUMBER, fileNumber);
@@ -78,6 +141,7 @@ final class ChangeWriter {
     MessageBuffer chunk = openChunks.computeIfAbsent(position, _ -> new MessageBuffer());
     chunk.addMessage(ChangeBlock.ROWS_FIELD_NUMBER, row);
     row.clear();
+    hasCells = false;
     if (chunk.getSize() >= CHUNK_BYTES) {
       closeChunk(position, openChunks.remove(position));
     }

@@ -1,11 +1,13 @@
 package dev.fdrepair.storage.merge;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.base.BaseSegment;
 import dev.fdrepair.storage.base.KeyJoin;
 import dev.fdrepair.storage.base.RowPairs;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
+import dev.fdrepair.storage.directory.Messages;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.patch.Patch;
@@ -111,8 +113,12 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
           ? restoreRow(entries.getKey(entryRow))
           : row;
     }
-    if (row == null) {
-      return null;
+    if (effect.reason() == RewriteReason.UNDO_TOMBSTONE) {
+      restoreTombstone(effect, tombstone);
+      return row;
+    }
+    if (row == null || effect.reason() == RewriteReason.UNDO_SUPPORT) {
+      return row;
     }
     if (effect.reason() == RewriteReason.UNDO_INSERT) {
       return isWrittenAfterMarker(row) ? row : null;
@@ -126,8 +132,8 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
 
   /** Whether the entry can apply to a key without a row. */
   static boolean insertsRow(Segment entries, int entryRow) {
-    return PatchFormat.decodeReason(PatchFormat.readCause(entries, entryRow))
-        == RewriteReason.UNDO_DELETE;
+    RewriteReason reason = PatchFormat.decodeReason(PatchFormat.readCause(entries, entryRow));
+    return reason == RewriteReason.UNDO_DELETE || reason == RewriteReason.UNDO_TOMBSTONE;
   }
 
   private boolean isWrittenAfterMarker(MergedRow row) {
@@ -139,11 +145,27 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
     return tombstone == null || tombstone.stored().getTime() == effect.spreadEditTime();
   }
 
+  private void restoreTombstone(CellEffect effect, TombstoneSlot slot) {
+    Tombstone current = slot.findTombstone();
+    long deletionTime = effect.spreadEditTime();
+    if (current != null && current.includesDeletion(deletionTime)) {
+      Value replaced = effect.newValue();
+      Tombstone restored =
+          current.revertDeletion(
+              deletionTime,
+              replaced == null ? null : Tombstone.parseBytes(Messages.encodeValue(replaced)),
+              stamp.time());
+      slot.setTombstone(() -> restored);
+    }
+  }
+
   private MergedRow restoreRow(PrimaryKey key) {
     var row = new MergedRow(patch.tableColumnCount(), stamp);
     for (Patch.Entry entry : patch.findEntries(key)) {
       CellEffect effect = PatchFormat.readEffect(entry.segment(), entry.row());
-      row.setCell(new Cell(effect.column(), effect.newValue()));
+      if (effect.reason() == RewriteReason.UNDO_DELETE) {
+        row.setCell(new Cell(effect.column(), effect.newValue()));
+      }
     }
     return row;
   }

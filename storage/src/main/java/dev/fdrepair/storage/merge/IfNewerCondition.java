@@ -1,9 +1,11 @@
 package dev.fdrepair.storage.merge;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.tombstone.Tombstone;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -34,6 +36,14 @@ public record IfNewerCondition(int column, boolean isExact) {
     return isDeleting
         ? tryCompareCells(loaded, stored, SequenceValue::tryParseCommitted).orElse(-1) >= 0
         : isNewer(loaded, stored);
+  }
+
+  /** Whether a row whose key the table lacks may take effect at the logical {@code time}. */
+  public boolean isNewerThanTombstone(
+      @Nullable Value loaded, @Nullable Tombstone tombstone, long time) {
+    return tombstone == null
+        || Iterables.all(
+            tombstone.listInForce(time), deletion -> isNewer(loaded, deletion.getValue(column)));
   }
 
   /**

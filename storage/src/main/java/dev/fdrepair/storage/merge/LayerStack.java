@@ -37,9 +37,13 @@ public record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMa
   }
 
   public @Nullable MergedRow findRow(PrimaryKey key) {
+    return findRow(key, new TombstoneSlot(base.tombstones(), key));
+  }
+
+  /** Also passes the overlays' deletes to {@code tombstone}, which has those of the base. */
+  public @Nullable MergedRow findRow(PrimaryKey key, TombstoneSlot tombstone) {
     RowLocation baseRow = base.findRowForRead(key);
     MergedRow row = baseRow == null ? null : MergedRow.forRead(baseRow);
-    var tombstone = new TombstoneSlot(base.tombstones(), key);
     for (LazyMerge merge : merges) {
       row = merge.getOverlay().applyChanges(key, row, tombstone);
     }
@@ -53,8 +57,10 @@ public record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMa
     var tombstone = new TombstoneSlot(base.tombstones(), key);
     for (Overlay overlay : overlays()) {
       MergedRow changed = overlay.applyChanges(key, row, tombstone);
-      RowLocation loaded = row == null && changed != null ? changed.getSource() : null;
-      row = loaded == null ? changed : MergedRow.forMerge(loaded);
+      row =
+          row == null && changed != null && changed.getSource() != null
+              ? changed.toInsertedMergeRow()
+              : changed;
     }
     return row;
   }

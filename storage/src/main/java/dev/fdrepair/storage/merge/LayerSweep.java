@@ -250,7 +250,7 @@ public final class LayerSweep {
             new LoadedRow(
                 part.load(), key, new RowLocation(part.loaded(), partRow), part.actions());
         MergedRow result = loaded.applyTo(row, tombstone, knownDifferences, changeWriter);
-        yield row == null && result != null ? MergedRow.forMerge(loaded.location()) : result;
+        yield row == null && result != null ? result.toInsertedMergeRow() : result;
       }
     };
   }

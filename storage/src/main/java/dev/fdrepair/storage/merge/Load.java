@@ -3,19 +3,26 @@ package dev.fdrepair.storage.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.ClusterVersion;
+import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.base.RowActions;
 import dev.fdrepair.storage.base.RowLocation;
 import dev.fdrepair.storage.base.SegmentList;
 import dev.fdrepair.storage.base.TableSegment;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.row.Cell;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +65,7 @@ public record Load(
   boolean insertsAllRows() {
     return !isUpdateOnly
         && actions.stream()
-            .allMatch(segment -> segment.getDeletingRows().isEmpty() && !segment.hasCellFiles());
+            .allMatch(segment -> segment.getDeletingRows().isEmpty() && !segment.hasCombinedRows());
   }
 
   @Override
@@ -96,6 +103,40 @@ public record Load(
         ? row
         : new LoadedRow(this, key, loaded, getActions(loaded.segment()))
             .applyTo(row, tombstone, /* differences= */ null, /* changes= */ null);
+  }
+
+  /** Whether the release that staged this load has {@link ClusterVersion#recordsReplacedWrites}. */
+  public boolean recordsReplacedWrites() {
+    return FormatVersion.STORAGE_FILE.findClusterVersion(formatVersion).recordsReplacedWrites();
+  }
+
+  /**
+   * Applies the {@linkplain RowActions#findFirstEvent events} of the live row {@code loaded} at the
+   * logical {@code time}.
+   *
+   * @param storedCells null if the key has no row
+   */
+  public EventReplay replayEvents(
+      RowActions loadedActions,
+      RowLocation loaded,
+      long time,
+      @Nullable IntFunction<@Nullable Value> storedCells,
+      @Nullable Tombstone tombstone) {
+    TableSegment segment = loaded.segment();
+    var replay =
+        new EventReplay(
+            segment.base().getColumnCount(), condition, isUpdateOnly, time, storedCells, tombstone);
+    for (int row = loadedActions.findFirstEvent(loaded.row()); row <= loaded.row(); row++) {
+      var event = new RowLocation(segment, row);
+      replay.applyEvent(
+          new RowEvent(
+              loadedActions.getFile(row),
+              loadedActions.getDeletingRows().get(row),
+              loadedActions.removeKeptColumns(row, columns).stream()
+                  .mapToObj(column -> new Cell(column, event.getValue(column)))
+                  .toList()));
+    }
+    return replay;
   }
 
   /** Returns the columns that a row writes. The caller must not modify the set. */

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellOrigin;
@@ -12,6 +14,7 @@ import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One row of a committed load, and what it does to the table's row with the same {@code key}. */
 record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions actions) {
+  /** The changes of a load expire a day after the time for which its undo is promised. */
+  private static final Duration MAX_UNDO_AGE = Duration.ofDays(9);
+
   /**
    * See {@link Overlay#applyChanges}.
    *
@@ -30,6 +36,9 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
       TombstoneSlot tombstone,
       @Nullable RowDifferences differences,
       @Nullable ChangeWriter changes) {
+    if (actions.hasEventChain(location.row())) {
+      return new LoadedEvents(this, row, tombstone).applyEvents(changes);
+    }
     if (actions.getDeletingRows().get(location.row())) {
       return deleteRow(row, tombstone, changes);
     }
@@ -88,37 +97,62 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
             actions.getFile(location.row()));
       }
     }
-    row.updateHistory(history -> history.recordWrite(writtenColumns, stamp.position()));
+    finishUpdate(row, writtenColumns, changes);
     recordRow(StoredRowChange.Type.UPDATE, changes);
+  }
+
+  /** Records the write of {@code writtenColumns}, whose changes {@code row} already has. */
+  void finishUpdate(MergedRow row, BitSet writtenColumns, @Nullable ChangeWriter changes) {
+    WriteStamp stamp = load.stamp();
+    // No undo concerns an old row that has never changed, as most rows of a full export are.
+    if (changes != null
+        && load.recordsReplacedWrites()
+        && !row.getHistory().isUnchangedSince(stamp.time() - MAX_UNDO_AGE.toMillis())) {
+      changes.addReplacedWrites(row.getHistory(), writtenColumns);
+    }
+    row.updateHistory(history -> history.recordWrite(writtenColumns, stamp.position()));
   }
 
   private @Nullable MergedRow deleteRow(
       @Nullable MergedRow row, TombstoneSlot tombstone, @Nullable ChangeWriter changes) {
-    if (row == null) {
-      // The insert that this deletion follows can arrive in a later load.
-      if (load.condition().isPresent() && isNewerThanTombstone(tombstone)) {
-        tombstone.setTombstone(() -> createTombstone(MergedRow.forRead(location)));
-      }
-      return null;
-    }
-    if (!supersedes(/* isDeleting= */ true, row)) {
+    // Under a condition, the insert that this deletion follows can arrive in a later load.
+    if (row == null
+        ? load.condition().isEmpty() || !isNewerThanTombstone(tombstone)
+        : !supersedes(/* isDeleting= */ true, row)) {
       return row;
     }
-    tombstone.setTombstone(() -> createTombstone(row));
-    if (changes != null) {
-      List<@Nullable Value> values = row.getAllValues();
-      int file = actions.getFile(location.row());
-      for (int column = 0; column < values.size(); column++) {
-        if (values.get(column) != null) {
-          changes.addCell(column, values.get(column), null, file, file);
-        }
-      }
+    if (changes != null && load.recordsReplacedWrites()) {
+      changes.addDeletion(tombstone.findTombstone());
     }
-    recordRow(StoredRowChange.Type.DELETE, changes);
+    if (load.condition().isPresent()) {
+      tombstone.setTombstone(
+          () -> createTombstone(row == null ? MergedRow.forRead(location) : row));
+    } else {
+      tombstone.setUnconditionalTombstone(() -> createTombstone(requireNonNull(row)));
+    }
+    if (changes != null && row != null) {
+      recordDeletedRow(row, changes);
+    } else if (load.recordsReplacedWrites()) {
+      recordRow(StoredRowChange.Type.NONE, changes);
+    }
     return null;
   }
 
-  /** The undo of one file needs the file of each cell of a row that combines several. */
+  void recordDeletedRow(MergedRow row, ChangeWriter changes) {
+    int file = actions.getFile(location.row());
+    List<@Nullable Value> values = row.getAllValues();
+    for (int column = 0; column < values.size(); column++) {
+      if (values.get(column) != null) {
+        changes.addCell(column, values.get(column), null, file, file);
+      }
+    }
+    if (load.recordsReplacedWrites()) {
+      changes.addReplacedWrites(row.getHistory(), /* writtenColumns= */ null);
+    }
+    recordRow(StoredRowChange.Type.DELETE, changes);
+  }
+
+  /** Provenance needs the file of each cell of a row that combines several. */
   private void recordInsertedCells(ChangeWriter changes) {
     load.columns().stream()
         .forEach(column -> {
@@ -134,7 +168,7 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
         });
   }
 
-  private void recordRow(StoredRowChange.Type type, @Nullable ChangeWriter changes) {
+  void recordRow(StoredRowChange.Type type, @Nullable ChangeWriter changes) {
     if (changes != null) {
       changes.addRow(load.stamp().position(), key, type, actions.getFile(location.row()));
     }
@@ -146,11 +180,8 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
       return true;
     }
     IfNewerCondition condition = load.condition().get();
-    Tombstone tombstone = slot.findTombstone();
-    return tombstone == null
-        || !tombstone.isInForce(load.stamp().time())
-        || condition.isNewer(
-            location.getValue(condition.column()), tombstone.getValue(condition.column()));
+    return condition.isNewerThanTombstone(
+        location.getValue(condition.column()), slot.findTombstone(), load.stamp().time());
   }
 
   /** Returns the tombstone of {@code row}, with the if-newer cell of this deletion. */
@@ -158,7 +189,10 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
     List<@Nullable Value> values = row.getAllValues();
     load.condition()
         .ifPresent(ifNewer -> values.set(ifNewer.column(), location.getValue(ifNewer.column())));
-    return Tombstone.create(values, load.stamp().time());
+    Tombstone tombstone = Tombstone.create(values, load.stamp().time());
+    return load.condition().isPresent() && load.recordsReplacedWrites()
+        ? tombstone.asConditional()
+        : tombstone;
   }
 
   private boolean supersedes(boolean isDeleting, MergedRow row) {

@@ -13,17 +13,21 @@ final class MessageBuffer {
   private static final int TAG_TYPE_BITS = 3;
 
   /** A tag and a number. */
-  private static final int MAX_HEADER_BYTES = 10;
+  private static final int MAX_HEADER_BYTES = 15;
 
   private byte[] bytes = ByteArrays.EMPTY_ARRAY;
   private int size;
 
-  void addNumber(int fieldNumber, int value) {
+  void addNumber(int fieldNumber, long value) {
     addHeader(fieldNumber, WireFormat.WIRETYPE_VARINT, value, 0);
   }
 
   void addBytes(int fieldNumber, Value value) {
     addBytes(fieldNumber, value.getBytes(), value.getLength());
+  }
+
+  void addBytes(int fieldNumber, byte[] content) {
+    addBytes(fieldNumber, content, content.length);
   }
 
   void addMessage(int fieldNumber, MessageBuffer message) {
@@ -48,14 +52,14 @@ final class MessageBuffer {
     size += length;
   }
 
-  private void addHeader(int fieldNumber, int wireType, int number, int contentLength) {
+  private void addHeader(int fieldNumber, int wireType, long number, int contentLength) {
     bytes = ByteArrays.grow(bytes, size + MAX_HEADER_BYTES + contentLength, size);
     addVarint((fieldNumber << TAG_TYPE_BITS) | wireType);
     addVarint(number);
   }
 
-  private void addVarint(int value) {
-    int rest = value;
+  private void addVarint(long value) {
+    long rest = value;
     for (; (rest & ~0x7F) != 0; rest >>>= 7) {
       bytes[size++] = (byte) (rest | 0x80);
     }

@@ -64,7 +64,7 @@ record RowDeletion(
     if (storedRow == null && !followsPut) {
       return;
     }
-    slot.setTombstone(() -> {
+    slot.setUnconditionalTombstone(() -> {
       MergedRow row = storedRow == null ? new MergedRow(schema, key, WriteStamp.NONE) : storedRow;
       List<@Nullable Value> values = row.getAllValues();
       cells.forEach(cell -> values.set(cell.column(), cell.value()));

@@ -76,7 +76,8 @@ public final class UnmergedLookup {
         case Memtable memtable -> memtable.forEachKeyWithValue(column, values, keys::add);
         case Load load -> {
           for (TableSegment rows : load.rows().segments()) {
-            addOverlayKeys(merge, rows.segment(), column, row -> !rows.deletedRows().get(row));
+            // A deleted row can be an earlier event of its key.
+            addOverlayKeys(merge, rows.segment(), column, _ -> true);
           }
         }
         case CommittedPatch patch -> {

@@ -79,6 +79,17 @@ public final class MergedRow {
     return new MergedRow(source, true);
   }
 
+  /** Returns this row of a point read, which a load has just inserted, as the row of a merge. */
+  public MergedRow toInsertedMergeRow() {
+    MergedRow row = forMerge(requireNonNull(source));
+    if (changedCells != null) {
+      row.changedCells = changedCells;
+      row.changedByteCount = changedByteCount;
+      row.history = source.segment().readHistory(source.row());
+    }
+    return row;
+  }
+
   /** Returns the stored row that holds the unchanged cells, or null for an inserted row. */
   public @Nullable RowLocation getSource() {
     return source;

@@ -20,6 +20,12 @@ public record TombstoneList(List<TombstoneSegment> segments) {
 
   /** Returns the latest tombstone of {@code key}, which may have expired. */
   public @Nullable Tombstone findTombstone(PrimaryKey key) {
+    Tombstone tombstone = findEntry(key);
+    return tombstone == null || tombstone.isRemoved() ? null : tombstone;
+  }
+
+  /** Like {@link #findTombstone}, but also returns the entry by which an undo has removed one. */
+  @Nullable Tombstone findEntry(PrimaryKey key) {
     for (TombstoneSegment tombstones : segments.reversed()) {
       int row = tombstones.segment().findRow(key);
       if (row != Segment.NO_ROW) {

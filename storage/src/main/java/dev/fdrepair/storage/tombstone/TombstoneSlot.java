@@ -23,8 +23,22 @@ public final class TombstoneSlot {
     replacement = tombstone;
   }
 
+  /** Like {@link #setTombstone}, for a delete that has no sequence value of its own. */
+  public void setUnconditionalTombstone(Supplier<Tombstone> tombstone) {
+    Supplier<Tombstone> previous = replacement;
+    replacement = () -> tombstone.get().withEarlier(resolveTombstone(previous));
+  }
+
   public @Nullable Tombstone findTombstone() {
-    return replacement == null ? storedTombstones.findTombstone(key) : replacement.get();
+    return resolveTombstone(replacement);
+  }
+
+  private @Nullable Tombstone resolveTombstone(@Nullable Supplier<Tombstone> supplier) {
+    if (supplier == null) {
+      return storedTombstones.findTombstone(key);
+    }
+    Tombstone tombstone = supplier.get();
+    return tombstone.isRemoved() ? null : tombstone;
   }
 
   /** Returns the result of the last {@link #setTombstone}, if there was one. */

@@ -74,7 +74,7 @@ public final class TombstoneWriter {
     for (int index = 0; index < key.values().size(); index++) {
       builder.getColumn(1 + index).addValue(key.values().get(index));
     }
-    latestTime = Math.max(latestTime, tombstone.stored().getTime());
+    latestTime = Math.max(latestTime, tombstone.getWriteTime());
     if (builder.isFull()) {
       flushSegment();
     }
@@ -124,7 +124,7 @@ public final class TombstoneWriter {
     for (int row = 0; row < source.getRowCount(); row++) {
       PrimaryKey key = source.segment().getKey(row);
       Tombstone tombstone = source.readTombstone(row);
-      if (tombstone.stored().getTime() >= minTime && later.findTombstone(key) == null) {
+      if (tombstone.getWriteTime() >= minTime && later.findEntry(key) == null) {
         addTombstone(key, tombstone);
       }
     }

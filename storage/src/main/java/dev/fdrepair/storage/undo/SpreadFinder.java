@@ -1,9 +1,13 @@
 package dev.fdrepair.storage.undo;
 
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.patch.CellRewrite;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
@@ -17,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds one shard's rewrites that spread a load's values: the load put the new value into the row's
  * group, and without the load's rows and their copies, that value would not have outnumbered the
- * old one. An instance finds them once, on one thread.
+ * old one. The rows of the loads and files that have been undone before count as the load's. An
+ * instance finds them once, on one thread.
  */
 final class SpreadFinder {
   private static final int BATCH_HASH_COUNT = 1 << 16;
@@ -27,6 +32,17 @@ final class SpreadFinder {
   private final List<Candidate> candidates = new ArrayList<>();
   private final Long2IntLinkedOpenHashMap indexesByHash = new Long2IntLinkedOpenHashMap();
   private final SetMultimap<List<Value>, LoggedCell> spreadByKey = LinkedHashMultimap.create();
+
+  private final ListMultimap<List<Value>, RemovedSupport> supportByKey =
+      MultimapBuilder.linkedHashKeys().arrayListValues().build();
+
+  /** The {@code count} rows of the load that had voted for a rewrite that stays. */
+  record RemovedSupport(LoggedCell rewrite, long groupValue, long count) {}
+
+  /** The caller may modify the maps. */
+  record Result(
+      SetMultimap<List<Value>, LoggedCell> spreadByKey,
+      ListMultimap<List<Value>, RemovedSupport> supportByKey) {}
 
   /** One cell of a row in one pass's log. */
   record LoggedCell(long operationId, int column) {}
@@ -43,14 +59,15 @@ final class SpreadFinder {
     this.supportCounter = supportCounter;
   }
 
-  SetMultimap<List<Value>, LoggedCell> findRewrites() {
+  Result findRewrites() {
     load.forEachLaterVote(this::addCandidate);
     resolveCandidates();
-    return spreadByKey;
+    return new Result(spreadByKey, supportByKey);
   }
 
-  private void addCandidate(RewriteLog log, CellRewrite vote) {
-    long[] groupValues = load.hashGroupValues(vote);
+  private void addCandidate(UndoneLoad.LaterLog later, CellRewrite vote) {
+    RewriteLog log = later.log();
+    long[] groupValues = load.hashGroupValues(later, vote);
     long lead = countVotes(vote, vote.newValue()) - Math.max(1, countVotes(vote, vote.oldValue()));
     candidates.add(
         new Candidate(
@@ -79,13 +96,34 @@ final class SpreadFinder {
             counter.applyAsLong(SupportCounter.hashCopies(groupValue))
                 - counter.applyAsLong(
                     SupportCounter.hashCopiesOfPass(groupValue, candidate.rewrite().operationId()));
-        if (loadedCount > 0 && loadedCount + copyCount >= candidate.lead()) {
+        if (loadedCount == 0) {
+          continue;
+        }
+        long missingCount = candidate.lead() - loadedCount - copyCount;
+        if (missingCount <= 0 || countRemovedSupport(candidate, groupValue) >= missingCount) {
           spreadByKey.put(candidate.key(), candidate.rewrite());
+        } else {
+          supportByKey.put(
+              candidate.key(), new RemovedSupport(candidate.rewrite(), groupValue, loadedCount));
         }
       }
     }
     candidates.clear();
     indexesByHash.clear();
+  }
+
+  /** Sums the {@link RemovedSupport} of the earlier undos. */
+  private long countRemovedSupport(Candidate candidate, long groupValue) {
+    return load.getLaterLogs().stream()
+        .filter(later -> later.log().getOperationId() > candidate.rewrite().operationId())
+        .flatMap(later -> later.log().findEntries(candidate.key()).stream())
+        .map(LogEntry::rewrite)
+        .filter(entry ->
+            entry.reason() == RewriteReason.UNDO_SUPPORT
+                && entry.classId() == candidate.rewrite().operationId()
+                && entry.decisionId() == groupValue)
+        .mapToLong(CellRewrite::spreadEditTime)
+        .sum();
   }
 
   private static long countVotes(CellRewrite vote, @Nullable Value value) {

@@ -4,6 +4,7 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.storage.change.RowChange;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.row.MergedRow;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,11 +25,11 @@ public final class SupportCounter {
   public static HashCounts countSupport(UndoneLoad load) {
     var counts = new HashCounts(load.getFiles());
     try {
-      load.forEachChange(change -> addLoadedRow(load, change, counts));
-      load.forEachLaterVote((log, vote) -> {
-        for (long groupValue : load.hashGroupValues(vote)) {
+      load.forEachChange(change -> addLoadedRow(load, change, counts), () -> {});
+      load.forEachLaterVote((later, vote) -> {
+        for (long groupValue : load.hashGroupValues(later, vote)) {
           counts.add(hashCopies(groupValue), 1);
-          counts.add(hashCopiesOfPass(groupValue, log.getOperationId()), 1);
+          counts.add(hashCopiesOfPass(groupValue, later.log().getOperationId()), 1);
         }
       });
     } catch (RuntimeException failure) {
@@ -48,25 +49,25 @@ public final class SupportCounter {
     return Hashes.combineHashes(groupValue, operationId);
   }
 
-  private static void addLoadedRow(UndoneLoad load, RowChange change, HashCounts counts) {
-    if (change.type() == RowChange.Type.DELETE) {
+  private static void addLoadedRow(UndoneLoad load, KeyChange change, HashCounts counts) {
+    boolean isInsert = change.type() == StoredRowChange.Type.INSERT;
+    if (!isInsert && change.type() != StoredRowChange.Type.UPDATE) {
       return;
     }
     var changedColumns = new BitSet();
     Map<Integer, RowChange.ChangedCell> cellsByColumn = new HashMap<>();
     for (RowChange.ChangedCell cell : change.cells()) {
       cellsByColumn.put(cell.column(), cell);
-      changedColumns.set(cell.column(), load.includesFile(cell.fileNumber()));
+      changedColumns.set(cell.column());
     }
     List<Dependency> dependencies =
         load.getDependencies().stream()
             .filter(dependency ->
-                change.cells().isEmpty()
+                isInsert
                     || changedColumns.get(dependency.dependent())
                     || dependency.hasDeterminantIn(changedColumns))
             .toList();
-    MergedRow row =
-        dependencies.isEmpty() ? null : load.getSnapshot().findRowWithHistory(change.key());
+    MergedRow row = dependencies.isEmpty() ? null : load.findLoadedRow(change.key());
     if (row == null) {
       return;
     }
@@ -90,7 +91,7 @@ public final class SupportCounter {
     }
   }
 
-  static boolean isRewritten(MergedRow row, int column) {
+  private static boolean isRewritten(MergedRow row, int column) {
     return row.getHistory().hasChanges(column)
         && row.getCellHistory(column).getOrigin().isMadeByPass();
   }

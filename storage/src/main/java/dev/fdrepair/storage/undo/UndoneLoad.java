@@ -1,14 +1,17 @@
 package dev.fdrepair.storage.undo;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.change.RowChange;
 import dev.fdrepair.storage.change.RowChangeLog;
+import dev.fdrepair.storage.change.proto.StoredChangedCell;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.log.LogEntry;
@@ -16,11 +19,15 @@ import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's view of the load that an undo reverts, at the undo's marker. Thread-safe. */
 public final class UndoneLoad {
@@ -29,24 +36,29 @@ public final class UndoneLoad {
   private final TableSnapshot snapshot;
   private final RowChangeLog changes;
   private final WriteStamp commit;
-  private final List<WriteStamp> undoneCommits;
-  private final Supplier<List<RewriteLog>> laterLogs = Suppliers.memoize(this::openLaterLogs);
+  private final Supplier<List<LaterLog>> laterLogs = Suppliers.memoize(this::openLaterLogs);
+
+  /** The retained snapshots of the operations since the load, the earliest first. */
+  private final List<TableSnapshot> laterSnapshots;
 
   /**
    * What to undo.
    *
    * @param undoId the operation of the undo, which has a marker
    * @param file the only file to undo, if any
-   * @param undoneLoadIds the later loads that have been undone, as a whole or in part
-   * @param earlierUndoIds the operations that undid them
+   * @param laterLoads in order
+   * @param hasDuplicates whether several of the load's rows had one key
    */
   public record Request(
       long undoId,
-      long loadId,
+      LoadStatus load,
       OptionalInt file,
-      List<Long> undoneLoadIds,
-      List<Long> earlierUndoIds,
+      List<LoadStatus> laterLoads,
+      boolean hasDuplicates,
       List<Dependency> dependencies) {}
+
+  /** The log of a patch that has committed after the load, at the logical {@code time}. */
+  record LaterLog(RewriteLog log, long time) {}
 
   /** Reads no file. Throws VERSION_EXPIRED if the load's changes are no longer retained. */
   public UndoneLoad(TableStore store, Request request) {
@@ -54,8 +66,15 @@ public final class UndoneLoad {
     this.request = request;
     snapshot = store.openBeforePatch(request.undoId());
     changes = store.openChangeLog();
-    commit = changes.getLoadCommit(request.loadId());
-    undoneCommits = request.undoneLoadIds().stream().map(changes::getLoadCommit).toList();
+    commit = changes.getLoadCommit(request.load().operationId());
+    laterSnapshots = store.openSnapshotsAfter(commit.position());
+    if (request.file().isPresent()
+        && request.hasDuplicates()
+        && !changes.recordsReplacedWrites(request.load().operationId())) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the load had several rows with one key, and a load before cluster version 9 records only the file of the last; undo the whole load, and load the other files again");
+    }
   }
 
   TableFiles getFiles() {
@@ -66,12 +85,20 @@ public final class UndoneLoad {
     return snapshot;
   }
 
+  RowChangeLog getChanges() {
+    return changes;
+  }
+
   WriteStamp getCommit() {
     return commit;
   }
 
-  List<WriteStamp> getUndoneCommits() {
-    return undoneCommits;
+  LoadStatus getStatus() {
+    return request.load();
+  }
+
+  List<LoadStatus> getLaterLoads() {
+    return request.laterLoads();
   }
 
   List<Dependency> getDependencies() {
@@ -79,15 +106,109 @@ public final class UndoneLoad {
   }
 
   /** Returns the logs of the patches that have committed since the load, in order. */
-  List<RewriteLog> getLaterLogs() {
+  List<LaterLog> getLaterLogs() {
     return laterLogs.get();
   }
 
-  boolean isLoadUndo(RewriteLog log) {
-    return request.earlierUndoIds().contains(log.getOperationId());
+  Optional<RewriteLog> findLog(long operationId) {
+    return store.findRewriteLog(operationId);
   }
 
-  boolean includesFile(int file) {
+  /**
+   * Passes on the changes that the undone files have made.
+   *
+   * @param inseparableKeyListener runs for each key whose files cannot be told apart
+   */
+  void forEachChange(Consumer<KeyChange> action, Runnable inseparableKeyListener) {
+    IntPredicate appliesNow = file -> !request.load().isFileUndone(file);
+    IntPredicate remains = file -> appliesNow.test(file) && !includesFile(file);
+    int columnCount = getFiles().getSchema().getColumnCount();
+    changes.forEachStoredChange(
+        request.load().operationId(),
+        stored -> {
+          if (stored.hasEvents()) {
+            action.accept(
+                KeyChange.compareReplays(stored, columnCount, commit.time(), appliesNow, remains));
+          } else if (stored.getHasMergedFiles() && request.file().isPresent()) {
+            inseparableKeyListener.run();
+          } else if (stored.getHasMergedFiles()
+              || hasCombinedCells(stored)
+              || (includesFile(stored.getFileNumber())
+                  && appliesNow.test(stored.getFileNumber()))) {
+            action.accept(KeyChange.decodeChange(stored));
+          }
+        });
+  }
+
+  /** Passes on each later rewrite that gave a dependent cell the value of its group. */
+  void forEachLaterVote(BiConsumer<LaterLog, CellRewrite> action) {
+    for (LaterLog later : getLaterLogs()) {
+      for (int index = 0, count = later.log().getEntryCount(); index < count; index++) {
+        LogEntry entry = later.log().getEntry(index);
+        if (!entry.superseded()
+            && entry.rewrite().reason() == RewriteReason.VOTE
+            && entry.rewrite().isLogged()) {
+          action.accept(later, entry.rewrite());
+        }
+      }
+    }
+  }
+
+  /** Returns the groups in which the row of {@code vote} got its new value, if they are known. */
+  long[] hashGroupValues(LaterLog later, CellRewrite vote) {
+    MergedRow row = findLastRow(vote.key());
+    if (row == null) {
+      return new long[0];
+    }
+    return getDependencies().stream()
+        .filter(dependency -> dependency.dependent() == vote.column())
+        .mapToLong(dependency ->
+            dependency.hashGroupValue(
+                column -> findValueBeforeWrites(row, column, later.time()), vote.newValue()))
+        .toArray();
+  }
+
+  /**
+   * Returns the row at the marker. For a deleted row, which can have voted before, it searches the
+   * retained snapshots.
+   */
+  @Nullable MergedRow findLastRow(List<Value> key) {
+    MergedRow row = snapshot.findRowWithHistory(key);
+    for (int index = laterSnapshots.size() - 1; row == null && index >= 0; index--) {
+      row = laterSnapshots.get(index).findRowWithHistory(key);
+    }
+    return row;
+  }
+
+  /**
+   * Like {@link #findLastRow}, but prefers the earliest snapshot if the key has been deleted and
+   * inserted again since the load.
+   */
+  @Nullable MergedRow findLoadedRow(List<Value> key) {
+    MergedRow row = snapshot.findRowWithHistory(key);
+    if (row != null && row.getHistory().getInsertPosition() <= commit.position()) {
+      return row;
+    }
+    for (TableSnapshot later : laterSnapshots) {
+      MergedRow earlierRow = later.findRowWithHistory(key);
+      if (earlierRow != null) {
+        return earlierRow;
+      }
+    }
+    return row;
+  }
+
+  private static @Nullable Value findValueBeforeWrites(MergedRow row, int column, long time) {
+    Value value = row.getValue(column);
+    if (row.getHistory().hasChanges(column)) {
+      for (CellChange change : row.getCellHistory(column).changes()) {
+        value = change.time() > time && !change.origin().isMadeByPass() ? change.oldValue() : value;
+      }
+    }
+    return value;
+  }
+
+  private boolean includesFile(int file) {
     if (request.file().isPresent() && file == RowChange.UNKNOWN_FILE) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
@@ -96,47 +217,18 @@ public final class UndoneLoad {
     return request.file().isEmpty() || request.file().getAsInt() == file;
   }
 
-  /** Passes on the changes in which the undone files have a part. */
-  void forEachChange(Consumer<RowChange> action) {
-    changes.forEachLoadChange(
-        request.loadId(),
-        change -> {
-          if ((change.cells().isEmpty() && includesFile(change.fileNumber()))
-              || change.cells().stream().anyMatch(cell -> includesFile(cell.fileNumber()))) {
-            action.accept(change);
-          }
-        });
+  /** Earlier releases recorded no events, and could undo the row's file without its other cells. */
+  private boolean hasCombinedCells(StoredRowChange stored) {
+    return request.file().isEmpty()
+        && Iterables.any(stored.getCellsList(), StoredChangedCell::hasFileNumber);
   }
 
-  /** Passes on each later rewrite that gave a dependent cell the value of its group. */
-  void forEachLaterVote(BiConsumer<RewriteLog, CellRewrite> action) {
-    for (RewriteLog log : getLaterLogs()) {
-      for (int index = 0, count = log.getEntryCount(); index < count; index++) {
-        LogEntry entry = log.getEntry(index);
-        if (!entry.superseded()
-            && entry.rewrite().reason() == RewriteReason.VOTE
-            && entry.rewrite().isLogged()) {
-          action.accept(log, entry.rewrite());
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns the groups in which the row of {@code vote} has its new value; none if it is deleted.
-   */
-  long[] hashGroupValues(CellRewrite vote) {
-    MergedRow row = snapshot.findRowWithHistory(vote.key());
-    return getDependencies().stream()
-        .filter(dependency -> row != null && dependency.dependent() == vote.column())
-        .mapToLong(
-            dependency -> dependency.hashGroupValue(requireNonNull(row)::getValue, vote.newValue()))
-        .toArray();
-  }
-
-  private List<RewriteLog> openLaterLogs() {
-    return changes.listPatchesAfter(commit.position()).stream()
-        .flatMap(operationId -> store.findRewriteLog(operationId).stream())
-        .toList();
+  private List<LaterLog> openLaterLogs() {
+    List<LaterLog> logs = new ArrayList<>();
+    changes
+        .listPatchesAfter(commit.position())
+        .forEach((operationId, time) ->
+            findLog(operationId).ifPresent(log -> logs.add(new LaterLog(log, time))));
+    return logs;
   }
 }

@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.change.RowChange.ChangedCell;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,7 +88,13 @@ class RowChangeLogTest {
     loadRows(createRows(35, "other"));
     fixture.scheduler.runTasks();
 
-    assertThat(readLoadChanges(loadId))
+    List<RowChange> changes = new ArrayList<>();
+    fixture
+        .store
+        .openChangeLog()
+        .forEachStoredChange(
+            loadId, stored -> changes.add(ChangeCodec.decodeChange(loadPosition, stored)));
+    assertThat(changes)
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(1, 30)
                 .mapToObj(id ->
@@ -98,6 +105,7 @@ class RowChangeLogTest {
                         List.of(),
                         RowChange.UNKNOWN_FILE))
                 .toList());
+
     assertThat(readChangedKeys(0)).hasSize(35);
   }
 
@@ -126,7 +134,9 @@ class RowChangeLogTest {
       long loadId = loadRows(createRows(20, "zip" + load));
       fixture.store.requestCompaction();
       fixture.scheduler.runTasks();
-      assertThat(readLoadChanges(loadId)).hasSize(20);
+      List<StoredRowChange> changes = new ArrayList<>();
+      fixture.store.openChangeLog().forEachStoredChange(loadId, changes::add);
+      assertThat(changes).hasSize(20);
       fileCounts.add(
           (int)
               fixture.store.getLiveFiles().stream()
@@ -216,7 +226,7 @@ class RowChangeLogTest {
 
   private List<RowChange> readLoadChanges(long loadId) {
     List<RowChange> changes = new ArrayList<>();
-    fixture.store.openChangeLog().forEachLoadChange(loadId, changes::add);
+    fixture.store.openChangeLog().forEachRecordedLoadChange(loadId, changes::add);
     return changes;
   }
 }

@@ -126,7 +126,7 @@ class LayerSweepTest {
       fixture
           .store
           .openChangeLog()
-          .forEachLoadChange(
+          .forEachRecordedLoadChange(
               loadId,
               change -> {
                 for (RowChange.ChangedCell cell : change.cells()) {
@@ -172,7 +172,7 @@ class LayerSweepTest {
     }
     for (long loadId : loadIds) {
       Set<RowChange> changes = new HashSet<>();
-      fixture.store.openChangeLog().forEachLoadChange(loadId, changes::add);
+      fixture.store.openChangeLog().forEachRecordedLoadChange(loadId, changes::add);
       results.add(changes);
     }
     SegmentList rows = fixture.store.copyLiveLayers().mergeLayers(fixture.files);
@@ -197,7 +197,8 @@ class LayerSweepTest {
             DuplicatePolicy.ERROR,
             random.nextBoolean() ? OptionalInt.of(SEQUENCE_COLUMN) : OptionalInt.empty(),
             /* isUpdateOnly= */ random.nextInt(5) == 0,
-            _ -> 0);
+            _ -> 0,
+            Integer.MAX_VALUE);
     try (var writer = new LoadWriter(fixture.files, options, _ -> {})) {
       for (int id = 0; id < KEY_COUNT; id++) {
         if (random.nextInt(4) != 0) {

@@ -6,37 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.proto.LoadUndoCounts;
-import dev.fdrepair.client.table.ChangeCursor;
-import dev.fdrepair.client.table.ChangeScan;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
-import dev.fdrepair.client.table.TableView;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.testkit.history.ListRowSource;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undoes loads on a simulated cluster, with edits, later loads and passes in between. */
 class LoadUndoTest {
@@ -164,125 +150,6 @@ class LoadUndoTest {
 
     assertThat(fixture.cluster.getProcess(nodeId).isAlive()).isFalse();
     assertThat(readRows()).isEqualTo(rowsBefore);
-  }
-
-  /** The feeds agree on the city, so the passes only correct other rows, which the model omits. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void matchesAModelAndAFollowerOfTheChanges(long seed) {
-    var random = new SplittableRandom(seed);
-    var model = new LoadUndoModel();
-    fixture.admin.createTable(
-        TABLE, Schema.of(List.of("id", "zip", "city", "note", "amount"), List.of("id"), List.of()));
-    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
-    Table table = fixture.client.openTable(TABLE);
-    Map<String, List<@Nullable String>> copy = new TreeMap<>();
-    ChangeCursor cursor = table.fetchCursor();
-    for (int step = 0; step < 60; step++) {
-      String id = Integer.toString(random.nextInt(20));
-      switch (random.nextInt(8)) {
-        case 0, 1 -> loadRandomFeed(random, model, step);
-        case 2, 3 -> {
-          String column = random.nextBoolean() ? "note" : "amount";
-          table.put(Key.of(id), Map.of(column, "edit " + step));
-          model.writeCell(id, column, "edit " + step);
-        }
-        case 4 -> {
-          table.delete(Key.of(id));
-          model.deleteRow(id);
-        }
-        case 5 -> {
-          table.put(
-              Key.of("other" + id),
-              Map.of("zip", "z", "city", random.nextInt(4) == 0 ? "typo" : "Z"));
-          repairTable();
-        }
-        default ->
-            model
-                .pickLoad(random)
-                .ifPresent(load -> {
-                  undoLoad(load);
-                  model.undoLoad(load);
-                });
-      }
-      fixture.simulation.runFor(Duration.ofMillis(random.nextInt(20, 2000)));
-      if (step % 20 == 10) {
-        int nodeId = random.nextInt(3);
-        fixture.cluster.getProcess(nodeId).kill();
-        fixture.cluster.startNode(nodeId);
-        fixture.cluster.awaitReady();
-      }
-      cursor = followChanges(table, cursor, copy);
-      Map<String, List<@Nullable String>> rows = new TreeMap<>();
-      table
-          .scan(Scan.ALL)
-          .toList()
-          .forEach(row -> rows.put(row.getText("id"), new ArrayList<>(row.toMap().values())));
-      assertThat(copy).as("the copy at step %d", step).isEqualTo(rows);
-      rows.keySet().removeIf(key -> key.startsWith("other"));
-      assertThat(Maps.transformValues(rows, cells -> cells.subList(3, 5)))
-          .as("step %d", step)
-          .isEqualTo(model.getRows());
-    }
-  }
-
-  private void loadRandomFeed(SplittableRandom random, LoadUndoModel model, int step) {
-    List<List<String>> rows = new ArrayList<>();
-    Map<String, Map<String, String>> upserts = new TreeMap<>();
-    Set<String> deletions = new TreeSet<>();
-    random
-        .ints(0, 20)
-        .distinct()
-        .limit(8)
-        .mapToObj(Integer::toString)
-        .forEach(id -> {
-          boolean isDeletion = random.nextInt(5) == 0;
-          Map<String, String> cells = new TreeMap<>();
-          for (String column : List.of("note", "amount")) {
-            if (random.nextInt(4) > 0) {
-              cells.put(column, random.nextBoolean() ? "same" : "load " + step);
-            }
-          }
-          rows.add(
-              List.of(
-                  id,
-                  "z",
-                  "Z",
-                  cells.getOrDefault("note", "?"),
-                  cells.getOrDefault("amount", "?"),
-                  isDeletion ? "d" : "u"));
-          if (isDeletion) {
-            deletions.add(id);
-          } else {
-            upserts.put(id, cells);
-          }
-        });
-    var source = new ListRowSource(List.of("id", "zip", "city", "note", "amount", "op"), rows);
-    model.applyLoad(
-        fixture
-            .client
-            .getLoader()
-            .loadRows(REQUEST.withUnchangedValue("?"), source, _ -> {})
-            .number(),
-        upserts,
-        deletions);
-  }
-
-  private static ChangeCursor followChanges(
-      Table table, ChangeCursor since, Map<String, List<@Nullable String>> copy) {
-    ChangeCursor next = table.fetchCursor();
-    try (TableView view = table.pinVersion();
-        ChangeScan changes = view.scanChanges(ChangeCursor.parseText(since.toString()))) {
-      Set<String> ids = new HashSet<>();
-      changes.forEachRemaining(change -> {
-        String id = change.row().getText("id");
-        assertThat(ids.add(id)).isTrue();
-        copy.compute(
-            id,
-            (_, _) -> change.isDeleted() ? null : new ArrayList<>(change.row().toMap().values()));
-      });
-    }
-    return next;
   }
 
   private void createTable(String... rows) {

@@ -1,0 +1,217 @@
+package dev.fdrepair.storage.undo;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.storage.change.ChangeCodec;
+import dev.fdrepair.storage.change.proto.StoredEvents;
+import dev.fdrepair.storage.change.proto.StoredRowChange;
+import dev.fdrepair.storage.change.proto.StoredWrite;
+import dev.fdrepair.storage.directory.Messages;
+import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the last write of each cell that has not been undone. A row's history has only the very
+ * last one, so the writes of the later loads that have been undone are replaced by those that these
+ * loads have recorded. A write whose predecessor is unknown stays, and so protects its cell.
+ * Confined to one thread.
+ */
+final class WriteResolver implements AutoCloseable {
+  private final UndoneLoad load;
+
+  /** The latest first. */
+  private final List<LaterLoad> undoneLoads = new ArrayList<>();
+
+  private final LongSet ownPositions;
+  private final Map<Long, ChangeIndex> indexesByLoad = new HashMap<>();
+  private @Nullable HashCounts writtenKeyHashes;
+
+  /**
+   * A later load that has been undone as a whole or in part.
+   *
+   * @param positions see {@link #listPositions}
+   * @param followsOnlyUndoneLoads whether it and all loads back to this undo's are wholly undone
+   */
+  private record LaterLoad(
+      LoadStatus status, long commitPosition, LongSet positions, boolean followsOnlyUndoneLoads) {}
+
+  WriteResolver(UndoneLoad load) {
+    this.load = load;
+    ownPositions = listPositions(load.getStatus());
+    boolean areAllUndone = true;
+    for (LoadStatus later : load.getLaterLoads()) {
+      areAllUndone &= later.isUndone();
+      if (!later.undoIds().isEmpty()) {
+        undoneLoads.addFirst(
+            new LaterLoad(
+                later,
+                load.getChanges().getLoadCommit(later.operationId()).position(),
+                listPositions(later),
+                areAllUndone));
+      }
+    }
+  }
+
+  /**
+   * Returns each column's write position. It is greater than that of the load's commit if a client
+   * or a load that is not undone has written the cell since.
+   */
+  long[] findWritePositions(List<Value> key, MergedRow row) {
+    long[] positions = new long[load.getFiles().getSchema().getColumnCount()];
+    Arrays.setAll(positions, row.getHistory()::findWritePosition);
+    for (LaterLoad later : undoneLoads) {
+      if (Arrays.stream(positions).anyMatch(later.positions()::contains)) {
+        Arrays.setAll(
+            positions,
+            column ->
+                later.positions().contains(positions[column])
+                    ? later.commitPosition()
+                    : positions[column]);
+        revertWrites(PrimaryKey.of(key), later, positions);
+      }
+    }
+    Arrays.setAll(
+        positions,
+        column ->
+            ownPositions.contains(positions[column])
+                ? load.getCommit().position()
+                : positions[column]);
+    return positions;
+  }
+
+  @Override
+  public void close() {
+    indexesByLoad.values().forEach(ChangeIndex::close);
+    if (writtenKeyHashes != null) {
+      writtenKeyHashes.close();
+    }
+  }
+
+  /** Returns the load's commit, and the markers at which its undos have inserted rows again. */
+  private LongSet listPositions(LoadStatus status) {
+    var positions = new LongOpenHashSet();
+    positions.add(load.getChanges().getLoadCommit(status.operationId()).position());
+    for (long undoId : status.undoIds()) {
+      load.findLog(undoId)
+          .filter(log -> log.getEntryCount() > 0)
+          .ifPresent(log -> positions.add(log.getMarkerPosition()));
+    }
+    return positions;
+  }
+
+  private void revertWrites(PrimaryKey key, LaterLoad later, long[] positions) {
+    if (!load.getChanges().recordsReplacedWrites(later.status().operationId())) {
+      // Without the record, the predecessor is known only if nobody else can have written the row.
+      if (later.followsOnlyUndoneLoads() && getWrittenKeyHashes().getCount(key.hash()) == 0) {
+        Arrays.setAll(
+            positions,
+            column ->
+                positions[column] == later.commitPosition()
+                    ? load.getCommit().position()
+                    : positions[column]);
+      }
+      return;
+    }
+    StoredRowChange change = getIndex(later.status()).findChange(key);
+    if (change == null || (change.getHasDeletion() && !hasRestoredRow(later.status(), key))) {
+      return;
+    }
+    long[] replaced = new long[positions.length];
+    Arrays.fill(replaced, change.getInsertPosition());
+    for (StoredWrite write : change.getReplacedWritesList()) {
+      Messages.decodeBitmap(write.getColumns()).stream()
+          .forEach(column -> replaced[column] = write.getPosition());
+    }
+    Arrays.setAll(
+        positions,
+        column ->
+            positions[column] == later.commitPosition() ? replaced[column] : positions[column]);
+  }
+
+  /** A row that replaced a deleted one stays the load's if a later write made the undo keep it. */
+  private boolean hasRestoredRow(LoadStatus status, PrimaryKey key) {
+    return status.undoIds().stream()
+        .flatMap(undoId -> load.findLog(undoId).stream())
+        .flatMap(log -> log.findEntries(key.values()).stream())
+        .map(entry -> entry.rewrite().reason())
+        .anyMatch(
+            reason -> reason == RewriteReason.UNDO_UPDATE || reason == RewriteReason.UNDO_DELETE);
+  }
+
+  private ChangeIndex getIndex(LoadStatus status) {
+    ChangeIndex existing = indexesByLoad.get(status.operationId());
+    if (existing != null) {
+      return existing;
+    }
+    var index = new ChangeIndex(load.getFiles());
+    indexesByLoad.put(status.operationId(), index);
+    long position = load.getChanges().getLoadCommit(status.operationId()).position();
+    load.getChanges()
+        .forEachStoredChange(
+            status.operationId(),
+            change ->
+                selectRemainingWrites(change, status, position)
+                    .ifPresent(writes -> index.addChange(ChangeCodec.decodeKey(change), writes)));
+    index.finish();
+    return index;
+  }
+
+  /**
+   * Returns the last writes of the row without the load's undone files, or nothing if the load
+   * still has all of them. The result has a deletion if the load replaced the row with another.
+   */
+  private static Optional<StoredRowChange> selectRemainingWrites(
+      StoredRowChange change, LoadStatus status, long position) {
+    if (change.getInsertPosition() == 0
+        || (change.getHasMergedFiles() && !status.isUndone())
+        || (!change.hasEvents() && !status.isFileUndone(change.getFileNumber()))) {
+      return Optional.empty();
+    }
+    var remainingColumns = new BitSet();
+    for (StoredEvents.Event event : change.getEvents().getEventsList()) {
+      if (!status.isFileUndone(event.getFileNumber())) {
+        if (event.getIsDeletion()) {
+          return Optional.empty();
+        }
+        event.getCellsList().forEach(cell -> remainingColumns.set(cell.getColumn()));
+      }
+    }
+    return Optional.of(
+        StoredRowChange.newBuilder()
+            .setInsertPosition(change.getInsertPosition())
+            .addAllReplacedWrites(change.getReplacedWritesList())
+            .addReplacedWrites(
+                StoredWrite.newBuilder()
+                    .setPosition(position)
+                    .setColumns(Messages.encodeBitmap(remainingColumns)))
+            .setHasDeletion(
+                change.getHasDeletion()
+                    && change.getType() == StoredRowChange.Type.UPDATE
+                    && ChangeCodec.decodeCells(change).stream()
+                        .anyMatch(cell -> !Objects.equals(cell.oldValue(), cell.newValue())))
+            .build());
+  }
+
+  private HashCounts getWrittenKeyHashes() {
+    if (writtenKeyHashes == null) {
+      var hashes = new HashCounts(load.getFiles());
+      writtenKeyHashes = hashes;
+      load.getChanges()
+          .forEachWrittenKey(
+              load.getCommit().position(), key -> hashes.add(PrimaryKey.of(key).hash(), 1));
+      hashes.finish();
+    }
+    return writtenKeyHashes;
+  }
+}

@@ -1,0 +1,330 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.proto.OnDuplicate;
+import dev.fdrepair.client.table.ChangeCursor;
+import dev.fdrepair.client.table.ChangeScan;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.Schema;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares random loads, writes, passes, undos and purges on a simulated cluster with a model, and
+ * with a copy that follows the changes.
+ *
+ * <p>The keys that start with a digit follow {@link KeyModel}, and no rule concerns them. The
+ * others are in groups of the rule, whose two original rows the feeds' rows can outvote.
+ */
+class FeedModelTest {
+  private static final int KEY_COUNT = 10;
+  private static final int STEP_COUNT = 70;
+  private static final int ORIGINAL_ROW_COUNT = 2;
+  private static final int FEED_ROW_COUNT = 5;
+  private static final List<String> FEED_COLUMNS =
+      List.of("id", "op", "zip", "city", "lsn", "note", "amount");
+  private static final String UNCHANGED = "?";
+
+  @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
+  private final Map<String, KeyModel> keys = new TreeMap<>();
+  private final NavigableMap<Integer, Set<Integer>> remainingFilesByLoad = new TreeMap<>();
+  private final List<Group> groups = new ArrayList<>();
+  private final Map<String, Map<String, String>> copy = new TreeMap<>();
+  private SplittableRandom random;
+  private Table table;
+  private int step;
+
+  /** A zip, to which one file of a load has added rows with the wrong city. */
+  private static final class Group {
+    final String zip;
+    final int load;
+    final int file;
+    boolean hasFeedRows = true;
+    boolean isSpread;
+    boolean isFirstRowWritten;
+
+    Group(String zip, int load, int file) {
+      this.zip = zip;
+      this.load = load;
+      this.file = file;
+    }
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("feed.seeds", 6));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void tableAndCopyMatchTheModel(long seed) {
+    random = new SplittableRandom(seed);
+    fixture.admin.createTable(
+        TABLE,
+        Schema.of(List.of("id", "zip", "city", "lsn", "note", "amount"), List.of("id"), List.of()));
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    table = fixture.client.openTable(TABLE);
+    ChangeCursor cursor = table.fetchCursor();
+    for (step = 0; step < STEP_COUNT; step++) {
+      runStep();
+      fixture.simulation.runFor(Duration.ofMillis(random.nextInt(20, 2000)));
+      if (step % 25 == 10) {
+        int nodeId = random.nextInt(3);
+        fixture.cluster.getProcess(nodeId).kill();
+        fixture.cluster.startNode(nodeId);
+        fixture.cluster.awaitReady();
+      }
+      cursor = followChanges(cursor);
+      Map<String, Map<String, String>> rows = new TreeMap<>();
+      table.scan(Scan.ALL).toList().forEach(row -> rows.put(row.getText("id"), readCells(row)));
+      assertThat(copy).as("the copy at step %d", step).isEqualTo(rows);
+      keys.forEach((id, model) -> {
+        assertThat(rows.remove(id))
+            .as("key %s at step %d: %s", id, step, model)
+            .isEqualTo(model.getCells());
+        assertThat(table.get(Key.of(id)).map(FeedModelTest::readCells).orElse(null))
+            .isEqualTo(model.getCells());
+      });
+      assertThat(rows).as("the groups at step %d", step).isEqualTo(listGroupRows());
+    }
+  }
+
+  private void runStep() {
+    String id = Integer.toString(random.nextInt(KEY_COUNT));
+    switch (random.nextInt(20)) {
+      case 0, 1, 2, 3, 4, 5 -> loadFeed();
+      case 6, 7, 8 -> {
+        String column = KeyModel.COLUMNS.get(random.nextInt(KeyModel.COLUMNS.size()));
+        String value = drawValue(column);
+        table.put(Key.of(id), Map.of(column, value));
+        getModel(id).writeCell(column, value);
+      }
+      case 9 -> {
+        table.delete(Key.of(id));
+        getModel(id).deleteRow();
+      }
+      case 10, 11 -> repairTable();
+      case 12 -> writeGroup();
+      case 13 -> {
+        if (getModel(id).getCells() != null && random.nextBoolean()) {
+          fixture.admin.purgeRow(TABLE, Key.of(id).values());
+          keys.put(id, new KeyModel());
+        }
+      }
+      default -> undoLoad();
+    }
+  }
+
+  private void loadFeed() {
+    var options =
+        new KeyModel.Options(random.nextInt(3) > 0, random.nextInt(6) == 0, random.nextInt(6) == 0);
+    int fileCount = random.nextInt(1, 4);
+    List<List<List<String>>> rowsByFile = new ArrayList<>();
+    ListMultimap<String, KeyModel.Event> eventsById =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    for (int file = 0; file < fileCount; file++) {
+      rowsByFile.add(new ArrayList<>());
+      for (int count = random.nextInt(1, 16); count > 0; count--) {
+        String id = Integer.toString(random.nextInt(KEY_COUNT));
+        var event = new KeyModel.Event(file, random.nextInt(5) == 0, drawCells(options));
+        List<String> row =
+            new ArrayList<>(List.of(id, event.isDeletion() ? "d" : "u", UNCHANGED, UNCHANGED));
+        KeyModel.COLUMNS.forEach(column -> row.add(event.cells().getOrDefault(column, UNCHANGED)));
+        rowsByFile.get(file).add(row);
+        eventsById.put(id, event);
+      }
+    }
+    boolean addsGroup = !options.isUpdateOnly() && random.nextInt(3) == 0;
+    int groupFile = random.nextInt(fileCount);
+    String zip = "zip" + step;
+    if (addsGroup) {
+      table.writeAll(
+          IntStream.range(0, ORIGINAL_ROW_COUNT)
+              .mapToObj(index ->
+                  Mutation.put(Key.of(zip + " original " + index))
+                      .set("zip", zip)
+                      .set("city", "right " + zip))
+              .toList());
+      for (int index = 0; index < FEED_ROW_COUNT; index++) {
+        rowsByFile
+            .get(groupFile)
+            .add(
+                List.of(
+                    zip + " feed " + index, "c", zip, "wrong " + zip, "1", UNCHANGED, UNCHANGED));
+      }
+    }
+    int load =
+        fixture
+            .client
+            .getLoader()
+            .loadRows(createRequest(options), new FileRowSource(FEED_COLUMNS, rowsByFile), _ -> {})
+            .number();
+    Multimaps.asMap(eventsById)
+        .forEach((id, events) -> getModel(id).applyLoad(load, events, options));
+    remainingFilesByLoad.put(load, new TreeSet<>(IntStream.range(0, fileCount).boxed().toList()));
+    if (addsGroup) {
+      groups.add(new Group(zip, load, groupFile));
+    }
+  }
+
+  private static LoadRequest createRequest(KeyModel.Options options) {
+    LoadRequest request =
+        LoadRequest.of(TABLE, List.of(), List.of())
+            .withDeleteCondition("op", "d")
+            .withUnchangedValue(UNCHANGED)
+            .withNearDuplicatesAllowed();
+    request = options.isIfNewer() ? request.withIfNewerColumn(KeyModel.SEQUENCE_COLUMN) : request;
+    request = options.isUpdateOnly() ? request.withUpdateOnly() : request;
+    return request.withOnDuplicate(options.keepsFirst() ? OnDuplicate.FIRST : OnDuplicate.LAST);
+  }
+
+  /** Under {@code first}, all rows have a common column, so that none complements another. */
+  private Map<String, String> drawCells(KeyModel.Options options) {
+    Map<String, String> cells = new TreeMap<>();
+    for (String column : KeyModel.COLUMNS) {
+      if (random.nextInt(3) > 0
+          || (options.isIfNewer() && column.equals(KeyModel.SEQUENCE_COLUMN))
+          || (options.keepsFirst() && column.equals("note"))) {
+        cells.put(column, drawValue(column));
+      }
+    }
+    return cells;
+  }
+
+  /** Few values make for writes that change nothing, for ties, and for late events. */
+  private String drawValue(String column) {
+    return column.equals(KeyModel.SEQUENCE_COLUMN)
+        ? Integer.toString(step / 3 + random.nextInt(5))
+        : "value " + random.nextInt(3);
+  }
+
+  private void repairTable() {
+    checkCommitted(
+        fixture.passes.startRepair(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
+    for (Group group : groups) {
+      if (group.hasFeedRows) {
+        group.isSpread = true;
+      }
+    }
+  }
+
+  /** Deletes a feed's rows, or confirms the value that they have spread. */
+  private void writeGroup() {
+    if (groups.isEmpty()) {
+      return;
+    }
+    Group group = groups.get(random.nextInt(groups.size()));
+    if (random.nextBoolean() && group.hasFeedRows) {
+      IntStream.range(0, FEED_ROW_COUNT)
+          .forEach(index -> table.delete(Key.of(group.zip + " feed " + index)));
+      group.hasFeedRows = false;
+    } else if (group.isSpread) {
+      table.put(Key.of(group.zip + " original 0"), Map.of("city", "wrong " + group.zip));
+      group.isFirstRowWritten = true;
+    }
+  }
+
+  /** Undoes the latest load that remains, or less often an earlier one. */
+  private void undoLoad() {
+    if (remainingFilesByLoad.isEmpty()) {
+      return;
+    }
+    List<Integer> loads = List.copyOf(remainingFilesByLoad.keySet());
+    int load = random.nextInt(3) > 0 ? loads.getLast() : loads.get(random.nextInt(loads.size()));
+    Set<Integer> remainingFiles = remainingFilesByLoad.get(load);
+    int file = Iterables.get(remainingFiles, random.nextInt(remainingFiles.size()));
+    boolean isWhole = random.nextBoolean();
+    Set<Integer> files = isWhole ? Set.copyOf(remainingFiles) : Set.of(file);
+    checkCommitted(
+        fixture.passes.startLoadUndo(
+            TABLE, load, isWhole ? "" : FileRowSource.getFileName(file), false));
+    keys.values().forEach(model -> model.undoFiles(load, files));
+    remainingFiles.removeAll(files);
+    remainingFilesByLoad.values().removeIf(Set::isEmpty);
+    for (Group group : List.copyOf(groups)) {
+      if (group.load == load && files.contains(group.file)) {
+        assertThat(table.get(Key.of(group.zip + " original 0")).orElseThrow().getText("city"))
+            .isEqualTo((group.isFirstRowWritten ? "wrong " : "right ") + group.zip);
+        assertThat(table.get(Key.of(group.zip + " original 1")).orElseThrow().getText("city"))
+            .isEqualTo("right " + group.zip);
+        // The next pass would have to break a tie.
+        IntStream.range(0, ORIGINAL_ROW_COUNT)
+            .forEach(index -> table.delete(Key.of(group.zip + " original " + index)));
+        groups.remove(group);
+      }
+    }
+  }
+
+  private Map<String, Map<String, String>> listGroupRows() {
+    Map<String, Map<String, String>> rows = new TreeMap<>();
+    for (Group group : groups) {
+      String city = (group.isSpread ? "wrong " : "right ") + group.zip;
+      for (int index = 0; index < ORIGINAL_ROW_COUNT; index++) {
+        rows.put(group.zip + " original " + index, Map.of("zip", group.zip, "city", city));
+      }
+      for (int index = 0; group.hasFeedRows && index < FEED_ROW_COUNT; index++) {
+        rows.put(
+            group.zip + " feed " + index,
+            Map.of("zip", group.zip, "city", "wrong " + group.zip, "lsn", "1"));
+      }
+    }
+    return rows;
+  }
+
+  private KeyModel getModel(String id) {
+    return keys.computeIfAbsent(id, _ -> new KeyModel());
+  }
+
+  private void checkCommitted(int passNumber) {
+    Pass pass = fixture.awaitPass(passNumber);
+    assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+  }
+
+  private ChangeCursor followChanges(ChangeCursor since) {
+    ChangeCursor next = table.fetchCursor();
+    try (TableView view = table.pinVersion();
+        ChangeScan changes = view.scanChanges(ChangeCursor.parseText(since.toString()))) {
+      Set<String> ids = new HashSet<>();
+      changes.forEachRemaining(change -> {
+        String id = change.row().getText("id");
+        assertThat(ids.add(id)).isTrue();
+        copy.compute(id, (_, _) -> change.isDeleted() ? null : readCells(change.row()));
+      });
+    }
+    return next;
+  }
+
+  /** Omits the key and the NULLs. */
+  private static Map<String, String> readCells(Row row) {
+    return new TreeMap<>(
+        Maps.filterEntries(
+            row.toMap(), cell -> cell.getValue() != null && !cell.getKey().equals("id")));
+  }
+}
