@@ -9,7 +9,10 @@ enum EngineMessage {
   ACCEPTED,
   /** From the engine, without a response: an input's index and the required columns. */
   OPEN_INPUT,
-  /** From the engine: the number of an opened input. The response is BATCH or END. */
+  /**
+   * From the engine: the number of an opened input. The response is any number of BATCH, and END.
+   * It has none only at the input's end.
+   */
   READ_BATCH,
   /** From the engine: a function's name and argument lists. Each gets RESULT or NODE_FAILURE. */
   CALL_FUNCTION,
@@ -22,6 +25,6 @@ enum EngineMessage {
   NEXT_ROWS,
   /** From the node, a function has failed. From the engine, that failure ends the query. */
   NODE_FAILURE,
-  /** An input or the result has no more rows. */
+  /** Ends a response to READ_BATCH, or the result. */
   END
 }

@@ -3,9 +3,11 @@ package dev.fdrepair.sql.engine;
 import com.google.common.collect.AbstractIterator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one query in the engine's process to its node. */
@@ -23,6 +25,7 @@ final class NodeConnection {
   /** Opens the input when its first batch is needed. The node closes it. */
   Iterator<BatchReader.Batch> readInput(int index, List<Integer> columns) {
     return new AbstractIterator<>() {
+      private final Queue<BatchReader.Batch> receivedBatches = new ArrayDeque<>();
       private int readerNumber = -1;
 
       @Override
@@ -34,9 +37,14 @@ final class NodeConnection {
             channel.writeInt(index);
             channel.writeIntegers(columns);
           }
-          channel.writeMessage(EngineMessage.READ_BATCH);
-          channel.writeInt(readerNumber);
-          return channel.readMessage() == EngineMessage.BATCH ? channel.readBatch() : endOfData();
+          if (receivedBatches.isEmpty()) {
+            channel.writeMessage(EngineMessage.READ_BATCH);
+            channel.writeInt(readerNumber);
+            while (channel.readMessage() == EngineMessage.BATCH) {
+              receivedBatches.add(channel.readBatch());
+            }
+          }
+          return receivedBatches.isEmpty() ? endOfData() : receivedBatches.remove();
         } catch (IOException failure) {
           throw new UncheckedIOException(failure);
         }

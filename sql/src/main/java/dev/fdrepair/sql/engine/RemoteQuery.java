@@ -35,7 +35,7 @@ final class RemoteQuery extends AbstractIterator<List<@Nullable Value>> {
   /** Holds the latest row or list of arguments, whose size only the engine's memory limits. */
   private final MemoryAccount memory;
 
-  private final List<BatchReader> readers = new ArrayList<>();
+  private final List<InputSender> readers = new ArrayList<>();
   private @Nullable SocketChannel socket;
   private @Nullable EngineChannel channel;
   private @Nullable RuntimeException functionFailure;
@@ -86,7 +86,7 @@ final class RemoteQuery extends AbstractIterator<List<@Nullable Value>> {
       setComputing(false);
       process.release();
       memory.close();
-      readers.forEach(BatchReader::close);
+      readers.forEach(InputSender::close);
       readers.clear();
     }
   }
@@ -125,10 +125,14 @@ final class RemoteQuery extends AbstractIterator<List<@Nullable Value>> {
         case ACCEPTED -> {}
         case OPEN_INPUT ->
             readers.add(
-                requireNonNull(query.inputs().get(engine.readInt()))
-                    .opener()
-                    .apply(engine.readIntegers()));
-        case READ_BATCH -> sendBatch(engine, readers.get(engine.readInt()));
+                new InputSender(
+                    requireNonNull(query.inputs().get(engine.readInt()))
+                        .opener()
+                        .apply(engine.readIntegers())));
+        case READ_BATCH -> {
+          process.checkMemoryForInput();
+          readers.get(engine.readInt()).sendBatches(engine);
+        }
         case CALL_FUNCTION -> callFunction(engine);
         case ROWS -> {
           unreadRowCount = engine.readInt();
@@ -144,18 +148,6 @@ final class RemoteQuery extends AbstractIterator<List<@Nullable Value>> {
         case BATCH, RESULT, NEXT_ROWS ->
             throw new IllegalStateException("the SQL engine has sent " + message);
       }
-    }
-  }
-
-  private void sendBatch(EngineChannel engine, BatchReader reader) throws IOException {
-    process.checkMemoryForInput();
-    if (reader.batches().hasNext()) {
-      BatchReader.Batch batch = reader.batches().next();
-      engine.writeMessage(EngineMessage.BATCH);
-      engine.writeBatch(batch);
-    } else {
-      reader.close();
-      engine.writeMessage(EngineMessage.END);
     }
   }
 

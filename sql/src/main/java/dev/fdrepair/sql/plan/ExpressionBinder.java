@@ -29,6 +29,13 @@ final class ExpressionBinder {
 
   Term bind(Expression expression) {
     planner.countStep();
+    long earlierWeight = planner.getExpansion().getWeight();
+    Term term = bindForm(expression);
+    planner.getExpansion().addTerm(term, earlierWeight, expression instanceof Expression.Literal);
+    return term;
+  }
+
+  private Term bindForm(Expression expression) {
     return switch (expression) {
       case Expression.Literal(Datum datum) -> planner.createConstant(datum, -1);
       case Expression.Parameter(int index) -> planner.bindParameter(index);

@@ -50,6 +50,7 @@ public final class Planner implements AutoCloseable {
   private boolean hasSubplan;
   private boolean mayRepeatScans;
   private long totalValueLength;
+  private final Expansion expansion;
 
   /** A planner that {@code isDescribing} reads no row and calls no function. */
   public Planner(PlanContext context, List<Datum> parameters, boolean isDescribing) {
@@ -57,6 +58,7 @@ public final class Planner implements AutoCloseable {
     this.parameters = parameters;
     this.isDescribing = isDescribing;
     this.casts = new Casts(context);
+    this.expansion = new Expansion(context::getMemory, parameters);
   }
 
   public QueryPlan planQuery(QueryTree query) {
@@ -139,6 +141,10 @@ public final class Planner implements AutoCloseable {
 
   Casts getCasts() {
     return casts;
+  }
+
+  Expansion getExpansion() {
+    return expansion;
   }
 
   Inputs getInputs() {

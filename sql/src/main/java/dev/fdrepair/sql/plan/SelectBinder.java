@@ -78,16 +78,22 @@ final class SelectBinder {
   private void bindItem(QueryTree.Item item) {
     if (item.expression() instanceof Expression.Wildcard(List<String> qualifier)) {
       for (Scope.Entry column : scope.expandWildcard(qualifier)) {
-        addOutput(column.name(), column.useTerm());
+        addColumn(column);
       }
     } else if (item.alias() == null && item.expression() instanceof Expression.Name name) {
       Scope.Entry column = scope.resolveColumn(name);
-      addOutput(column.name(), column.useTerm());
+      addColumn(column);
     } else {
       Term term = expressions.bind(item.expression());
       addOutput(
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()), term);
     }
+  }
+
+  private void addColumn(Scope.Entry column) {
+    Term term = column.useTerm();
+    planner.getExpansion().addTerm(term, planner.getExpansion().getWeight(), false);
+    addOutput(column.name(), term);
   }
 
   private void addOutput(String name, Term term) {

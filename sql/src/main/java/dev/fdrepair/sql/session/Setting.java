@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.session;
 
+import com.google.common.base.Ascii;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
@@ -51,6 +52,8 @@ public enum Setting {
   /** A number and a unit, which is milliseconds by default. */
   static final String DURATION = "(\\d{1,10}) ?(ms|s|min|h|d)?";
 
+  private static final int MAX_APPLICATION_NAME_LENGTH = 63;
+
   private final String sqlName;
   private final String defaultValue;
   private final Pattern acceptedValues;
@@ -91,6 +94,8 @@ public enum Setting {
     return switch (this) {
       case CLIENT_ENCODING -> value.equalsIgnoreCase("sql_ascii") ? "SQL_ASCII" : defaultValue;
       case DATE_STYLE -> defaultValue;
+      // PostgreSQL truncates it too, and libpq drops a connection that reports a very long one.
+      case APPLICATION_NAME -> Ascii.truncate(value, MAX_APPLICATION_NAME_LENGTH, "");
       default ->
           defaultValue.equals("on") || defaultValue.equals("off")
               ? (SqlType.parseBoolean(value) ? "on" : "off")

@@ -10,6 +10,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.sql.engine.Engine;
 import dev.fdrepair.sql.fragment.FragmentExecutor;
 import dev.fdrepair.sql.parse.SqlParser;
@@ -25,6 +26,7 @@ import dev.fdrepair.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs queries on a relation in memory. PostgresComparisonProcessTest checks their semantics. */
 class PlannerTest implements PlanContext {
@@ -52,6 +55,7 @@ class PlannerTest implements PlanContext {
 
   @TempDir private static Path directory;
   private static Engine engine;
+  private MemoryAccount memory = MemoryAccount.createUnlimited();
 
   @BeforeAll
   static void createEngine() {
@@ -183,6 +187,31 @@ class PlannerTest implements PlanContext {
         .isEqualTo("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"quote_literal(%s)", "quote_ident(%s)", "ARRAY[%s]::text"})
+  void foldedConstantsCannotGrowWithoutBound(String template) {
+    String expression = "'\"'''";
+    for (int depth = 0; depth < 40; depth++) {
+      expression = template.replace("%s", expression);
+    }
+    String query = "SELECT " + expression;
+
+    assertThatThrownBy(() -> selectCells(query))
+        .hasMessageContaining("the length of a computed constant");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "*", "(SELECT x || id FROM t)"})
+  void copiesOfADerivedColumnAreReserved(String item) {
+    memory = new MemoryBudget(256 << 20).openAccount(MemoryPool.SQL);
+    String query =
+        "SELECT %s FROM (SELECT '%s' AS x) s"
+            .formatted(String.join(", ", Collections.nCopies(90, item)), "a".repeat(1 << 20));
+
+    assertThat(SqlException.from(catchRuntimeException(() -> selectCells(query))).getState())
+        .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
   @Test
   @Timeout(30)
   void interruptCancelsTheEngine() throws Exception {
@@ -240,7 +269,7 @@ class PlannerTest implements PlanContext {
 
   @Override
   public MemoryAccount getMemory() {
-    return MemoryAccount.createUnlimited();
+    return memory;
   }
 
   private void assertFailure(String query, SqlState expectedState) {
