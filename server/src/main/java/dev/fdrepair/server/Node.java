@@ -448,7 +448,8 @@ public final class Node implements AutoCloseable {
     loads.registerHandlers(dispatcher);
   }
 
-  private FdRepairClient createClient() {
+  /** Returns a client that has the node's role, and relays around a broken link. */
+  FdRepairClient createClient() {
     return FdRepairClient.create(environment, transport, controllerClient);
   }
 

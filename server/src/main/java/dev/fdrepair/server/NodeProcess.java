@@ -175,7 +175,7 @@ public final class NodeProcess implements AutoCloseable {
             () -> node.getStatus().getState() == NodeStatus.State.UP,
             node::isBusy);
     node.setWarmUpDetector(isWarmingUp);
-    client = FdRepairClient.create(environment, transport, node.getControllerClient());
+    client = node.createClient();
 
     var listeners =
         new Listeners(credentials, options.config().getNode(options.getNodeId()).address());
