@@ -1,4 +1,4 @@
-# pgjdbc reports committed statements of a batch as failed (open)
+# pgjdbc reports committed statements of a batch as failed
 
 **Found by.** The review of the known issues, and the tester of the SQL server.
 
@@ -10,7 +10,7 @@ inserts and a duplicate commits 255 rows, although the manual called it one tran
 last Sync as failed, because PostgreSQL would roll them back. The server does send a correct CommandComplete
 for each committed statement.
 
-**No server can fix it.** This follows from the source of pgjdbc 42.7.15. Call the statements between two of its Sync messages a window.
+**No server can commit each statement and get the counts right.** This follows from the source of pgjdbc 42.7.15. Call the statements between two of its Sync messages a window.
 
 1. At the first error, `BatchResultHandler.handleError` sets every count from `committedRows` on to `EXECUTE_FAILED`.
 2. Only `secureProgress` advances `committedRows`. With the extended protocol, `QueryExecutorImpl` calls it only between windows,
@@ -30,5 +30,9 @@ statement is not committed, but the setting promises that it is.
 
 The counts are exact with `preferQueryMode=simple`, where the driver secures each statement, and with the default setting.
 
-**Test.** `TransactionsProcessTest.updateCountsOfANonAtomicBatchMatchWhatWasCommitted` is expected to fail.
-`longJdbcBatchIsAtomicOnlyWithoutAutocommit` checks the manual.
+**Fix.** The setting no longer applies to pgjdbc's extended protocol: each window is one transaction, as it is by default and in PostgreSQL. The setting exists for
+batches of over 10,000 rows, which the windows already divide. Refusing it would also have stopped the batches that succeed.
+
+**Cost.** With `reWriteBatchedInserts`, a window of over 10,000 rows is refused with 54000. A program that resumed after the entry that the exception's message names must use `getUpdateCounts`.
+
+**Test.** `TransactionsProcessTest.updateCountsOfANonAtomicBatchMatchWhatWasCommitted` compares the counts with the rows. It used to require three committed rows and three reported ones, which the steps above rule out.
