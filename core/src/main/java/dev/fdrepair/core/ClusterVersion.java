@@ -159,6 +159,14 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /**
+   * Whether the workers of a pass under {@code prefer latest} exchange the forms of their times and
+   * the values that may be markers, which takes other rounds.
+   */
+  public boolean sharesDoubtfulValues() {
+    return isAtLeast(V9);
+  }
+
   private boolean isAtLeast(ClusterVersion other) {
     return number >= other.number;
   }

@@ -103,7 +103,7 @@ class RepairPassTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"soon", "01/31/2026", "2026-02-30", "1/26", "20260131", "1577836800000"})
+  @ValueSource(strings = {"soon", "01/31/2026", "2026-02-30", "1/26", "20260231", "1577836800000"})
   void preferLatestTakesARareUnorderedTimeAsNull(String time) {
     var table =
         new TextTable("plan price day", "plan -> price", "prefer latest day for price")

@@ -9,6 +9,7 @@ import dev.fdrepair.repair.pass.RepairPass;
 import java.nio.charset.Charset;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -200,7 +201,7 @@ class ValueFormInvariantTest {
     "street, Broadway, 5, 5, 4, 0",
     "house, Rose Cottage, 5, 5, 0, 0"
   })
-  void newTextThatWouldReplaceUnrelatedValuesStopsThePass(
+  void newTextThatWouldReplaceUnrelatedValuesDoesNotSpread(
       String column,
       String newest,
       int groupCount,
@@ -209,11 +210,23 @@ class ValueFormInvariantTest {
       int expectedCount) {
     for (RepairPolicy policy : RepairPolicy.values()) {
       VersionedTable table = createTable(column, PREFER_LATEST);
+      List<Integer> rows = new ArrayList<>();
       for (int group = 0; group < groupCount; group++) {
-        addHistory(table, getColumn(column).apply(1 + group % replacedValueCount), 3, newest, 1);
+        rows.addAll(
+            addHistory(
+                table, getColumn(column).apply(1 + group % replacedValueCount), 3, newest, 1));
       }
       IntStream.range(0, agreeingGroupCount).forEach(_ -> addGroup(table, newest, 4, "", 0));
       var options = new RepairOptions(policy, 0.1, 1);
+      if (policy == RepairPolicy.GUARDED) {
+        List<String> labels = List.copyOf(listLabels(table, rows));
+        assertThat(table.runJob(context -> RepairPass.runFullPass(context, options)))
+            .allMatch(result -> result.limitBreaches().isEmpty());
+        table.runPass(options);
+        assertThat(listLabels(table, rows))
+            .isEqualTo(expectedCount == 0 ? Collections.nCopies(rows.size(), newest) : labels);
+        continue;
+      }
 
       assertThat(table.runJob(context -> RepairPass.runFullPass(context, options)))
           .allSatisfy(result ->
@@ -222,6 +235,83 @@ class ValueFormInvariantTest {
                   .allMatch(message ->
                       message.contains(groupCount + " keys") && message.contains(newest)));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"quantity, One Size", "city, 911"})
+  void newestValueThatMayBeALabelNeitherSpreadsNorIsReplaced(String column, String newest) {
+    VersionedTable table = createTable(column, PREFER_LATEST);
+    List<Integer> rows = addHistory(table, getColumn(column).apply(2), 2, newest, 1);
+    List<String> labels = List.copyOf(listLabels(table, rows));
+
+    assertThat(table.runPass()).singleElement().matches(decision -> decision.confidence() < 0.9);
+    assertThat(listLabels(table, rows)).isEqualTo(labels);
+  }
+
+  @Test
+  void newestNameWithTheSameAccentIsNoTranscoding() {
+    VersionedTable table = createTable("city", PREFER_LATEST);
+    List<Integer> rows = addHistory(table, "Šiauliai", 2, "Žiauliai", 1);
+
+    table.runPass();
+
+    assertThat(listLabels(table, rows)).containsOnly("Žiauliai");
+  }
+
+  @Test
+  void overruledNewestValueReachesTheReview() {
+    VersionedTable table = createTable("city", PREFER_LATEST);
+    addHistory(table, "España", 2, "Espańa", 1);
+
+    assertThat(table.runPass()).singleElement().matches(decision -> decision.confidence() < 0.9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2026-03-01T09:00:00Z, 20260917",
+    "2026-03-01, 20260917T083000Z",
+    "1772355600, 20260917",
+    "1772355600000, 20260917",
+    "1772355600000000, 20260917T0830+0200",
+    "20260301, 20260917T083000",
+    "20260301, 1789633800",
+    "20260917, 20260999"
+  })
+  void timeInTheBasicFormIsOrdered(String olderTime, String newerTime) {
+    for (RepairOptions options : POLICIES) {
+      var table = new VersionedTable("key label day", "key -> label", PREFER_LATEST);
+      table.addRows(3, _ -> "K Basic " + olderTime).addRows("K Premier " + newerTime);
+
+      table.runPass(options);
+
+      assertThat(listLabels(table, List.of(0, 1, 2, 3))).containsOnly("Premier");
+    }
+  }
+
+  @Test
+  void ignoredValueDoesNotWinAgainstAnother() {
+    for (RepairOptions options : POLICIES) {
+      var table =
+          new VersionedTable(
+              "key label", "key -> label", "ignore label = 'tbd'", "ignore label = 'later'");
+      table.addRows("K tbd", "K tbd", "K tbd", "K later", "L tbd", "L tbd");
+
+      table.runPass(options);
+
+      assertThat(table.getRows()).containsExactly("K -", "K -", "K -", "K -", "L tbd", "L tbd");
+    }
+  }
+
+  @Test
+  void resolutionAppliesUnderAnApproximateRule() {
+    var table = new VersionedTable("zip city", "zip ~> city");
+    table.addRows(900, row -> "%d City%d".formatted(20_000 + row / 9, row / 18));
+    table.setReferenceValue(0, "20006", "City3");
+    table.writeCells(CellOrigin.EDIT, 57, "city=City9");
+
+    table.runPass();
+
+    assertThat(table.getCell(57, "city")).isEqualTo("City3");
   }
 
   /** The tables of a pair differ only in letters, so only a dictionary would show the marker. */

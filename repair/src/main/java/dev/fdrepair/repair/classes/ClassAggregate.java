@@ -194,7 +194,7 @@ record ClassAggregate(
         switch (best.kind()) {
           case REAL -> false;
           case MISSING -> nullWeight >= best.weight();
-          case IGNORED -> nullCount > 0;
+          case IGNORED -> best.cellCount() < cellCount;
         };
     return losesToNull ? null : best.value();
   }

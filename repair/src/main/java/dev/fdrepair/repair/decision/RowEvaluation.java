@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -473,7 +474,12 @@ final class RowEvaluation {
     }
     if (isWithheld(best)) {
       choice =
-          findChoice(listConflicts(isClear.and(violation -> !violation.getRule().isApproximate())));
+          findChoice(
+              listConflicts(
+                  isClear.and(violation ->
+                      !violation.getRule().isApproximate()
+                          || (violation.isPrescribed()
+                              && violation.getRule().referenceTable() == null))));
       withheldChoice = choice == null ? best : null;
     } else {
       choice = best;
@@ -485,9 +491,21 @@ final class RowEvaluation {
     return violation.getVerdict() == null || !violation.isLostBy(conflict.own().value());
   }
 
+  /** A reviewer has chosen the value, so no confidence is needed. */
+  private boolean appliesResolution(CellRepair repair) {
+    Conflict conflict = repair.conflict();
+    return rules.getRule(conflict).referenceTable() == null
+        && repair.column() == conflict.column()
+        && repair.newValue() != null
+        && Objects.equals(
+            repair.newValue(), rules.findReferenceValue(conflict.group(), conflict.column()));
+  }
+
   private boolean isWithheld(Choice best) {
     return Iterables.any(
-            best.plan().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
+            best.plan().repairs(),
+            repair ->
+                rules.getRule(repair.conflict()).isApproximate() && !appliesResolution(repair))
         && (best.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE
             || Iterables.any(best.plan().repairs(), DecisionWriter::writesDetachedNull));
   }

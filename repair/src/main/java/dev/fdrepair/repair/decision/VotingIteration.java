@@ -285,6 +285,7 @@ final class VotingIteration implements AutoCloseable {
     var cut = new DetachCut(context.rules(), model.losses());
     for (Violation violation : violations.getViolations()) {
       cut.prescribeValue(violation);
+      violation.clearIgnoredValues();
       if (violation.hasUnreadMajority()
           && violation.isLostBy(violation.getGroup().getPluralityValue(violation.getColumn()))) {
         result.groupsToLoad.addKey(violation.getGroup().getKey());

@@ -137,7 +137,7 @@ public final class RepairPass {
   }
 
   private RepairResult computeResult(ResultListener resultListener) {
-    TimestampCheck.checkColumns(table, exchange);
+    TimestampCheck.checkColumns(table, exchange, options.clusterVersion());
     List<Integer> latestColumns =
         context.rules().preferences().stream()
             .filter(PreferLatest.class::isInstance)
@@ -155,7 +155,12 @@ public final class RepairPass {
     List<String> markerBreaches =
         latestColumns.isEmpty() || options.maxRewriteShare() >= 1
             ? List.of()
-            : new UnlistedMarkers(table, counter, exchange).findBreach(latestColumns, violations);
+            : new UnlistedMarkers(table, counter, exchange)
+                .checkValues(
+                    latestColumns,
+                    violations,
+                    options.policy() == RepairPolicy.GUARDED
+                        && options.clusterVersion().sharesDoubtfulValues());
     DecisionEngine.Result result = repairViolations(violations);
     context.phaseListener().accept(Phase.STAGE);
     var collectedResult = new AtomicReference<RepairResult>();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
@@ -107,13 +108,16 @@ public final class TimestampCheck {
   }
 
   /** Sets the table's order, or throws ABORTED on every worker. Collective. */
-  public static void checkColumns(WorkingTable table, Exchange exchange) {
+  public static void checkColumns(WorkingTable table, Exchange exchange, ClusterVersion version) {
     List<Integer> columns =
         table.getRuleSet().preferences().stream()
             .filter(PreferLatest.class::isInstance)
             .map(preference -> ((PreferLatest) preference).timestampColumn())
             .distinct()
             .toList();
+    if (version.sharesDoubtfulValues()) {
+      columns.forEach(column -> BasicTimes.registerParser(table, exchange, column));
+    }
     if (!columns.isEmpty()) {
       table.setLatestOrder(new TimestampCheck(table, exchange, columns).computeOrder());
     }
@@ -176,7 +180,9 @@ public final class TimestampCheck {
       table.addUnorderedCells(
           column,
           cell ->
-              SequenceValue.isPartialDate(cell) ? !hasLsn : SequenceValue.tryParse(cell).isEmpty());
+              SequenceValue.isPartialDate(cell)
+                  ? !hasLsn
+                  : table.parseTime(column, cell).isEmpty());
     }
     if (census.getRowCount(CellKind.TIMESTAMP) > 0) {
       long numberCount =
@@ -210,9 +216,7 @@ public final class TimestampCheck {
           table.addUnorderedCells(
               column,
               cell ->
-                  SequenceValue.tryParseBesideLsn(cell)
-                      .filter(SequenceValue::hasUnknownUnit)
-                      .isPresent());
+                  table.parseTime(column, cell).filter(SequenceValue::hasUnknownUnit).isPresent());
         }
       }
     }
@@ -389,7 +393,7 @@ public final class TimestampCheck {
     }
   }
 
-  private static int[] countLiveRowsByCode(RowBatch batch, ColumnVector cells) {
+  static int[] countLiveRowsByCode(RowBatch batch, ColumnVector cells) {
     int[] rowCounts = new int[cells.getDictionarySize()];
     BitSet deletedRows = batch.getDeletedRows();
     for (int row = 0; row < batch.getRowCount(); row++) {

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -87,6 +88,8 @@ public final class Corruptions {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher SUBSTITUTE = CharMatcher.anyOf("?\uFFFD\u001A");
   private static final CharMatcher PRESERVED = CharMatcher.ascii().and(SUBSTITUTE.negate());
+
+  private static final Pattern NO_ACCENT = Pattern.compile("\\P{M}++");
 
   private Corruptions() {}
 
@@ -183,7 +186,17 @@ public final class Corruptions {
     String source = second.toString();
     return text.length() == source.length()
         && CharMatcher.ascii().retainFrom(text).equals(CharMatcher.ascii().retainFrom(source))
+        && !hasSameAccents(text, source)
         && hasTranscoding(source, text::equals);
+  }
+
+  /** A wrong charset gives arbitrary letters, so two with the same accent are two spellings. */
+  private static boolean hasSameAccents(String left, String right) {
+    String accents =
+        NO_ACCENT.matcher(Normalizer.normalize(left, Normalizer.Form.NFD)).replaceAll("");
+    return !accents.isEmpty()
+        && accents.equals(
+            NO_ACCENT.matcher(Normalizer.normalize(right, Normalizer.Form.NFD)).replaceAll(""));
   }
 
   /**

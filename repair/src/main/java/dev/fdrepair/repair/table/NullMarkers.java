@@ -226,6 +226,14 @@ public final class NullMarkers {
         || table.getDomain(column).excludesValue(value);
   }
 
+  /**
+   * Whether {@code value} is missing only by its type, and may be a label such as the size One Size
+   * or the model 911.
+   */
+  public static boolean mayBeLabel(WorkingTable table, int column, Value value) {
+    return table.getDomain(column).mayBeLabel(value) && !isMarker(table, column, value);
+  }
+
   /** Whether {@code value} is neither NULL nor a marker. */
   public static boolean isRealValue(WorkingTable table, int column, @Nullable Value value) {
     return value != null && !isMarker(table, column, value);

@@ -199,6 +199,20 @@ public final class ValueDomain {
         : hasWords && lacksText(value) && !categories.contains(value);
   }
 
+  /**
+   * Whether an {@linkplain #excludesValue excluded} value is a word among short numbers, or a short
+   * number among words.
+   */
+  boolean mayBeLabel(Value value) {
+    return excludesValue(value)
+        && (type == Type.NUMERIC
+            ? hasLabelLength
+            : value.getLength() > 1
+                && value.getLength() <= MAX_LABEL_LENGTH
+                && countDigits(value) == value.getLength()
+                && !beginsWith(value, '0'));
+  }
+
   /** Whether {@code value} is a date among other values, such as phone numbers. */
   boolean isStrayDate(Value value) {
     return hasNoDates && isDate(value) && !categories.contains(value);

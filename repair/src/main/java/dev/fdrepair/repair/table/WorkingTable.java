@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -60,12 +61,15 @@ public final class WorkingTable {
   private final Supplier<ExceptedCells> exceptedCells;
   private final Map<Integer, Integer> mixedTimeColumnsByDependent = new HashMap<>();
   private final Map<Integer, Predicate<Value>> unorderedCellsByColumn = new HashMap<>();
+  private final Map<Integer, Function<Value, Optional<SequenceValue>>> timeParsersByColumn =
+      new HashMap<>();
   private final MessageWriter valueWriter = new MessageWriter();
 
   private final ValueDomain[] domains;
 
   private Set<Condition> realKeys = new HashSet<>();
   private Set<Condition> isolatedKeys = new HashSet<>();
+  private Set<Condition> doubtfulValues = new HashSet<>();
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
@@ -384,8 +388,52 @@ public final class WorkingTable {
 
   /** Parses a cell of a {@code prefer latest} column, in which an ignored value is like NULL. */
   public Optional<SequenceValue> parseSequenceValue(int column, @Nullable Value cell) {
-    return SequenceValue.tryParseBesideLsn(
-        cell == null || isIgnored(column, cell) || isUnordered(column, cell) ? null : cell);
+    return cell == null || isIgnored(column, cell) || isUnordered(column, cell)
+        ? Optional.of(SequenceValue.UNSET)
+        : parseTime(column, cell);
+  }
+
+  /** Like {@link #parseSequenceValue}, for a cell that need not count as NULL. */
+  public Optional<SequenceValue> parseTime(int column, Value cell) {
+    Function<Value, Optional<SequenceValue>> parser = timeParsersByColumn.get(column);
+    return parser == null
+        ? SequenceValue.tryParseBesideLsn(cell)
+        : parser.apply(cell).or(() -> SequenceValue.tryParseBesideLsn(cell));
+  }
+
+  /**
+   * Lets {@code parser} read the cells of a {@code prefer latest} column for which it has a result.
+   */
+  public void setTimeParser(int column, Function<Value, Optional<SequenceValue>> parser) {
+    timeParsersByColumn.put(column, parser);
+  }
+
+  /**
+   * Returns the {@code prefer latest} time of a cell whatever its value is, or {@link
+   * Recency#NONE}.
+   */
+  public long getRowRecency(int row, int column) {
+    for (Preference preference : ruleSet.preferences()) {
+      if (preference instanceof PreferLatest(int dependent, int timeColumn)
+          && dependent == column) {
+        return getLatestRecency(timeColumn, snapshot.getValue(row, timeColumn));
+      }
+    }
+    return Recency.NONE;
+  }
+
+  /**
+   * Sets the newest values that may be markers, and that this pass therefore neither spreads nor
+   * replaces.
+   */
+  public void setDoubtfulValues(Set<Condition> values) {
+    doubtfulValues = new HashSet<>(values);
+  }
+
+  public boolean isDoubtfulValue(int column, @Nullable Value value) {
+    return value != null
+        && !doubtfulValues.isEmpty()
+        && doubtfulValues.contains(new Condition(column, value));
   }
 
   /** Makes the cells of a {@code prefer latest} column that match {@code cells} count as NULL. */

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
@@ -72,7 +73,8 @@ class TimestampCheckTest {
                               ? rows.subList(0, GROUP_COUNT)
                               : rows.subList(GROUP_COUNT, rows.size()))));
           try (MemoryAccount memory = new MemoryBudget(HEAP_BYTES).openAccount(MemoryPool.JOBS)) {
-            TimestampCheck.checkColumns(table, new BudgetedExchange(exchange, memory));
+            TimestampCheck.checkColumns(
+                table, new BudgetedExchange(exchange, memory), ClusterVersion.LATEST);
           }
           return table;
         })

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.rules.Rule;
@@ -54,7 +55,8 @@ final class AbortForecast {
     try {
       RepairOptions engineOptions =
           EngineOptions.createOptions(options, input.getSeed(), context.memoryBudgetBytes())
-              .withGuardedRules(input.getGuardedRulesList());
+              .withGuardedRules(input.getGuardedRulesList())
+              .withClusterVersion(ClusterVersion.toRunnable(input.getClusterVersion()));
       if (input.getOmitsForecast()) {
         return RepairPass.checkFirstCount(context, engineOptions);
       }

@@ -12,6 +12,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.Progress.Phase;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.controller.Cancellation;
@@ -163,7 +164,8 @@ final class Inspection {
         ViewSelector.newBuilder()
             .setTableId(table.getTableId())
             .setShardCount(controller.getShardMap().getShardCount(table));
-    TableInput.Builder input = TableInput.newBuilder();
+    TableInput.Builder input =
+        TableInput.newBuilder().setClusterVersion(Release.getActiveVersion().getNumber());
     if (pass == 0) {
       view.setVersion(table.getVersion());
       input.addAllGuardedRules(

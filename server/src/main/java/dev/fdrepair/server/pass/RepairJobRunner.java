@@ -12,6 +12,7 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -133,6 +134,7 @@ public final class RepairJobRunner implements Stager {
                     .setBeforeOperationId(operation.getId())
                     .setShardCount(getShardCount(attempt)))
             .setSchema(table.getSchema())
+            .setClusterVersion(Release.getActiveVersion().getNumber())
             .setPurgeOperationId(table.getPurgeOperationId())
             .setRulesText(history.getRules(operation.getPassNumber()).getText())
             .addAllGuardedRules(

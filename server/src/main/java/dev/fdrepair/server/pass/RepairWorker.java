@@ -2,6 +2,7 @@ package dev.fdrepair.server.pass;
 
 import com.google.common.base.Ascii;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
@@ -177,7 +178,9 @@ public final class RepairWorker {
                 parameters.getOptions(),
                 parameters.getInput().getSeed(),
                 context.memoryBudgetBytes())
-            .withGuardedRules(parameters.getInput().getGuardedRulesList());
+            .withGuardedRules(parameters.getInput().getGuardedRulesList())
+            .withClusterVersion(
+                ClusterVersion.toRunnable(parameters.getInput().getClusterVersion()));
     TouchedCells touchedCells =
         BaselineChanges.findTouchedCells(parameters, input, index != null).orElse(null);
     // The keep-alive has opened the connections while the index was built.

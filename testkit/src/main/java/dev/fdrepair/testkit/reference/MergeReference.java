@@ -112,7 +112,7 @@ final class MergeReference {
     }
     Map<@Nullable Value, Long> weights = table.sumWeights(members, column);
     if (ReferenceTable.isNullMajority(weights)
-        || (weights.containsKey(null)
+        || (weights.size() > 1
             && weights.keySet().stream()
                 .allMatch(value -> value == null || table.cells().isIgnored(column, value)))) {
       return null;
