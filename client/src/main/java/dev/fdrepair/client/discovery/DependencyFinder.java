@@ -246,7 +246,8 @@ final class DependencyFinder {
               (left, right) -> agreesInAny(left, right, explainingColumns));
       if (unexplained.pairCount() >= MIN_UNEXPLAINED_SHARE * all.pairCount()
           && isSupported(unexplained, maxShare)
-          && isExact(unexplained, groups, dependent, noiseShare)) {
+          && isExact(unexplained, groups, dependent, noiseShare)
+          && !Evidence.hasConcentratedConflicts(groups, dependent)) {
         found.add(
             new Dependency(
                 determinant,

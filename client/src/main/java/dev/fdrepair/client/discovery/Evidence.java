@@ -2,6 +2,7 @@ package dev.fdrepair.client.discovery;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -16,6 +17,12 @@ record Evidence(int pairCount, int conflictCount, int informativeCount) {
 
   /** A candidate that these pairs refute is not measured further. */
   private static final int SCREENING_PAIR_COUNT = 100;
+
+  /** Independent errors seldom give so many rows of one group the same value. */
+  private static final int MIN_REPEATED_ROW_COUNT = 3;
+
+  /** Errors in a column with few values repeat them in most groups. */
+  private static final double MAX_CONCENTRATED_SHARE = 0.25;
 
   /**
    * Compares each row with its neighbor in its group, unless {@code isExplained} accepts that pair.
@@ -60,11 +67,7 @@ record Evidence(int pairCount, int conflictCount, int informativeCount) {
     int multiValuedCount = 0;
     for (int[][] group : groups) {
       if (group.length >= 4) {
-        Multiset<Integer> values = HashMultiset.create();
-        Stream.of(group)
-            .mapToInt(row -> row[column])
-            .filter(value -> value != Sample.MISSING)
-            .forEach(values::add);
+        Multiset<Integer> values = countValues(group, column);
         groupCount++;
         multiValuedCount +=
             values.entrySet().stream()
@@ -76,6 +79,42 @@ record Evidence(int pairCount, int conflictCount, int informativeCount) {
       }
     }
     return (double) multiValuedCount / Math.max(1, groupCount);
+  }
+
+  /**
+   * Whether most minority rows repeat one value of their group, in groups that have few of all
+   * rows. Errors spread over the groups, so these are exceptions to the rule, however rare.
+   */
+  static boolean hasConcentratedConflicts(List<int[][]> groups, int column) {
+    int rowCount = 0;
+    int minorityCount = 0;
+    int repeatedCount = 0;
+    int affectedRowCount = 0;
+    for (int[][] group : groups) {
+      int[] counts =
+          countValues(group, column).entrySet().stream()
+              .mapToInt(Multiset.Entry::getCount)
+              .sorted()
+              .toArray();
+      rowCount += group.length;
+      if (counts.length > 1) {
+        minorityCount += Arrays.stream(counts, 0, counts.length - 1).sum();
+        int secondCount = counts[counts.length - 2];
+        repeatedCount += secondCount >= MIN_REPEATED_ROW_COUNT ? secondCount : 0;
+        affectedRowCount += secondCount >= MIN_REPEATED_ROW_COUNT ? group.length : 0;
+      }
+    }
+    return 2 * repeatedCount > minorityCount
+        && affectedRowCount < MAX_CONCENTRATED_SHARE * rowCount;
+  }
+
+  private static Multiset<Integer> countValues(int[][] group, int column) {
+    Multiset<Integer> values = HashMultiset.create();
+    Stream.of(group)
+        .mapToInt(row -> row[column])
+        .filter(value -> value != Sample.MISSING)
+        .forEach(values::add);
+    return values;
   }
 
   /** Without pairs, nothing supports a rule. */

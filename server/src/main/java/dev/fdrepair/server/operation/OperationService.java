@@ -21,6 +21,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.ReferenceChecks;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -94,10 +95,17 @@ public final class OperationService {
 
   private CompletableFuture<OperationId> beginLoad(BeginLoadRequest request) {
     LoadRequest.checkLoadId(request.getLoadId());
-    return openOperation(
-        request.getTable(),
-        request.getRequestId(),
-        CatalogCommand.newBuilder().setBeginLoad(request));
+    CatalogCommand.Builder command = CatalogCommand.newBuilder().setBeginLoad(request);
+    if (request.getAddedColumnsCount() == 0) {
+      return openOperation(request.getTable(), request.getRequestId(), command);
+    }
+    return controller
+        .readCatalog()
+        .thenCompose(catalog -> {
+          ReferenceChecks.checkAddedColumns(
+              catalog, request.getTable(), request.getAddedColumnsList());
+          return openOperation(request.getTable(), request.getRequestId(), command);
+        });
   }
 
   private CompletableFuture<OperationId> openOperation(

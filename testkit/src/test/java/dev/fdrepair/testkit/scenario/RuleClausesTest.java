@@ -98,6 +98,19 @@ class RuleClausesTest {
   }
 
   @Test
+  void columnThatWouldDisableAReferenceTableIsRefused() {
+    var _ = createReferencedTable();
+    var _ = fixture.admin.addColumns(TABLE, List.of("status"));
+    fixture.admin.setRules(TABLE, "zip -> city from zips where status = 'active'");
+
+    assertThatThrownBy(() -> fixture.admin.addColumns("zips", List.of("Status")))
+        .hasMessageContaining("would change which rows of reference table \"zips\" apply");
+    assertThat(fixture.admin.addColumns("zips", List.of("remark")).getSchema().getColumnNamesList())
+        .contains("remark")
+        .doesNotContain("Status");
+  }
+
+  @Test
   void unusableReferenceTableIsRefusedWithItsCause() {
     Table reference = createReferencedTable();
 

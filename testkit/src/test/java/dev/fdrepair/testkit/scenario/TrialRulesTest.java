@@ -135,6 +135,33 @@ class TrialRulesTest {
   }
 
   @Test
+  void compositeWhoseExceptionsShareFewGroupsIsNotSuggested() {
+    var random = new SplittableRandom(1);
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 12_000; row++) {
+      int plan = random.nextInt(20);
+      int tier = random.nextInt(50) == 0 ? 4 : random.nextInt(4);
+      // The rare tier of two plans has the premium of a common one.
+      int premium = (plan * 3 + (plan < 2 && tier == 4 ? 1 : tier) * (plan % 5 + 1)) % 11;
+      int zip = random.nextInt(300);
+      rows.add(
+          List.of(
+              "" + row,
+              "P" + plan,
+              "T" + tier,
+              "F" + premium,
+              "Z" + zip,
+              (random.nextInt(250) == 0 ? "x" : "C") + zip / 2));
+    }
+    fixture.loadRows(List.of("id", "plan", "tier", "premium", "zip", "city"), rows);
+
+    assertThat(new RuleSuggester(fixture.client, TABLE).suggestRules(_ -> {}))
+        .map(Suggestion::rule)
+        .contains("plan, tier -> premium")
+        .doesNotContain("plan, premium -> tier");
+  }
+
+  @Test
   void compositeWithMoreExceptionsThanErrorsIsNotSuggested() {
     var random = new SplittableRandom(1);
     List<List<String>> rows = new ArrayList<>();
