@@ -121,10 +121,12 @@ public final class Provenance {
   }
 
   /**
-   * Returns the latest version of one cell that has {@code value}, if the history retains one. It
-   * takes one request, and so finds neither a pass nor one of a load's several files.
+   * Returns the latest version of one cell up to {@code maxTime} that has {@code value}, if the
+   * history retains one. It takes one request, and so finds neither a pass nor one of a load's
+   * several files.
    */
-  public Optional<Version> findVersion(Key key, int column, @Nullable Value value) {
+  public Optional<Version> findVersion(
+      Key key, int column, @Nullable Value value, Instant maxTime) {
     RowHistoryResponse row = table.getReviewReader().readRowHistory(key, List.of());
     String text = value == null ? null : ReviewMessages.truncateValue(value);
     return row.getCellsList().stream()
@@ -133,7 +135,13 @@ public final class Provenance {
         .flatMap(cell -> cell.getVersionsList().stream())
         .map(version -> describeVersion(row, version, Collections.emptyIterator()))
         .filter(version -> version.isValueKnown() && Objects.equals(version.value(), text))
+        .filter(version -> version.time() == null || !version.time().isAfter(maxTime))
         .findFirst();
+  }
+
+  /** Like {@link #findVersion(Key, int, Value, Instant)}, at any time. */
+  public Optional<Version> findVersion(Key key, int column, @Nullable Value value) {
+    return findVersion(key, column, value, Instant.MAX);
   }
 
   /**

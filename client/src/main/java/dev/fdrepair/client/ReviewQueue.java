@@ -13,6 +13,7 @@ import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.rules.Rule;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -22,18 +23,23 @@ import java.util.Set;
 public final class ReviewQueue {
   private final PassLog log;
   private final ReviewState state;
-  private final Set<Long> reviewedIds;
+  private final LaterPasses laterPasses;
+  private final Set<Long> acceptedIds;
+  private final Set<Long> rejectedIds;
+  private final Optional<Integer> undo;
 
   /** By the truncated key that a decision has. */
   private final ListMultimap<List<String>, Resolution> resolutionsByKey;
 
-  private ReviewQueue(PassLog log, ReviewState state) {
+  private ReviewQueue(PassLog log, ReviewState state, LaterPasses laterPasses) {
+    this.laterPasses = laterPasses;
     this.log = log;
     this.state = state;
-    reviewedIds =
+    acceptedIds = ImmutableSet.copyOf(state.getAcceptedDecisionIdsList());
+    rejectedIds =
         ImmutableSet.copyOf(
-            Iterables.concat(
-                state.getAcceptedDecisionIdsList(), state.getRejectedDecisionIdsList()));
+            Iterables.concat(state.getRejectedDecisionIdsList(), laterPasses.listRejectedIds()));
+    undo = laterPasses.findUndo();
     resolutionsByKey =
         Multimaps.index(
             state.getResolutionsList(),
@@ -48,7 +54,12 @@ public final class ReviewQueue {
             .getAdminClient()
             .withExpectedTable(ExpectedTable.of(table))
             .getPassClient()
-            .getReviewState(table.getName(), log.pass().getNumber()));
+            .getReviewState(table.getName(), log.pass().getNumber()),
+        LaterPasses.readPasses(client, log));
+  }
+
+  public LaterPasses getLaterPasses() {
+    return laterPasses;
   }
 
   /**
@@ -60,15 +71,39 @@ public final class ReviewQueue {
         log.table().getReviewReader().readDecisions(log.pass(), maxConfidence), this::isPending);
   }
 
-  /** Whether {@code decision} is neither accepted nor rejected, and its group is not resolved. */
+  /**
+   * Whether {@code decision} is neither accepted, rejected nor undone, and its group is not
+   * resolved.
+   */
   public boolean isPending(DecisionRecord decision) {
+    return findReview(decision).isEmpty();
+  }
+
+  /** Returns why {@code decision} is not pending, as a phrase such as "is already accepted". */
+  public Optional<String> findReview(DecisionRecord decision) {
+    return findReversal(decision)
+        .or(() ->
+            isResolved(decision)
+                ? Optional.of("is in a group that is already resolved")
+                : acceptedIds.contains(decision.getId())
+                    ? Optional.of("is already accepted")
+                    : Optional.empty());
+  }
+
+  /**
+   * Like {@link #findReview}, but only for a review that has taken back the rewrites of {@code
+   * decision}.
+   */
+  public Optional<String> findReversal(DecisionRecord decision) {
     boolean isRejectedByConfidence =
         state.hasRejectedMaxConfidence()
             && decision.getRewrites() > 0
             && decision.getConfidence() <= state.getRejectedMaxConfidence();
-    return !isRejectedByConfidence
-        && !reviewedIds.contains(decision.getId())
-        && !isResolved(decision);
+    if (isRejectedByConfidence || rejectedIds.contains(decision.getId())) {
+      return Optional.of("is already rejected");
+    }
+    return undo.filter(_ -> decision.getRewrites() > 0)
+        .map(number -> "was undone by pass " + number);
   }
 
   /** A decision that also rewrites other columns of the group still needs a review. */

@@ -20,7 +20,7 @@ final class ReportCommand extends PassCommand {
 
   @Override
   int runCommand(FdRepairClient client) {
-    HtmlReport.writeReport(client.getEnvironment().scheduler(), openLog(client), output, true);
+    HtmlReport.writeReport(client, openLog(client), output, true);
     terminal.printResult(new ReportJson(passNumber, output.toString()), "Wrote " + output + ".");
     return ExitCodes.SUCCESS;
   }

@@ -16,7 +16,6 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.formats.FileFormats;
 import dev.fdrepair.formats.InputFiles;
@@ -128,7 +127,7 @@ final class RunCommand implements Callable<Integer> {
                       client.getEnvironment().disk(), directory.getPath().resolve("scratch"))
                   .openSpace()) {
         writeOutputs(
-            client.getEnvironment().scheduler(),
+            client,
             input,
             PassLog.openLog(client, client.openTable(table), pass.getNumber()),
             scratchSpace);
@@ -161,15 +160,15 @@ final class RunCommand implements Callable<Integer> {
    * unchanged, and committed last, so that they never exist without their log.
    */
   private void writeOutputs(
-      Scheduler scheduler, KeyedInput input, PassLog log, ScratchDirectory.Space scratchSpace) {
-    var repaired = new RepairedFiles(scheduler, input, log, scratchSpace);
+      FdRepairClient client, KeyedInput input, PassLog log, ScratchDirectory.Space scratchSpace) {
+    var repaired = new RepairedFiles(client.getEnvironment().scheduler(), input, log, scratchSpace);
     Runnable logWriter =
         () -> {
           if (logPath != null) {
             repaired.writeLog(logPath, FileFormats.chooseFormat(logPath, CsvOptions.DEFAULT));
           }
           if (reportPath != null) {
-            HtmlReport.writeReport(scheduler, log, reportPath, false);
+            HtmlReport.writeReport(client, log, reportPath, false);
           }
         };
     if (outputPath != null && log.pass().getState() == Pass.State.COMMITTED) {

@@ -17,10 +17,12 @@ import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * One decision with some of its rewritten rows, side by side with other rows of its group.
  *
  * @param severity the style of the confidence
+ * @param groupKey the whole key of the group, or no cell if it is unknown
  */
 record DecisionCard(
     String id,
@@ -48,7 +51,8 @@ record DecisionCard(
     List<String> notes,
     boolean isRejectable,
     List<String> headings,
-    List<RowView> rows) {
+    List<RowView> rows,
+    List<Value> groupKey) {
   static final int MAX_REWRITTEN_ROWS = 4;
 
   private static final int MAX_OTHER_ROWS = 4;
@@ -56,8 +60,8 @@ record DecisionCard(
   private static final int MAX_CONTEXT_COLUMNS = 3;
   private static final double HIGH_CONFIDENCE = 0.99;
 
-  /** A cell with its new value, if the pass rewrote it. */
-  record CellView(ReportCell before, @Nullable ReportCell after) {}
+  /** A cell with its new value, if the pass rewrote it in the card's decision or in another. */
+  record CellView(ReportCell before, @Nullable ReportCell after, boolean isOwnRewrite) {}
 
   /**
    * {@code dependent} is the cell of the rule's dependent before the pass, which came from {@code
@@ -80,7 +84,8 @@ record DecisionCard(
         rows.stream()
             .map(row ->
                 new RowView(row.key(), row.dependent(), row.cells(), originFinder.apply(row)))
-            .toList());
+            .toList(),
+        groupKey);
   }
 
   /**
@@ -96,7 +101,8 @@ record DecisionCard(
     Schema schema = log.table().getSchema();
     Map<Key, Row> rows =
         new LinkedHashMap<>(views.before().getAll(List.copyOf(rewritesByKey.keySet())));
-    findOtherRows(log, views.before(), decision, rewritesByKey.keySet())
+    List<Value> groupKey = findGroupKey(log, decision, rows.values());
+    findOtherRows(log, views.before(), decision, groupKey, rewritesByKey.keySet())
         .forEach(row -> rows.put(getKey(schema, row), row));
     Map<Key, Row> repairedRows = views.after().getAll(List.copyOf(rows.keySet()));
     List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
@@ -125,19 +131,39 @@ record DecisionCard(
                     repairedRows.getOrDefault(row.getKey(), row.getValue()),
                     columns,
                     rewritesByKey.getOrDefault(row.getKey(), List.of())))
-            .toList());
+            .toList(),
+        groupKey);
+  }
+
+  /** A decision has only the start of a long key, whose rest its {@code rewrittenRows} have. */
+  private static List<Value> findGroupKey(
+      PassLog log, DecisionRecord decision, Collection<Row> rewrittenRows) {
+    List<Integer> columns = log.rules().get(decision.getRuleIndex()).determinant();
+    for (Row row : rewrittenRows) {
+      List<Value> key =
+          columns.stream().flatMap(column -> Stream.ofNullable(row.values().get(column))).toList();
+      if (ReviewMessages.encodeKey(key).equals(decision.getKeyList())) {
+        return key;
+      }
+    }
+    return decision.getKeyCount() == columns.size()
+        ? Lists.transform(decision.getKeyList(), Value::of)
+        : List.of();
   }
 
   /** Returns a few rows of the group, beginning with one for each of its dependent's values. */
   private static List<Row> findOtherRows(
-      PassLog log, TableView view, DecisionRecord decision, Set<Key> shownKeys) {
+      PassLog log,
+      TableView view,
+      DecisionRecord decision,
+      List<Value> groupKey,
+      Set<Key> shownKeys) {
     Schema schema = log.table().getSchema();
     Rule rule = log.rules().get(decision.getRuleIndex());
-    if (decision.getKeyCount() != rule.determinant().size()) {
+    if (groupKey.isEmpty()) {
       return List.of();
     }
-    Filter filter =
-        GroupFilter.createFilter(schema, rule, Lists.transform(decision.getKeyList(), Value::of));
+    Filter filter = GroupFilter.createFilter(schema, rule, groupKey);
     List<Row> rows =
         view.scan(Scan.ALL.withFilter(filter).withLimit(MAX_SCANNED_ROWS)).toList().stream()
             .filter(row -> !shownKeys.contains(getKey(schema, row)))
@@ -194,7 +220,8 @@ record DecisionCard(
       cells.add(
           new CellView(
               ReportCell.ofValue(oldValue),
-              Objects.equals(oldValue, newValue) ? null : ReportCell.ofValue(newValue)));
+              Objects.equals(oldValue, newValue) ? null : ReportCell.ofValue(newValue),
+              rewrite != null));
     }
     RewriteEntry rewrite = rewritesByColumn.get(dependent);
     return new RowView(

@@ -10,6 +10,8 @@ import dev.fdrepair.cli.report.ReviewSelection.Topic;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.LaterPasses;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.CommitCounts;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -49,7 +51,8 @@ public final class HtmlReport {
 
   /** {@code showsCommands} is false for a table that will not exist when the report is read. */
   public static void writeReport(
-      Scheduler scheduler, PassLog log, Path file, boolean showsCommands) {
+      FdRepairClient client, PassLog log, Path file, boolean showsCommands) {
+    Scheduler scheduler = client.getEnvironment().scheduler();
     ListMultimap<Topic, DecisionRecord> decisions = ReviewSelection.selectDecisions(log);
     var summary = new LogSummary(decisions.values());
     scheduler.runInParallel(
@@ -57,6 +60,9 @@ public final class HtmlReport {
     var report = new HtmlReport(log);
     Map<String, Object> model = report.createModel(summary);
     model.put("showsCommands", showsCommands && !log.pass().getOptions().hasTrialRules());
+    LaterPasses laterPasses = LaterPasses.readPasses(client, log);
+    laterPasses.findUndo().ifPresent(number -> model.put("undo", number));
+    laterPasses.findSuccessor().ifPresent(number -> model.put("successor", number));
     model.putAll(report.createTopicModel(scheduler, decisions, summary));
     var page = new StringWriter();
     new DefaultMustacheFactory().compile(TEMPLATE).execute(page, model);
@@ -71,6 +77,7 @@ public final class HtmlReport {
   private Map<String, Object> createModel(LogSummary summary) {
     Map<String, Object> model = new HashMap<>();
     model.put("table", log.table().getDescriptor().getName());
+    model.put("tableArgument", quoteArgument(log.table().getDescriptor().getName()));
     model.put("pass", pass.getNumber());
     model.put("isDryRun", pass.getState() == Pass.State.DRY_RUN);
     model.put("kind", PassText.describeKind(pass));
@@ -92,6 +99,11 @@ public final class HtmlReport {
             .map(largest -> createRow(largest.firstEntry(), largest.rewriteCount()))
             .toList());
     return model;
+  }
+
+  /** Returns {@code text} as one word of a shell command. */
+  private static String quoteArgument(String text) {
+    return text.matches("[\\w.-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 
   private Map<String, Object> createTopicModel(

@@ -10,6 +10,7 @@ import dev.fdrepair.client.Provenance;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -64,7 +65,11 @@ record PendingCards(List<Item> items, boolean hasSnapshot) {
                           DecisionCard.createCard(log, views, decision, summary.getRows(decision))
                               .withOrigins(row ->
                                   provenance
-                                      .findVersion(row.key(), column, row.dependent())
+                                      .findVersion(
+                                          row.key(),
+                                          column,
+                                          row.dependent(),
+                                          Instant.ofEpochMilli(log.pass().getEndTimeMillis()))
                                       .map(version ->
                                           CellView.VersionView.of(version).describeOrigin())
                                       .orElse(""));

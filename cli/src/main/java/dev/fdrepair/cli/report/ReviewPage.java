@@ -15,8 +15,6 @@ import dev.fdrepair.cli.report.ReviewForm.Outcome;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.ReviewQueue;
-import dev.fdrepair.client.admin.ExpectedTable;
-import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -36,8 +34,11 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -83,14 +84,15 @@ public final class ReviewPage implements WebPage {
           String table = request.parameters().getOrDefault("table", "");
           int pass = parseNumber(request, "pass");
           int offset = parseNumber(request, "offset");
-          PassClient passes =
-              client
-                  .getAdminClient()
-                  .withExpectedTable(
-                      new ExpectedTable(
-                          Long.parseLong(request.parameters().getOrDefault("table_id", "")), 0))
-                  .getPassClient();
-          Outcome outcome = ReviewForm.submitForm(passes, table, pass, request.parameters());
+          TableDescriptor descriptor = client.getAdminClient().getTable(table);
+          if (descriptor.getTableId()
+              != Long.parseLong(request.parameters().getOrDefault("table_id", ""))) {
+            throw new FdRepairException(
+                ErrorCode.TABLE_NOT_FOUND,
+                "The table has been replaced since the page was opened. Nothing was changed.");
+          }
+          PassLog log = PassLog.openLog(client, client.openTable(descriptor), pass);
+          Outcome outcome = ReviewForm.submitForm(client, log, request.parameters());
           return new Redirect(
               ImmutableMap.of(
                   "table",
@@ -99,6 +101,8 @@ public final class ReviewPage implements WebPage {
                   Integer.toString(pass),
                   "offset",
                   Integer.toString(offset),
+                  "decision",
+                  request.parameters().getOrDefault("decision", ""),
                   "done",
                   outcome.name()));
         });
@@ -122,7 +126,6 @@ public final class ReviewPage implements WebPage {
                 RewriteLogReader.hasResult(pass)
                     && !pass.getOptions().hasTrialRules()
                     && countConflicts(pass) > 0)
-            .limit(MAX_LINKED_PASSES)
             .toList();
     int number = parseNumber(request, "pass");
     if (number == 0 && reviewable.isEmpty()) {
@@ -133,33 +136,46 @@ public final class ReviewPage implements WebPage {
             client,
             client.openTable(table),
             number == 0 ? reviewable.getFirst().getNumber() : number);
-    Map<String, Object> model = describePendingDecisions(log, request);
+    ReviewQueue queue = ReviewQueue.openQueue(client, log);
+    Map<String, Object> model = describePendingDecisions(log, queue, request);
+    queue.getLaterPasses().findUndo().ifPresent(undo -> model.put("undo", undo));
+    model.put("limitViolations", List.copyOf(log.pass().getStatistics().getLimitViolationsList()));
+    model.put("followsAction", request.parameters().containsKey("done"));
     model.put("table", table);
     model.put("pass", log.pass().getNumber());
     model.put("isDryRun", log.pass().getState() == Pass.State.DRY_RUN);
     model.put("totals", HtmlReport.createTotals(log.pass()));
     model.put("charts", listCharts(passes, log.pass().getStatistics()));
-    model.put("notices", listNotices(request));
-    model.put(
-        "passLinks",
+    model.put("notices", listNotices(log, queue, request));
+    List<Link> links =
         Lists.transform(
             reviewable,
             pass ->
                 new Link(
-                    "Pass %d, %s".formatted(pass.getNumber(), getDate(pass)),
-                    createUrl(table, pass.getNumber(), 0))));
+                    "%s %d, %s"
+                        .formatted(
+                            pass.getState() == Pass.State.DRY_RUN ? "Dry run" : "Pass",
+                            pass.getNumber(),
+                            getDate(pass)),
+                    createUrl(table, pass.getNumber(), 0)));
+    int visibleCount = Math.min(MAX_LINKED_PASSES, links.size());
+    model.put("passLinks", links.subList(0, visibleCount));
+    model.put("hasOlderPasses", visibleCount < links.size());
+    model.put("olderPassLinks", links.subList(visibleCount, links.size()));
     return model;
   }
 
-  private Map<String, Object> describePendingDecisions(PassLog log, Request request) {
+  private Map<String, Object> describePendingDecisions(
+      PassLog log, ReviewQueue queue, Request request) {
     TableDescriptor table = log.table().getDescriptor();
     int number = log.pass().getNumber();
     int offset = parseNumber(request, "offset");
-    List<DecisionRecord> decisions =
-        FluentIterable.from(ReviewQueue.openQueue(client, log).readPendingDecisions(1))
-            .skip(offset)
-            .limit(PAGE_SIZE + 1)
-            .toList();
+    List<DecisionRecord> decisions = readDecisions(queue, offset);
+    if (decisions.isEmpty() && offset > 0) {
+      // The earlier pages may still have pending decisions.
+      offset = 0;
+      decisions = readDecisions(queue, offset);
+    }
     List<Field> fields =
         List.of(
             new Field(TOKEN_FIELD, request.formToken()),
@@ -172,7 +188,9 @@ public final class ReviewPage implements WebPage {
             client,
             log,
             decisions.subList(0, Math.min(PAGE_SIZE, decisions.size())),
-            request.role().includes(Role.ADMIN) ? fields : null);
+            request.role().includes(Role.ADMIN) && queue.getLaterPasses().findSuccessor().isEmpty()
+                ? fields
+                : null);
     List<Link> links = new ArrayList<>();
     if (offset > 0) {
       links.add(
@@ -186,14 +204,35 @@ public final class ReviewPage implements WebPage {
         Map.of("items", cards.items(), "hasSnapshot", cards.hasSnapshot(), "pageLinks", links));
   }
 
-  private static List<String> listNotices(Request request) {
+  private static List<DecisionRecord> readDecisions(ReviewQueue queue, int offset) {
+    return FluentIterable.from(queue.readPendingDecisions(1))
+        .skip(offset)
+        .limit(PAGE_SIZE + 1)
+        .toList();
+  }
+
+  /** A decision that was rejected in a dry run is no longer in its log. */
+  private static String describeSubject(PassLog log, Request request) {
+    long id = HexFormat.fromHexDigitsToLong(request.parameters().getOrDefault("decision", ""));
+    return log.table().getReviewReader().findDecisions(log.pass(), Set.of(id)).stream()
+        .map(decision -> ReviewForm.describeDecision(log, decision))
+        .findFirst()
+        .orElse("The decision " + PassLog.formatId(id));
+  }
+
+  private static List<String> listNotices(PassLog log, ReviewQueue queue, Request request) {
     List<String> notices = new ArrayList<>();
     Enums.getIfPresent(Outcome.class, request.parameters().getOrDefault("done", ""))
         .toJavaUtil()
-        .ifPresent(outcome -> notices.add(outcome.message));
+        .ifPresent(outcome -> notices.add(describeSubject(log, request) + " " + outcome.message));
+    queue
+        .getLaterPasses()
+        .findSuccessor()
+        .map(ReviewForm::describeSuccessor)
+        .ifPresent(notices::add);
     if (!request.role().includes(Role.ADMIN)) {
       notices.add(
-          "The user %s can only read this page. Log in as admin to review."
+          "The user %s can only read this page. To review, open it in a private window and log in as admin."
               .formatted(request.role().getUserName()));
     }
     return notices;
@@ -272,7 +311,13 @@ public final class ReviewPage implements WebPage {
                     ? HttpURLConnection.HTTP_UNAVAILABLE
                     : HttpURLConnection.HTTP_CONFLICT;
           };
-      return renderError(request, status, Strings.nullToEmpty(failure.getMessage()));
+      String message = Strings.nullToEmpty(failure.getMessage());
+      return renderError(
+          request,
+          status,
+          failure.getCode().isRetryable() && request.parameters().containsKey(TOKEN_FIELD)
+              ? message + ". Return to the decisions to see whether this one is still pending."
+              : message);
     }
   }
 
@@ -282,7 +327,13 @@ public final class ReviewPage implements WebPage {
     Link back =
         table == null || pass == null || !request.parameters().containsKey(TOKEN_FIELD)
             ? new Link("All tables", "/review")
-            : new Link("Back to the decisions", createUrl(table, pass, 0));
+            : new Link(
+                "Back to the decisions",
+                createUrl(
+                    table,
+                    pass,
+                    Objects.requireNonNullElse(
+                        Ints.tryParse(request.parameters().getOrDefault("offset", "")), 0)));
     return renderTemplate(status, Map.of("error", message, "backLink", back));
   }
 

@@ -105,9 +105,19 @@ public final class PassClient {
    * @param key the determinant's values, in schema order
    */
   public int startResolve(String table, String rule, List<String> key, String value) {
+    return startResolve(table, 0, rule, key, value);
+  }
+
+  /**
+   * Like {@link #startResolve(String, String, List, String)}, but unless {@code rulesVersion} is 0,
+   * throws FAILED_PRECONDITION if the table's rules have another version.
+   */
+  public int startResolve(
+      String table, int rulesVersion, String rule, List<String> key, String value) {
     key.forEach(cell -> UnicodeText.checkEncodable(cell, "the key"));
     var resolution =
         Resolution.newBuilder()
+            .setRulesVersion(rulesVersion)
             .setRule(rule)
             .addAllKey(key)
             .setValue(UnicodeText.checkEncodable(value, "the value"));

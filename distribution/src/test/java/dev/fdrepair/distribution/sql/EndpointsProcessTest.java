@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
 import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.report.ReviewPage;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
@@ -27,6 +31,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
 import java.util.Base64;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -150,7 +156,7 @@ class EndpointsProcessTest {
                     .build())
             .context();
 
-    try (var _ = startAndDeletePrivateKey(cluster);
+    try (NodeProcess node = startAndDeletePrivateKey(cluster);
         var sql =
             new SqlClient(
                 JdbcConnections.connect(
@@ -165,6 +171,52 @@ class EndpointsProcessTest {
           tls.getSocketFactory().createSocket(openHttpSocket(cluster), null, 0, true);
       assertThat(sendRequest(tlsSocket, "/metrics", cluster.readPassword(Role.READER)))
           .startsWith("HTTP/1.1 200");
+      node.registerPage("/review", new ReviewPage(node.getClient()));
+      assertDecisionCanBeAccepted(cluster, tls);
+    }
+  }
+
+  private static void assertDecisionCanBeAccepted(ClusterDirectory cluster, SSLContext tls)
+      throws IOException {
+    try (var client = FdRepairClient.connect(cluster.path(), Role.ADMIN)) {
+      Table table =
+          client.openTable(
+              client
+                  .getAdminClient()
+                  .createTable(
+                      "towns", Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of())));
+      for (String id : List.of("1", "2", "3")) {
+        table.put(Key.of(id), Map.of("zip", "02134", "city", id.equals("3") ? "Bostn" : "Boston"));
+      }
+      client.getAdminClient().setRules("towns", "zip -> city");
+      var _ = client.getPassClient().repairTable("towns", PassOptions.getDefaultInstance());
+      String form =
+          ReviewPageProcessTest.readForm(
+              requestAsAdmin(cluster, tls, "GET /review?table=towns", ""));
+
+      assertThat(requestAsAdmin(cluster, tls, "POST /review", form + "&action=accept"))
+          .startsWith("HTTP/1.1 303")
+          .containsIgnoringCase("location: /review?table=towns");
+      assertThat(client.getPassClient().getReviewState("towns", 1).getAcceptedDecisionIdsList())
+          .hasSize(1);
+    }
+  }
+
+  private static String requestAsAdmin(
+      ClusterDirectory cluster, SSLContext tls, String methodAndPath, String body)
+      throws IOException {
+    try (Socket socket =
+        tls.getSocketFactory().createSocket(openHttpSocket(cluster), null, 0, true)) {
+      String credentials =
+          Base64.getEncoder()
+              .encodeToString(("admin:" + cluster.readPassword(Role.ADMIN)).getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(
+              "%s HTTP/1.1\r\nAuthorization: Basic %s\r\nContent-Length: %d\r\n\r\n%s"
+                  .formatted(methodAndPath, credentials, body.length(), body)
+                  .getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 

@@ -8,6 +8,8 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -21,17 +23,21 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** The page {@code /review}, in headless Chromium and against forged forms. */
 @Timeout(120)
@@ -77,18 +83,110 @@ class ReviewPageProcessTest {
   }
 
   @Test
+  void delayedSecondClickDecidesNoOtherCard() throws Exception {
+    assumeTrue(System.getenv("CI") != null || DRIVER.exists(), "chromedriver is not installed");
+    try (FdRepairClient client = connectAdmin()) {
+      createRepairedTable(client, "clicked");
+      ChromeDriver browser = startBrowser();
+      try {
+        openPage(browser, "clicked");
+        // The test sets the time of the next page's animations, so that the machine's load does not
+        // matter.
+        browser.executeCdpCommand("Animation.setPlaybackRate", Map.of("playbackRate", 0));
+        clickButton(browser, "z0", "Accept", "'z0' is accepted");
+        browser.executeScript(
+            "document.getAnimations().forEach(animation => animation.currentTime = 1000)");
+
+        new Actions(browser).moveToElement(findButton(browser, "z1", "Reject")).click().perform();
+
+        clickButton(browser, "z3", "Accept", "'z3' is accepted");
+      } finally {
+        browser.quit();
+      }
+      ReviewState state = client.getPassClient().getReviewState("clicked", 1);
+      assertThat(state.getAcceptedDecisionIdsList()).hasSize(2);
+      assertThat(client.getPassClient().listPasses("clicked").getPassesList()).hasSize(1);
+    }
+  }
+
+  @Test
+  void staleTabChangesNothingAndSaysWhy() throws Exception {
+    assumeTrue(System.getenv("CI") != null || DRIVER.exists(), "chromedriver is not installed");
+    try (FdRepairClient client = connectAdmin()) {
+      Table table = createRepairedTable(client, "stale");
+      ChromeDriver browser = startBrowser();
+      try {
+        List<String> tabs = Stream.generate(() -> openTab(browser, "stale")).limit(5).toList();
+        clickButton(browser, "z0", "Reject", "rejected");
+        clickButton(browser, "z1", "Boston", "chosen value");
+
+        assertThat(clickStaleButton(browser, tabs.get(0), "z0", "Accept"))
+            .contains("already rejected. Nothing was changed");
+        assertThat(clickStaleButton(browser, tabs.get(1), "z1", "Reject"))
+            .contains("already resolved. Nothing was changed");
+        client.getAdminClient().setRules("stale", "zip -> city where id = '15'\n");
+        assertThat(clickStaleButton(browser, tabs.get(2), "z3", "Bostn"))
+            .contains("has changed since pass 1. Nothing was changed");
+        client.getPassClient().runPass("stale", passes -> passes.startUndo("stale", 1), _ -> {});
+        assertThat(clickStaleButton(browser, tabs.get(3), "z3", "Accept"))
+            .contains("was undone by pass");
+      } finally {
+        browser.quit();
+      }
+      assertThat(listCities(table, "z0")).containsOnly("Boston", "Bostn");
+      assertThat(client.getPassClient().getReviewState("stale", 1).getResolutionsList()).hasSize(1);
+    }
+  }
+
+  @Test
+  void groupWithALongKeyTakesATypedValueWithALineBreak() throws Exception {
+    assumeTrue(System.getenv("CI") != null || DRIVER.exists(), "chromedriver is not installed");
+    String zip = "z1".repeat(150);
+    try (FdRepairClient client = connectAdmin()) {
+      Table table =
+          createDirtyTable(
+              client, "long_key", "1,%1$s,Boston\n2,%1$s,Boston\n3,%1$s,Bostn\n".formatted(zip));
+      CLUSTER.repairTable("long_key");
+      ChromeDriver browser = startBrowser();
+      try {
+        openPage(browser, "long_key");
+        browser.findElement(By.name("value")).sendKeys("one\ntwo");
+        browser.findElement(By.xpath("//button[. = 'Set']")).click();
+        browser.manage().timeouts().implicitlyWait(Duration.ofSeconds(30));
+
+        assertThat(browser.findElement(By.className("notice")).getText()).contains("chosen value");
+      } finally {
+        browser.quit();
+      }
+      assertThat(listCities(table, zip)).containsOnly("one\ntwo");
+    }
+  }
+
+  @Test
+  void dryRunThatAPassHasReplacedTakesNoReject() throws Exception {
+    try (FdRepairClient client = connectAdmin()) {
+      var _ = createDirtyTable(client, "replaced", "1,z,Boston\n2,z,Boston\n3,z,Bostn\n");
+      var _ =
+          client
+              .getPassClient()
+              .repairTable("replaced", PassOptions.newBuilder().setDryRun(true).build());
+      String form = readForm(sendRequest(createRequest(Role.ADMIN, "replaced")).body());
+      CLUSTER.repairTable("replaced");
+
+      HttpResponse<String> response =
+          postForm(createRequest(Role.ADMIN, "replaced"), form + "&action=reject");
+
+      assertThat(response.statusCode()).isEqualTo(409);
+      assertThat(response.body()).contains("Pass 2 has repaired the table", "Nothing was changed");
+    }
+  }
+
+  @Test
   void formNeedsTheAdminRoleAndThePagesToken() throws Exception {
     try (FdRepairClient client = connectAdmin()) {
       createRepairedTable(client, "forged");
       HttpResponse<String> page = sendRequest(createRequest(Role.ADMIN));
-      String form =
-          Pattern.compile(
-                  "type=\"hidden\" name=\"(token|table|table_id|pass|decision)\" value=\"(.*?)\"")
-              .matcher(page.body())
-              .results()
-              .limit(5)
-              .map(field -> field.group(1) + "=" + field.group(2))
-              .collect(Collectors.joining("&", "", "&action=accept"));
+      String form = readForm(page.body()) + "&action=accept";
       String writerToken =
           Hashing.hmacSha256(CLUSTER.getDirectory().readPassword(Role.WRITER).getBytes(UTF_8))
               .hashString("form token", UTF_8)
@@ -130,6 +228,17 @@ class ReviewPageProcessTest {
     }
   }
 
+  /** Returns the fields that identify the first decision of {@code page}. */
+  static String readForm(String page) {
+    return Pattern.compile(
+            "type=\"hidden\" name=\"(token|table|table_id|pass|decision)\" value=\"(.*?)\"")
+        .matcher(page)
+        .results()
+        .limit(5)
+        .map(field -> field.group(1) + "=" + field.group(2))
+        .collect(Collectors.joining("&"));
+  }
+
   /** Each of four zips has five rows, of which the first has another city. */
   @CanIgnoreReturnValue
   private static Table createRepairedTable(FdRepairClient client, String name) throws Exception {
@@ -144,12 +253,18 @@ class ReviewPageProcessTest {
                             ? MARKUP.replace("\"", "\"\"")
                             : row % 5 == 0 ? "Bostn" : "Boston"))
             .collect(Collectors.joining());
+    Table table = createDirtyTable(client, name, rows);
+    CLUSTER.repairTable(name);
+    return table;
+  }
+
+  private static Table createDirtyTable(FdRepairClient client, String name, String rows)
+      throws Exception {
     try (SqlClient sql = CLUSTER.connect(0, Role.ADMIN)) {
       sql.execute("CREATE TABLE " + name + " (id text PRIMARY KEY, zip text, city text)");
       sql.copyIn("COPY " + name + " FROM STDIN CSV QUOTE '\"'", rows);
     }
     client.getAdminClient().setRules(name, "zip -> city\n");
-    CLUSTER.repairTable(name);
     return client.openTable(name);
   }
 
@@ -170,11 +285,37 @@ class ReviewPageProcessTest {
     return browser.findElement(By.xpath("//article[contains(h3, \"'" + zip + "'\")]"));
   }
 
+  private static WebElement findButton(ChromeDriver browser, String zip, String label) {
+    return findCard(browser, zip)
+        .findElement(By.xpath(".//button[starts-with(., '" + label + "')]"));
+  }
+
+  private static void openPage(ChromeDriver browser, String table) {
+    browser.get(
+        createUri(
+                "admin:" + CLUSTER.getDirectory().readPassword(Role.ADMIN) + "@", "?table=" + table)
+            .toString());
+  }
+
+  /** Returns the error that a button of a stale page causes. */
+  private static String clickStaleButton(
+      ChromeDriver browser, String tab, String zip, String label) {
+    browser.switchTo().window(tab);
+    findButton(browser, zip, label).click();
+    browser.manage().timeouts().implicitlyWait(Duration.ofSeconds(30));
+    return browser.findElement(By.className("notice")).getText();
+  }
+
+  private static String openTab(ChromeDriver browser, String table) {
+    browser.switchTo().newWindow(WindowType.TAB);
+    openPage(browser, table);
+    return browser.getWindowHandle();
+  }
+
   private static void clickButton(
       ChromeDriver browser, String zip, String label, String expectedNotice) {
-    findCard(browser, zip)
-        .findElement(By.xpath(".//button[starts-with(., '" + label + "')]"))
-        .click();
+    browser.executeScript("document.getAnimations().forEach(animation => animation.finish())");
+    findButton(browser, zip, label).click();
     // This finds its element once the next page has replaced the one with the card.
     browser.manage().timeouts().implicitlyWait(Duration.ofSeconds(30));
     WebElement notice =
@@ -199,8 +340,12 @@ class ReviewPageProcessTest {
   }
 
   private static HttpRequest.Builder createRequest(Role role) {
+    return createRequest(role, "forged");
+  }
+
+  private static HttpRequest.Builder createRequest(Role role, String table) {
     String credentials = role.getUserName() + ":" + CLUSTER.getDirectory().readPassword(role);
-    return HttpRequest.newBuilder(createUri("", "?table=forged"))
+    return HttpRequest.newBuilder(createUri("", "?table=" + table))
         .header(
             "Authorization",
             "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));

@@ -100,7 +100,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<FullHttpRequ
       FullHttpResponse challenge =
           createResponse(
               HttpResponseStatus.UNAUTHORIZED,
-              "expected the user reader and the password in reader.password\n");
+              "expected the user reader, writer or admin, and the password in that user's .password file; only admin can review\n");
       challenge.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"fdrepair\"");
       sendResponse(context, challenge);
     } else if (requestPermits.tryAcquire()) {

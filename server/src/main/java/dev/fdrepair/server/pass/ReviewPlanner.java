@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.ReviewQueue;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.Loads;
 import dev.fdrepair.client.admin.Resolutions;
@@ -88,12 +89,23 @@ final class ReviewPlanner {
     return review.putAllDeterminants(ReviewMessages.encodeDeterminants(log.rules())).build();
   }
 
-  /** Blocks. Throws NOT_FOUND if an id is unknown. */
+  /**
+   * Blocks. Throws NOT_FOUND if an id is unknown, and FAILED_PRECONDITION if its rewrites were
+   * taken back.
+   */
   void checkAcceptance(AcceptRequest request) {
     Set<Long> ids = checkIds(request.getDecisionIdsList());
-    var _ =
-        findDecisions(
-            PassLog.openLog(client, client.openTable(request.getTable()), request.getPass()), ids);
+    PassLog log = PassLog.openLog(client, client.openTable(request.getTable()), request.getPass());
+    ReviewQueue queue = ReviewQueue.openQueue(client, log);
+    for (DecisionRecord decision : findDecisions(log, ids)) {
+      Optional<String> reversal = queue.findReversal(decision);
+      if (reversal.isPresent()) {
+        throw new FdRepairException(
+            ErrorCode.FAILED_PRECONDITION,
+            "decision %s %s, so nothing was accepted"
+                .formatted(PassLog.formatId(decision.getId()), reversal.get()));
+      }
+    }
   }
 
   private static Set<Long> checkIds(List<Long> requestedIds) {
@@ -130,6 +142,12 @@ final class ReviewPlanner {
           ErrorCode.FAILED_PRECONDITION,
           "table \"" + tableName + "\" has no rules; set them with `rules set`");
     }
+    if (requested.getRulesVersion() != 0 && requested.getRulesVersion() != current.getVersion()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the rules have changed from version %d to %d, so nothing was resolved"
+              .formatted(requested.getRulesVersion(), current.getVersion()));
+    }
     RuleSet rules =
         RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, current.getText(), schema);
     Rule rule = RuleSelector.selectRule(rules.rules(), schema, requested.getRule());
@@ -149,7 +167,9 @@ final class ReviewPlanner {
         MAX_RESOLUTION_BYTES);
     Optional<String> obstacle =
         NullMarkers.isMissingValue(value) || Iterables.any(key, NullMarkers::isMissingValue)
-            ? Optional.of("the key or the value is blank, or a marker of a missing value")
+            ? Optional.of(
+                (NullMarkers.isMissingValue(value) ? "the value" : "the key")
+                    + " is blank, or a marker of a missing value")
             : Resolutions.findObstacle(resolution, rules, schema);
     if (obstacle.isPresent()) {
       throw new FdRepairException(

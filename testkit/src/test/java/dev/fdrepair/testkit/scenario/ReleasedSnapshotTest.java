@@ -68,10 +68,7 @@ class ReleasedSnapshotTest {
     Path file = directory.resolve("report.html");
 
     HtmlReport.writeReport(
-        fixture.client.getEnvironment().scheduler(),
-        PassLog.openLog(fixture.client, table, 1),
-        file,
-        /* showsCommands= */ true);
+        fixture.client, PassLog.openLog(fixture.client, table, 1), file, /* showsCommands= */ true);
 
     assertThat(file).content().contains("unchanged cells are shown as they are now");
   }

@@ -59,6 +59,32 @@ class ReviewQueueTest {
   }
 
   @Test
+  void decisionWhoseRewritesWereTakenBackCannotBeAccepted() {
+    fixture.loadDirtyTable(12);
+    int repair = fixture.passes.repairTable(TABLE, REPAIR).getNumber();
+    List<Long> ids = listPending(repair).stream().map(DecisionRecord::getId).toList();
+
+    fixture.awaitPass(fixture.passes.startReject(TABLE, repair, ids.subList(0, 1)));
+    assertThatThrownBy(() -> fixture.passes.acceptDecisions(TABLE, repair, ids.subList(0, 1)))
+        .hasMessageContaining("is already rejected");
+    fixture.awaitPass(fixture.passes.startUndo(TABLE, repair));
+    assertThatThrownBy(() -> fixture.passes.acceptDecisions(TABLE, repair, ids.subList(1, 2)))
+        .hasMessageContaining("was undone");
+    assertThat(listPending(repair)).isEmpty();
+  }
+
+  @Test
+  void resolveOfOtherRulesThanTheExpectedOnesIsRefused() {
+    fixture.loadDirtyTable(12);
+    int version = fixture.admin.getTable(TABLE).getRulesVersion();
+    fixture.admin.setRules(TABLE, "zip -> city where id = '1'");
+
+    assertThatThrownBy(() ->
+            fixture.passes.startResolve(TABLE, version, "zip -> city", List.of("zip0"), "Salem"))
+        .hasMessageContaining("rules have changed");
+  }
+
+  @Test
   void acceptedDecisionIsNotPendingWhenALaterPassRepeatsIt() {
     fixture.loadDirtyTable(12);
     int first = fixture.passes.repairTable(TABLE, REPAIR).getNumber();
