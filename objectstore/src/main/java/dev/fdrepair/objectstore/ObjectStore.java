@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 public interface ObjectStore extends AutoCloseable {
   /** Opens {@code uri}, which is {@code s3://BUCKET[/PREFIX]} or an absolute path, without I/O. */
   static ObjectStore open(String uri, S3Options options) {
+    checkUri(uri);
     if (isS3Uri(uri)) {
       return new S3Store(uri, options);
     }
@@ -24,6 +25,15 @@ public interface ObjectStore extends AutoCloseable {
           "expected an absolute path or s3://BUCKET/PREFIX, but got '" + uri + "'");
     }
     return new DirectoryStore(Path.of(uri));
+  }
+
+  /** Throws INVALID_INPUT if {@code uri} has credentials, which every message would repeat. */
+  static void checkUri(String uri) {
+    if (uri.matches("(?s)\\w+://[^/@]*(:.*)?@.*")) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected s3://BUCKET/PREFIX without credentials; pass those in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    }
   }
 
   static boolean isS3Uri(String uri) {

@@ -1,5 +1,8 @@
 package dev.fdrepair.objectstore;
 
+import com.google.common.base.CharMatcher;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.util.Map;
 
 /**
@@ -16,6 +19,25 @@ public record S3Options(
     String secretAccessKey,
     String sessionToken) {
   public static final S3Options DEFAULT = new S3Options("", "", "", "", "");
+
+  /** Throws INVALID_INPUT, which never quotes a value, because any may contain a credential. */
+  public S3Options {
+    if (!endpoint.isEmpty() && !endpoint.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected an S3 endpoint such as https://HOST:PORT, without credentials, in AWS_ENDPOINT_URL_S3 or AWS_ENDPOINT_URL");
+    }
+    checkHeaderValue("AWS_ACCESS_KEY_ID", accessKeyId);
+    checkHeaderValue("AWS_SESSION_TOKEN", sessionToken);
+  }
+
+  /** The JDK's HTTP client would refuse {@code value} with an error that quotes it. */
+  static void checkHeaderValue(String name, String value) {
+    if (CharMatcher.javaIsoControl().matchesAnyOf(value.strip())) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, name + " contains a line break or another control character");
+    }
+  }
 
   /** Reads the variables that the AWS command line uses. */
   public static S3Options fromEnvironment(Map<String, String> variables) {

@@ -28,6 +28,9 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -322,8 +325,10 @@ final class S3Store implements ObjectStore {
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
-            .overrideConfiguration(
-                configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+            .overrideConfiguration(configuration ->
+                configuration
+                    .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                    .addExecutionInterceptor(new HeaderCheck()))
             // The chunked encoding copies every byte into new arrays.
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -332,7 +337,7 @@ final class S3Store implements ObjectStore {
     if (options.endpoint().isEmpty()) {
       builder.crossRegionAccessEnabled(options.region().isEmpty());
     } else {
-      builder.endpointOverride(parseEndpoint(options.endpoint())).forcePathStyle(true);
+      builder.endpointOverride(URI.create(options.endpoint())).forcePathStyle(true);
     }
     if (!options.accessKeyId().isEmpty()) {
       if (options.secretAccessKey().isBlank()) {
@@ -349,13 +354,16 @@ final class S3Store implements ObjectStore {
     return builder.build();
   }
 
-  private static URI parseEndpoint(String endpoint) {
-    if (!endpoint.matches("https?://[\\w.:\\[\\]-]+(/[\\w./-]*)?")) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "expected an S3 endpoint such as https://HOST:PORT, but got '" + endpoint + "'");
+  /** Checks the credentials of the SDK's provider chain, which {@link S3Options} never sees. */
+  private static final class HeaderCheck implements ExecutionInterceptor {
+    @Override
+    public void beforeTransmission(
+        Context.BeforeTransmission context, ExecutionAttributes attributes) {
+      context
+          .httpRequest()
+          .forEachHeader((name, values) ->
+              values.forEach(value -> S3Options.checkHeaderValue("the S3 header " + name, value)));
     }
-    return URI.create(endpoint);
   }
 
   /** The JDK's HTTP client reports a connection that closes early as the end of the content. */

@@ -64,6 +64,28 @@ class S3ResponseTest {
   }
 
   @Test
+  void malformedTokenOfTheProviderChainIsNotQuoted() {
+    Map<String, String> properties =
+        Map.of(
+            "aws.accessKeyId",
+            "key",
+            "aws.secretAccessKey",
+            "secret",
+            "aws.sessionToken",
+            "FirstLine\nrest");
+    String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+    properties.forEach(System::setProperty);
+    try (var chainStore =
+        ObjectStore.open("s3://bucket", new S3Options(endpoint, "us-east-1", "", "", ""))) {
+      assertThatThrownBy(() -> chainStore.openObject("name"))
+          .hasMessageContaining("contains a line break")
+          .hasMessageNotContaining("FirstLine");
+    } finally {
+      properties.keySet().forEach(System::clearProperty);
+    }
+  }
+
+  @Test
   void emptyResponseIsNoEmptyListing() {
     responses.add(EMPTY);
 

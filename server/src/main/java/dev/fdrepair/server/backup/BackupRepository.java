@@ -65,15 +65,23 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   public static ObjectStore openStore(BackupLocation location) {
+    return ObjectStore.open(location.getUri(), createS3Options(location));
+  }
+
+  /** Throws INVALID_INPUT if storing or using {@code location} could disclose credentials. */
+  static void checkLocation(BackupLocation location) {
+    ObjectStore.checkUri(location.getUri());
+    var _ = createS3Options(location);
+  }
+
+  private static S3Options createS3Options(BackupLocation location) {
     S3Credentials credentials = location.getS3Credentials();
-    return ObjectStore.open(
-        location.getUri(),
-        new S3Options(
-            location.getS3Endpoint(),
-            location.getS3Region(),
-            credentials.getAccessKeyId(),
-            credentials.getSecretAccessKey(),
-            credentials.getSessionToken()));
+    return new S3Options(
+        location.getS3Endpoint(),
+        location.getS3Region(),
+        credentials.getAccessKeyId(),
+        credentials.getSecretAccessKey(),
+        credentials.getSessionToken());
   }
 
   /** Returns all backups, the oldest first. An unreadable one has only its id and its problem. */

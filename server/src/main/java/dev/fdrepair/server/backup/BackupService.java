@@ -80,6 +80,7 @@ public final class BackupService {
     if (request.getActionCase() == BackupJobRequest.ActionCase.ACTION_NOT_SET) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected a backup or a restore");
     }
+    BackupRepository.checkLocation(request.getLocation());
     BackupJobRequest.Builder storedRequest = request.toBuilder();
     if (request.getLocation().hasS3Credentials()) {
       storedRequest.getLocationBuilder().setS3Credentials(S3Credentials.getDefaultInstance());
@@ -145,6 +146,7 @@ public final class BackupService {
           ErrorCode.INVALID_INPUT,
           "a schedule needs an interval of at least 0 and uses the nodes' own S3 credentials");
     }
+    BackupRepository.checkLocation(schedule.getLocation());
     return executeCommand(BackupCommand.newBuilder().setSetSchedule(schedule))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
