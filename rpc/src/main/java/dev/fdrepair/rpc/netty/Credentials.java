@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterDirectory;
-import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
 import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
@@ -36,7 +35,7 @@ public final class Credentials {
   private volatile String reloadFailure = "";
   private long lastReloadNanos = System.nanoTime();
 
-  /** The contexts are built on demand, because a loopback connection needs none. */
+  /** The contexts are built on demand, because a client's loopback connection needs none. */
   private record Tls(
       TlsFiles files,
       Supplier<SslContext> client,
@@ -63,9 +62,12 @@ public final class Credentials {
     return new Credentials(directory, List.of(role), false);
   }
 
-  /** Throws INVALID_INPUT if a node at {@code address} could not serve with the files. */
-  static Credentials readForNode(ClusterDirectory directory, NodeAddress address) {
-    return new Credentials(directory, List.of(Role.values()), address.requiresTls());
+  /**
+   * Throws INVALID_INPUT if a node could not serve with the files. One with a loopback address
+   * needs them too, because its SQL port offers TLS.
+   */
+  static Credentials readForNode(ClusterDirectory directory) {
+    return new Credentials(directory, List.of(Role.values()), true);
   }
 
   /**
@@ -75,7 +77,7 @@ public final class Credentials {
     return passwordsByRole.getOrDefault(role, List.of());
   }
 
-  /** Returns when the presented certificate expires, unless the node serves without TLS. */
+  /** Returns when the presented certificate expires, unless this process is a client. */
   public Optional<Instant> findExpiryTime() {
     return servesTls ? Optional.of(tls.expiryTime().get()) : Optional.empty();
   }

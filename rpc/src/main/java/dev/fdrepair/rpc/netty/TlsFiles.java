@@ -32,6 +32,9 @@ record TlsFiles(
     ByteString privateKey) {
   private static final int MAX_HANDSHAKE_ROUNDS = 4;
 
+  /** The TLS library completes no handshake with another type of key, such as Ed25519. */
+  private static final List<String> KEY_ALGORITHMS = List.of("RSA", "EC");
+
   static TlsFiles read(ClusterDirectory directory) {
     return new TlsFiles(
         directory,
@@ -55,6 +58,11 @@ record TlsFiles(
 
   /** Throws INVALID_INPUT if the key is not that of the certificate. */
   SslContext buildServerContext() {
+    checkKeyAlgorithm(certificate, directory.getCertificateFile());
+    if (!alternateCertificate.isEmpty()) {
+      // This reports an unusable certificate in the first step of a renewal.
+      checkKeyAlgorithm(alternateCertificate, directory.getAlternateCertificateFile());
+    }
     SslContext context =
         buildContext(
             () -> SslContextBuilder.forServer(certificate.newInput(), privateKey.newInput()));
@@ -63,11 +71,23 @@ record TlsFiles(
   }
 
   Instant getExpiryTime() {
+    return parseCertificate(certificate).getNotAfter().toInstant();
+  }
+
+  private void checkKeyAlgorithm(ByteString content, Path file) {
+    String algorithm = parseCertificate(content).getPublicKey().getAlgorithm();
+    if (!KEY_ALGORITHMS.contains(algorithm)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "the certificate %s has a key of type %s; expected one of %s"
+              .formatted(file, algorithm, KEY_ALGORITHMS));
+    }
+  }
+
+  private X509Certificate parseCertificate(ByteString content) {
     try {
-      return ((X509Certificate)
-              CertificateFactory.getInstance("X.509").generateCertificate(certificate.newInput()))
-          .getNotAfter()
-          .toInstant();
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509").generateCertificate(content.newInput());
     } catch (CertificateException failure) {
       throw createError(failure);
     }

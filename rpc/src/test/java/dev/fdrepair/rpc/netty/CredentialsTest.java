@@ -22,8 +22,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CredentialsTest {
-  /** Resolves to 127.0.0.1, but is not a canonical literal, so it requires TLS. */
-  private static final NodeAddress ADDRESS = new NodeAddress("127.1", 7400);
+  /** A node with this address uses TLS only on its SQL port. */
+  private static final NodeAddress ADDRESS = new NodeAddress("127.0.0.1", 7400);
+
+  private static final String ED25519_CERTIFICATE =
+      """
+      -----BEGIN CERTIFICATE-----
+      MIIBLjCB4aADAgECAhR7+NDH3kCD5plfBcCQfaiJwMCIXzAFBgMrZXAwDDEKMAgG
+      A1UEAwwBeDAgFw0yNzAxMTAxNTA2NTVaGA8yMTI2MTIxNzE1MDY1NVowDDEKMAgG
+      A1UEAwwBeDAqMAUGAytlcAMhADX4MbuS8lGpQDsoPx6+wwMc+dcnz4skal64OYL1
+      ml8yo1MwUTAdBgNVHQ4EFgQUe/UwMvFTuYpAeHix8kAjzmyKqPcwHwYDVR0jBBgw
+      FoAUe/UwMvFTuYpAeHix8kAjzmyKqPcwDwYDVR0TAQH/BAUwAwEB/zAFBgMrZXAD
+      QQB3E36IX0SuHKs4LOzAHyb+OIll8/qkZ7HQHdzGDBiuP+kYiXxWJSJfLpd+PGBg
+      qp6jG1RSYexs/RUxA7Ruof4P
+      -----END CERTIFICATE-----
+      """;
 
   @TempDir Path path;
   private ClusterDirectory directory;
@@ -43,13 +56,13 @@ class CredentialsTest {
         directory.getCertificateFile(),
         StandardCopyOption.REPLACE_EXISTING);
 
-    assertThatThrownBy(() -> Credentials.readForNode(directory, ADDRESS))
+    assertThatThrownBy(() -> Credentials.readForNode(directory))
         .hasMessageContainingAll("cluster.key is not the private key", "cluster.crt");
   }
 
   @Test
   void halfReplacedIdentityIsReportedAndNotUsed() throws IOException {
-    Credentials credentials = Credentials.readForNode(directory, ADDRESS);
+    Credentials credentials = Credentials.readForNode(directory);
     SslContext initialContext = credentials.getServerContext();
 
     Files.copy(
@@ -70,6 +83,16 @@ class CredentialsTest {
     assertThat(credentials.describeProblem()).isEmpty();
   }
 
+  @Test
+  void unsupportedKeyTypeIsReportedInTheFirstStepOfARenewal() throws IOException {
+    Credentials credentials = Credentials.readForNode(directory);
+
+    Files.writeString(directory.getAlternateCertificateFile(), ED25519_CERTIFICATE);
+    credentials.reloadFiles();
+
+    assertThat(credentials.describeProblem().orElseThrow()).contains("alternate.crt", "[RSA, EC]");
+  }
+
   @ParameterizedTest
   @CsvSource({"-1, expired at", "29, expires at"})
   void expiryIsReported(int remainingDays, String expectedText) throws IOException {
@@ -79,7 +102,7 @@ class CredentialsTest {
     Files.writeString(directory.getCertificateFile(), identity.certificatePem());
     Files.writeString(directory.getPrivateKeyFile(), identity.privateKeyPem());
 
-    assertThat(Credentials.readForNode(directory, ADDRESS).describeProblem().orElseThrow())
+    assertThat(Credentials.readForNode(directory).describeProblem().orElseThrow())
         .contains(expectedText);
   }
 }
