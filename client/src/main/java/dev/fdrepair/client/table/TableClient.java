@@ -44,6 +44,7 @@ public final class TableClient {
   private final Map<Long, Integer> shardCountsByTableId = new ConcurrentHashMap<>();
 
   private final Map<Integer, WriteSession> sessionsByShard = new ConcurrentHashMap<>();
+  private final TransactionWindow transactionWindow;
 
   public TableClient(
       Environment environment,
@@ -54,6 +55,7 @@ public final class TableClient {
     this.transport = transport;
     this.controller = controller;
     this.admin = admin;
+    this.transactionWindow = new TransactionWindow(environment.scheduler());
   }
 
   /** Returns a handle of {@code table} without contacting the cluster. */
@@ -85,6 +87,10 @@ public final class TableClient {
 
   void recordGlobalIndexes(long tableId, List<GlobalIndexKey> globalIndexes) {
     globalIndexesByTableId.put(tableId, globalIndexes);
+  }
+
+  TransactionWindow getTransactionWindow() {
+    return transactionWindow;
   }
 
   Disk getDisk() {

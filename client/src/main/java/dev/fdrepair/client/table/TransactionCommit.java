@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,11 @@ final class TransactionCommit {
   private final TableContext table;
   private final Scheduler scheduler;
   private final long deadlineNanos;
+  private final long sequence;
   private long backoffMicros = FIRST_BACKOFF_MICROS;
+
+  /** Whether a shard has refused the latest attempt for its load. */
+  private boolean isOverloaded;
 
   TransactionCommit(List<Part> parts) {
     primary = parts.getFirst();
@@ -63,6 +68,7 @@ final class TransactionCommit {
     table = primary.table();
     scheduler = table.client().getScheduler();
     deadlineNanos = scheduler.getNanoTime() + table.timeout().toNanos();
+    sequence = table.client().getTransactionWindow().allocateSequence();
     RowLimits.checkLimit(
         "the number of mutations in the write",
         parts.stream().mapToLong(part -> part.indexes().size()).sum(),
@@ -85,8 +91,16 @@ final class TransactionCommit {
   }
 
   private void startAttempt(CompletableFuture<WriteResult> result) {
+    // An attempt that started shortly before the deadline would end with an unknown outcome.
+    Duration maxWait = getRemainingTime().dividedBy(2);
     Futures.onCompletion(
-        TableContext.startOperation(this::runAttempt),
+        table
+            .client()
+            .getTransactionWindow()
+            .acquirePermit(sequence, maxWait)
+            .thenCompose(permit ->
+                TableContext.startOperation(this::runAttempt)
+                    .whenComplete((_, _) -> permit.release(isOverloaded))),
         (outcome, failure) -> {
           if (failure != null) {
             result.completeExceptionally(failure);
@@ -105,9 +119,13 @@ final class TransactionCommit {
     if (backoff.compareTo(getRemainingTime()) >= 0) {
       result.completeExceptionally(
           new FdRepairException(
-              ErrorCode.UNAVAILABLE,
-              "the transaction conflicted with other transactions or with an operation's commit for %d ms; nothing was written"
-                  .formatted(table.timeout().toMillis())));
+              isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+              "%s for %d ms; nothing was written"
+                  .formatted(
+                      isOverloaded
+                          ? "a shard had too many open transactions"
+                          : "the transaction conflicted with other transactions or with an operation's commit",
+                      table.timeout().toMillis())));
     } else {
       Futures.onCompletion(table.getRouter().delay(backoff), (_, _) -> startAttempt(result));
     }
@@ -116,6 +134,7 @@ final class TransactionCommit {
   /** Yields nothing after a conflict. */
   @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
   private CompletableFuture<Optional<WriteResult>> runAttempt() {
+    isOverloaded = false;
     var attempt = new Attempt();
     List<CompletableFuture<WriteResponse>> responses =
         secondaries.stream().map(attempt::preparePart).toList();
@@ -151,7 +170,7 @@ final class TransactionCommit {
   private final class Attempt {
     private final WriteSession session = table.client().getSession(primary.request().getShard());
     private final WriteId commitId = session.beginWrite();
-    private final List<Integer> preparedShards =
+    private List<Integer> preparedShards =
         secondaries.stream().map(part -> part.request().getShard()).distinct().toList();
     private @Nullable WriteResponse commitResponse;
 
@@ -177,6 +196,13 @@ final class TransactionCommit {
     }
 
     CompletableFuture<Optional<WriteResult>> commitIfPrepared(List<WriteResponse> responses) {
+      isOverloaded = responses.stream().anyMatch(WriteResponse::getIsOverloaded);
+      preparedShards =
+          IntStream.range(0, responses.size())
+              .filter(index -> responses.get(index).getStatus() != Status.CONFLICT)
+              .mapToObj(index -> secondaries.get(index).request().getShard())
+              .distinct()
+              .toList();
       Map<Long, Long> operationIdsByTableId = new HashMap<>();
       for (int index = 0; index < responses.size(); index++) {
         WriteResponse response = responses.get(index);

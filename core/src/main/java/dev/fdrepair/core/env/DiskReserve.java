@@ -29,6 +29,14 @@ public final class DiskReserve {
     }
   }
 
+  /**
+   * Returns how much of {@code usableBytes} row writes may add to the logs. Half of the reserve
+   * stays for elections, checkpoints and the commands that free space.
+   */
+  public static long getRowWriteBytes(long usableBytes) {
+    return usableBytes - RESERVED_BYTES / 2;
+  }
+
   /** Whether the free space is less than the reserve. */
   public static boolean isFull(Disk disk, Path directory) {
     return disk.getUsableBytes(directory) < RESERVED_BYTES;

@@ -3,6 +3,7 @@ package dev.fdrepair.server.raft;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -33,6 +34,12 @@ public interface RaftGroup<R> {
 
   /** Whether the executor has been blocked for so long that {@link #getStatus} may be outdated. */
   boolean isStalled();
+
+  /**
+   * On the leader, returns the free space that a majority of the voters has, counting only those
+   * that respond. It is empty unless their disks are nearly full.
+   */
+  OptionalLong findMajorityFreeBytes();
 
   /** Proposes a command that names no files. */
   default CompletableFuture<R> propose(ByteString command) {

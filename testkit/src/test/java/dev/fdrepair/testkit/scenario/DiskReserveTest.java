@@ -5,8 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +60,38 @@ class DiskReserveTest {
       assertThat(fixture.awaitPass(number).getAbortReason()).isEmpty();
       fixture.simulation.runFor(Duration.ofSeconds(20));
       assertThat(fixture.countViolations()).isEqualTo(isUndo ? 10 : 0);
+    }
+  }
+
+  /** With two small disks, the leader's own free space does not show the majority's. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void rowWritesLeaveSpaceForReadsAndADrop(int smallDiskCount) {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(10);
+      Table table = fixture.client.openTable(TABLE);
+      for (int node = 0; node < smallDiskCount; node++) {
+        SimulatedDisk disk = fixture.cluster.getDisk(node);
+        disk.setCapacityBytes(disk.getUsedBytes() + (36 << 20));
+      }
+      fixture.simulation.runFor(Duration.ofSeconds(10));
+      var random = new Random(1);
+      var bytes = new byte[200_000];
+
+      assertThatThrownBy(
+              () -> {
+                for (int row = 0; row < 300; row++) {
+                  random.nextBytes(bytes);
+                  table.put(Key.of("new" + row), Map.of("city", HexFormat.of().formatHex(bytes)));
+                }
+              })
+          .hasMessageContaining("are full")
+          .isInstanceOfSatisfying(
+              FdRepairException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.OVERLOADED));
+
+      assertThat(table.get(Key.of("new0"))).isPresent();
+      fixture.admin.dropTable(TABLE);
     }
   }
 

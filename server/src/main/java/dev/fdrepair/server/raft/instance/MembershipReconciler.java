@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft.instance;
 
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.server.raft.group.RaftTiming;
 import dev.fdrepair.server.raft.group.ReplicaParts;
 import dev.fdrepair.server.raft.log.Endpoint;
@@ -83,6 +84,29 @@ final class MembershipReconciler {
     } else {
       freeBytesByImpairedNode.remove(nodeId);
     }
+  }
+
+  /**
+   * See {@code RaftGroup.findMajorityFreeBytes}. A report of 0 bytes is that of a draining node.
+   */
+  OptionalLong computeMajorityFreeBytes(long localFreeBytes) {
+    if (freeBytesByImpairedNode.isEmpty() && localFreeBytes == 0) {
+      return OptionalLong.empty();
+    }
+    Collection<RaftEndpoint> voters = node.state().votingMembers();
+    return voters.stream()
+        .filter(this::isResponsive)
+        .map(voter ->
+            voter.equals(node.getLocalEndpoint())
+                ? localFreeBytes
+                : getFreeBytes(Endpoint.getReplica(voter).node()))
+        .map(freeBytes -> freeBytes == 0 ? Long.MAX_VALUE : freeBytes)
+        .sorted(Comparator.reverseOrder())
+        .skip(voters.size() / 2)
+        .mapToLong(Long::longValue)
+        .limit(1)
+        .filter(DiskReserve::isNearlyFull)
+        .findFirst();
   }
 
   void recordStartState(int nodeId, boolean isStarting) {

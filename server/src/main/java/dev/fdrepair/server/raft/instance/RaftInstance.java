@@ -48,6 +48,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -63,6 +64,11 @@ public final class RaftInstance<R> implements MessageSender.Owner {
 
   /** Periodic reports are unused, and cannot be turned off. */
   private static final int REPORT_PERIOD_SECONDS = 1_000_000;
+
+  /**
+   * Writes can use up the reserve between two maintenances, so this many bytes cause a measurement.
+   */
+  private static final long MAX_UNMEASURED_BYTES = 256 << 10;
 
   private final ReplicaParts<R> parts;
   private final LogStore log;
@@ -86,6 +92,8 @@ public final class RaftInstance<R> implements MessageSender.Owner {
   private volatile boolean isCaughtUp;
   private boolean hasImpairedDisk;
   private long impairedDiskFreeBytes;
+  private long unmeasuredBytes;
+  private volatile OptionalLong majorityFreeBytes = OptionalLong.empty();
 
   /** The term in which this replica leads, or 0. */
   private int leaderTerm;
@@ -216,6 +224,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
             message.getSender().getNode(),
             message.getHasImpairedDisk(),
             message.getImpairedDiskFreeBytes());
+        updateMajorityFreeBytes();
         reconciler.recordStartState(message.getSender().getNode(), message.getIsStarting());
         throttle.recordAcknowledgement(
             Endpoint.fromMessage(message.getSender()), message.getAppendSuccess());
@@ -223,6 +232,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
       receiver.receiveMessage(message, isCaughtUp);
       if (message.hasAppend()) {
         liveness.recordAppend();
+        recordAppendedBytes(message.getSerializedSize());
       } else if (message.hasVoteRequest()
           && Endpoint.fromMessage(message.getSender()).equals(node.state().votedEndpoint())) {
         electionTimer.recordVote();
@@ -248,7 +258,39 @@ public final class RaftInstance<R> implements MessageSender.Owner {
       }
       throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
       proposer.appendBatch(proposals);
+      recordAppendedBytes(byteCount);
     }
+  }
+
+  /** Thread-safe. */
+  public OptionalLong findMajorityFreeBytes() {
+    return majorityFreeBytes;
+  }
+
+  private void recordAppendedBytes(long byteCount) {
+    unmeasuredBytes += byteCount;
+    if (unmeasuredBytes >= MAX_UNMEASURED_BYTES) {
+      measureDisk();
+    }
+  }
+
+  /** Only a hung disk has 0 free bytes, so that the leader can tell it from a full one. */
+  private void measureDisk() {
+    long freeBytes =
+        parts.context().isDiskHung().getAsBoolean()
+            ? 0
+            : Math.max(1, parts.context().disk().getUsableBytes(parts.directory()));
+    hasImpairedDisk = DiskReserve.isNearlyFull(freeBytes);
+    impairedDiskFreeBytes = hasImpairedDisk ? freeBytes : 0;
+    unmeasuredBytes = 0;
+    updateMajorityFreeBytes();
+  }
+
+  private void updateMajorityFreeBytes() {
+    majorityFreeBytes =
+        node.state().leaderState() == null
+            ? OptionalLong.empty()
+            : reconciler.computeMajorityFreeBytes(impairedDiskFreeBytes);
   }
 
   /** Thread-safe. */
@@ -357,12 +399,7 @@ public final class RaftInstance<R> implements MessageSender.Owner {
 
   /** Does the periodic work that MicroRaft's own timers do not. */
   public void runMaintenance() {
-    long freeBytes =
-        parts.context().isDiskHung().getAsBoolean()
-            ? 0
-            : parts.context().disk().getUsableBytes(parts.directory());
-    hasImpairedDisk = DiskReserve.isNearlyFull(freeBytes);
-    impairedDiskFreeBytes = hasImpairedDisk ? freeBytes : 0;
+    measureDisk();
     if (!isCaughtUp) {
       guard.refreshReports(this::checkCatchUp);
     } else if (isLeader()) {

@@ -21,6 +21,7 @@ import dev.fdrepair.server.raft.instance.RaftInstance;
 import dev.fdrepair.server.raft.log.Command;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -109,6 +110,14 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
   @Override
   public boolean isStalled() {
     return lifecycle.findInstance().filter(RaftInstance::isStalled).isPresent();
+  }
+
+  @Override
+  public OptionalLong findMajorityFreeBytes() {
+    return lifecycle
+        .findInstance()
+        .map(RaftInstance::findMajorityFreeBytes)
+        .orElse(OptionalLong.empty());
   }
 
   /** Like {@link #getStatus}, but not ACTIVE if the replica has been unable to store entries. */

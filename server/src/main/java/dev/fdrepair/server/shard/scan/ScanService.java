@@ -83,7 +83,8 @@ public final class ScanService {
         memory.wrapPageHandler(
             token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
     dispatcher.register(
-        RowMethods.OPEN_CUT, request -> replicas.apply(request.getShard()).openCut(request));
+        RowMethods.OPEN_CUT,
+        memory.wrapHandler((request, _) -> replicas.apply(request.getShard()).openCut(request)));
     dispatcher.register(
         RowMethods.RENEW_CUT,
         request -> {

@@ -5,7 +5,6 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.TransactionOutcome;
-import java.util.concurrent.CompletableFuture;
 
 /** What applying a command tells its proposer. */
 public sealed interface CommandResult {
@@ -24,7 +23,7 @@ public sealed interface CommandResult {
    * The command was not executed, because of prepared transactions. It can be repeated after {@code
    * release}.
    */
-  record Blocked(CompletableFuture<?> release) implements CommandResult {}
+  record Blocked(Blocker release) implements CommandResult {}
 
   /** The primary shard's final decision on a transaction. */
   record Decided(TransactionOutcome outcome) implements CommandResult {}

@@ -63,12 +63,17 @@ public final class ShardReplica {
   private static final WriteResponse HELD =
       WriteResponse.newBuilder().setStatus(WriteResponse.Status.CONFLICT).build();
 
+  private static final WriteResponse OVERLOADED = HELD.toBuilder().setIsOverloaded(true).build();
+
   private final Scheduler scheduler;
   private final MappingReclaimer mappings;
   private final RaftGroup<CommandResult> group;
   private final ShardStateMachine stateMachine;
   private final DecisionFetcher decisions;
   private final TransactionHolds holds;
+  private final TransactionAdmission admission;
+  private final BlockedRequests blockedRequests;
+  private final LogSpace logSpace;
   private final TransactionFinisher finisher;
   private final Announcer announcer;
   private final ViewReader views;
@@ -91,6 +96,9 @@ public final class ShardReplica {
     this.decisions = decisions;
     this.views = new ViewReader(group.getId().value(), stateMachine);
     this.holds = new TransactionHolds(scheduler);
+    this.admission = new TransactionAdmission(scheduler::getNanoTime);
+    this.blockedRequests = new BlockedRequests(scheduler);
+    this.logSpace = new LogSpace(group);
     this.finisher = new TransactionFinisher(scheduler, controller, this);
     this.announcer = new Announcer(scheduler, controller, this);
     stateMachine.setPendingWorkListener(() -> {
@@ -310,11 +318,35 @@ public final class ShardReplica {
     if (holds.isHeld(request)) {
       return CompletableFuture.completedFuture(HELD);
     }
+    if (request.hasPrepare()) {
+      return switch (admission.admitPart(request)) {
+        case TransactionAdmission.Permit permit -> preparePart(request, timeMillis, permit);
+        case TransactionAdmission.Refusal refusal ->
+            CompletableFuture.completedFuture(
+                refusal == TransactionAdmission.Refusal.OVERLOADED ? OVERLOADED : HELD);
+      };
+    }
     CompletableFuture<WriteResponse> response = executeWrite(request, timeMillis);
     return request.hasCommit()
         ? response.thenCompose(
             result -> finisher.publishCommit(request.getId()).thenApply(_ -> result))
         : response;
+  }
+
+  /** Releases {@code permit} once the step has failed or its part has been finished. */
+  private CompletableFuture<WriteResponse> preparePart(
+      WriteRequest request, long timeMillis, TransactionAdmission.Permit permit) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(_ -> executeWrite(request, timeMillis))
+        .whenComplete((_, _) -> {
+          List<ShardTransactions.Part> parts =
+              getTransactions().listParts(request.getPrepare().getCommitId());
+          if (parts.isEmpty()) {
+            permit.release();
+          } else {
+            Futures.onCompletion(parts.getLast().release(), (_, _) -> permit.release());
+          }
+        });
   }
 
   private CompletableFuture<WriteResponse> executeWrite(WriteRequest request, long timeMillis) {
@@ -327,12 +359,15 @@ public final class ShardReplica {
         .thenAccept(table -> admitWrite(table, request))
         .thenCompose(_ -> resolveKnownOperation(selectLiveTable(tableId)))
         .thenCompose(operationId ->
-            proposeWrite(
-                WriteCommand.newBuilder()
-                    .setRequest(request)
-                    .setTimeMillis(timeMillis)
-                    .setMaxRowBytes(RowLimits.MAX_ROW_BYTES),
-                operationId));
+            logSpace.admitWrite(
+                request,
+                () ->
+                    proposeWrite(
+                        WriteCommand.newBuilder()
+                            .setRequest(request)
+                            .setTimeMillis(timeMillis)
+                            .setMaxRowBytes(RowLimits.MAX_ROW_BYTES),
+                        operationId)));
   }
 
   /** Appends {@code command}. The future fails if the state machine rejects it. */
@@ -374,14 +409,15 @@ public final class ShardReplica {
   }
 
   /** Fails with UNAVAILABLE, because the waiting request has not been executed. */
-  private CompletableFuture<?> awaitRelease(CompletableFuture<?> release) {
-    return scheduler
-        .withTimeout(release, LOCK_TIMEOUT, "the wait")
-        .exceptionally(failure -> {
-          throw new FdRepairException(
-              ErrorCode.UNAVAILABLE,
-              group.getId() + " is waiting for the outcome of a transaction or a split",
-              failure);
+  private CompletableFuture<?> awaitRelease(Blocker blocker) {
+    return blockedRequests
+        .awaitRelease(blocker, LOCK_TIMEOUT)
+        .thenAccept(isReleased -> {
+          if (!isReleased) {
+            throw new FdRepairException(
+                ErrorCode.UNAVAILABLE,
+                group.getId() + " is waiting for the outcome of a transaction or a split");
+          }
         });
   }
 
@@ -438,7 +474,7 @@ public final class ShardReplica {
                 CompletableFuture.completedFuture(table)
                     .thenApply(_ -> {
                       table.checkShardCount(read.view());
-                      checkState(findLockHolders(table, read).isEmpty());
+                      checkState(findLocks(table, read).isEmpty());
                       return UnreadablePageException.checkResult(read.reader().apply(table));
                     }))
             .orElse(null);
@@ -453,27 +489,30 @@ public final class ShardReplica {
           .thenCompose(operationId -> readAfterBarrier(read, operationId));
     }
     table.checkShardCount(read.view());
-    List<ShardTransactions.Part> lockHolders = findLockHolders(table, read);
-    if (lockHolders.isEmpty()) {
+    Optional<Blocker> locks = findLocks(table, read);
+    if (locks.isEmpty()) {
       return CompletableFuture.completedFuture(read.reader().apply(table));
     }
     // A part that is prepared later had not committed when the read arrived.
-    return awaitRelease(ShardTransactions.combineReleases(lockHolders))
+    return awaitRelease(locks.get())
         .thenCompose(_ ->
             readAfterBarrier(
                 new Read<>(read.view(), List.of(), read.reader()), undecidedOperationId));
   }
 
-  private List<ShardTransactions.Part> findLockHolders(ShardTable table, Read<?> read) {
+  private Optional<Blocker> findLocks(ShardTable table, Read<?> read) {
     ShardTransactions transactions = getTransactions();
     long tableId = read.view().getTableId();
     if (transactions.isEmpty() || !table.isLive(read.view()) || views.isCut(read.view())) {
-      return List.of();
+      return Optional.empty();
     }
     List<ByteString> keys = read.keys();
-    return keys == null
-        ? transactions.listParts(tableId)
-        : transactions.findLockHolders(tableId, table.getSchema(), keys);
+    Blocker locks =
+        keys == null
+            ? transactions.combineTableReleases(tableId)
+            : ShardTransactions.combineReleases(
+                transactions.findLockHolders(tableId, table.getSchema(), keys));
+    return locks.findPendingFuture().map(_ -> locks);
   }
 
   private void admitWrite(ShardTable table, WriteRequest request) {

@@ -14,7 +14,6 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.shard.proto.ShardCommandOrBuilder;
 import dev.fdrepair.server.shard.proto.StoredTransactions;
 import dev.fdrepair.server.shard.proto.StoredTransactions.CommitRecord;
@@ -23,8 +22,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
@@ -45,6 +46,8 @@ final class ShardTransactions {
   private final Map<LockedRow, Part> partsByRow = new HashMap<>();
   private final Map<TransactionKey, CommitRecord> commitRecords = new LinkedHashMap<>();
   private final Map<Long, Long> appliedPositionsByTableId = new ConcurrentSkipListMap<>();
+  private final Map<Long, NavigableMap<Long, Part>> partsByTableIdAndSequence = new HashMap<>();
+  private long nextSequence;
   private long preparedBytes;
 
   /** Spares point reads and writes the lock of this object. */
@@ -57,8 +60,15 @@ final class ShardTransactions {
     }
   }
 
-  /** {@code release} completes when this replica has applied or discarded the part. */
-  record Part(PreparedPart stored, List<LockedRow> rows, CompletableFuture<Boolean> release) {
+  /**
+   * {@code release} completes when this replica has applied or discarded the part. {@code sequence}
+   * orders the parts by their arrival at this replica.
+   */
+  record Part(
+      PreparedPart stored,
+      List<LockedRow> rows,
+      CompletableFuture<Boolean> release,
+      long sequence) {
     WriteRequest getRequest() {
       return stored.getCommand().getRequest();
     }
@@ -113,9 +123,25 @@ final class ShardTransactions {
     return Lists.transform(request.getMutationsList(), RowMutation::getKey);
   }
 
-  /** Returns a future that completes once this replica has finished all {@code parts}. */
-  static CompletableFuture<?> combineReleases(List<Part> parts) {
-    return Futures.collectResults(Lists.transform(parts, Part::release));
+  /** Returns a blocker that ends once this replica has finished all {@code parts}. */
+  static Blocker combineReleases(List<Part> parts) {
+    // The last part is likely to be finished last, which saves wake-ups.
+    return () ->
+        parts.reversed().stream()
+            .flatMap(part -> Blocker.of(part.release()).findPendingFuture().stream())
+            .findFirst();
+  }
+
+  /** Like {@link #combineReleases}, for the parts that a table has now, in constant memory. */
+  synchronized Blocker combineTableReleases(long tableId) {
+    long endSequence = nextSequence;
+    return () -> findLastPart(tableId, endSequence).map(Part::release);
+  }
+
+  private synchronized Optional<Part> findLastPart(long tableId, long endSequence) {
+    return Optional.ofNullable(partsByTableIdAndSequence.get(tableId))
+        .map(parts -> parts.lowerEntry(endSequence))
+        .map(Map.Entry::getValue);
   }
 
   /** Locks the rows of {@code stored}, also those of its skipped mutations. */
@@ -125,7 +151,11 @@ final class ShardTransactions {
         new Part(
             stored,
             decodeRows(request.getTableId(), schema, listKeys(request)),
-            new CompletableFuture<>());
+            new CompletableFuture<>(),
+            nextSequence++);
+    partsByTableIdAndSequence
+        .computeIfAbsent(request.getTableId(), _ -> new TreeMap<>())
+        .put(part.sequence(), part);
     partsByTransaction.put(TransactionKey.of(request.getPrepare().getCommitId()), part);
     part.rows().forEach(row -> partsByRow.put(row, part));
     preparedBytes += request.getSerializedSize();
@@ -143,6 +173,12 @@ final class ShardTransactions {
         partsByTransaction
             .get(TransactionKey.of(part.getRequest().getPrepare().getCommitId()))
             .remove(part);
+        partsByTableIdAndSequence.computeIfPresent(
+            part.getRequest().getTableId(),
+            (_, tableParts) -> {
+              tableParts.remove(part.sequence());
+              return tableParts.isEmpty() ? null : tableParts;
+            });
         part.rows().forEach(partsByRow::remove);
         preparedBytes -= part.getRequest().getSerializedSize();
       }

@@ -84,6 +84,11 @@ public final class TransactionFinisher {
 
   /** Discards the parts of a transaction whose client knows that it cannot commit. */
   public CompletableFuture<TransactionOutcome> abortParts(WriteId commitId) {
+    // A refused transaction must cost no log entry. A part that is applied later becomes overdue.
+    if (replica.getTransactions().listParts(commitId).isEmpty()
+        && replica.getGroup().getStatus().isLeader()) {
+      return CompletableFuture.completedFuture(TransactionOutcome.getDefaultInstance());
+    }
     return appendStep(createFinishStep(commitId, TransactionOutcome.getDefaultInstance()));
   }
 

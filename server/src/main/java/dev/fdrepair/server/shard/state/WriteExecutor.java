@@ -72,7 +72,7 @@ record WriteExecutor(
     if (hasConflict(table, request, lockHolders)) {
       response = createConflictResponse(position);
     } else if (table.participant().isPaused()) {
-      return new CommandResult.Blocked(table.participant().getPauseEnd());
+      return new CommandResult.Blocked(Blocker.of(table.participant().getPauseEnd()));
     } else if (!lockHolders.isEmpty()) {
       return new CommandResult.Blocked(ShardTransactions.combineReleases(lockHolders));
     } else {
