@@ -17,7 +17,15 @@ that before the map.
 | The active version | One value per process | A parameter of every file writer. A process is a node of one cluster |
 | Passes between builds | On the replicas of one build, or they wait | Versions for the exchange's messages. Two builds can also decide differently, which no message format solves. Draining the smaller side would move all leaders at the halfway point |
 
-A new cluster starts at `MINIMUM` too, so once that is below `LATEST`, it needs one `finalize`.
+### The version of a new cluster
+
+At first a new cluster started at `MINIMUM`. With version 9 that would have left every new user with the bugs of version 8 until a `finalize` for an upgrade that never happened.
+
+| Option | Verdict |
+|---|---|
+| A node with an empty disk starts at `LATEST` | Wrong: it may be a replacement in a cluster that can still go back |
+| The controller finalizes by itself while it has no table | An upgraded cluster can be empty too, and the first writes would race with it |
+| **`cluster.properties` records `founding_version`** | Chosen. Nodes and clients know it before their first message. The catalog adopts it from the first command, so no epoch changes |
 
 ## Measured
 
@@ -68,4 +76,3 @@ is [doubtful](../measurements/compilation-in-a-pass.md), so it was not adopted. 
 
 - The goal of 250 ms holds where a starting process does not take the others' cores, and is missed on one core per node. [Separate two-core machines](../measurements/rolling-restart-on-machines.md) were measured later.
 - Each start still deposes the leaders of the node's groups once.
-- The second build differs only in its version number. No format has yet been gated by the active version.
