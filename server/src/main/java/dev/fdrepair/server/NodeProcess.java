@@ -197,7 +197,8 @@ public final class NodeProcess implements AutoCloseable {
     HttpEndpoint.start(listeners, metrics, pagesByPath);
     resources.register(
         SqlServer.start(
-                new SqlServer.Context(listeners, client, options.dataDirectory(), metrics),
+                new SqlServer.Context(
+                    options.raft().nodeId(), listeners, client, options.dataDirectory(), metrics),
                 dispatcher)
             ::close);
     // Runs first, while the node still serves its clients.

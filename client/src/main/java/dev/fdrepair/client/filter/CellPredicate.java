@@ -8,7 +8,6 @@ import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** One term of a filter, as a test of a single cell. */
 @FunctionalInterface
 interface CellPredicate {
-  /** A longer cell is not a number, which bounds the cost of parsing it. */
-  int MAX_NUMBER_BYTES = 128;
-
   boolean matches(@Nullable Value cell);
 
   /** Compiles a term, or throws INVALID_INPUT. */
@@ -39,7 +35,7 @@ interface CellPredicate {
     Predicate<BigDecimal> comparison =
         compileComparison(
             term.getOperator(), values.stream().map(CellPredicate::parseOperand).toList());
-    return cell -> cell != null && parseNumber(cell).filter(comparison).isPresent();
+    return cell -> cell != null && CellNumbers.parseNumber(cell).filter(comparison).isPresent();
   }
 
   private static <T extends Comparable<T>> Predicate<T> compileComparison(
@@ -66,20 +62,10 @@ interface CellPredicate {
   }
 
   private static BigDecimal parseOperand(Value value) {
-    return parseNumber(value)
+    return CellNumbers.parseNumber(value)
         .orElseThrow(() ->
             new FdRepairException(
                 ErrorCode.INVALID_INPUT,
                 "a numeric filter has an operand that is not a decimal number"));
-  }
-
-  private static Optional<BigDecimal> parseNumber(Value value) {
-    try {
-      return value.getLength() > MAX_NUMBER_BYTES
-          ? Optional.empty()
-          : Optional.of(new BigDecimal(value.toString()));
-    } catch (NumberFormatException _) {
-      return Optional.empty();
-    }
   }
 }

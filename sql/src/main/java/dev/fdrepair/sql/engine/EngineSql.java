@@ -23,6 +23,18 @@ public final class EngineSql {
     return "'" + text.replace("'", "''") + "'";
   }
 
+  /** Turns PostgreSQL's text of a value into the engine's, which has the era after the date. */
+  public static String toEngineFormat(String text, SqlType type) {
+    return type.getCategory() == SqlType.Category.DATE && text.endsWith(" BC")
+        ? text.replaceFirst("(\\S+)(.*) BC", "$1 (BC)$2")
+        : text;
+  }
+
+  /** The inverse of {@link #toEngineFormat}, for a date or a timestamp. */
+  static String moveEraToEnd(String text) {
+    return text.contains(" (BC)") ? text.replace(" (BC)", "") + " BC" : text;
+  }
+
   /** Returns the table whose columns {@code c0, c1, ...} are the text of an input. */
   public static String formatScan(int inputIndex) {
     return ScanFunction.NAME + "(" + inputIndex + ")";

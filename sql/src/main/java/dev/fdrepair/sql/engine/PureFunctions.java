@@ -11,7 +11,10 @@ import dev.fdrepair.sql.type.SqlType;
 import dev.fdrepair.sql.type.TextFormat;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +46,26 @@ public final class PureFunctions {
           "initcap",
           "quote_ident");
 
+  /** A node of release 0.3.0 lacks these. */
+  private static final ImmutableSet<String> PARSER_NAMES =
+      ImmutableSet.of(
+          "format_instant",
+          "parse_value",
+          "try_parse_value",
+          "try_parse_numeric",
+          "compare_number");
+
   private PureFunctions() {}
+
+  /** Whether {@code sql} calls a function that only nodes of cluster version 9 are sure to have. */
+  public static boolean needsEngineParsers(String sql) {
+    return PARSER_NAMES.stream()
+        .anyMatch(name -> sql.contains(CallFunction.NAME + "(" + EngineSql.quoteText(name)));
+  }
 
   /** Whether {@link #callFunction} implements {@code name}. The session implements all others. */
   public static boolean isPure(String name) {
-    return NAMES.contains(name);
+    return NAMES.contains(name) || PARSER_NAMES.contains(name);
   }
 
   public static @Nullable String callFunction(String name, List<String> arguments) {
@@ -67,6 +85,21 @@ public final class PureFunctions {
                       name.equals("round") ? RoundingMode.HALF_UP : RoundingMode.DOWN));
       case "format_value" ->
           formatValue(first, SqlType.valueOf(arguments.get(1)), Integer.parseInt(arguments.get(2)));
+      case "format_instant" ->
+          EngineSql.toEngineFormat(
+              DateTimeText.formatInstant(
+                  Instant.EPOCH.plus(Long.parseLong(first), ChronoUnit.MICROS),
+                  ZoneId.of(arguments.get(1))),
+              SqlType.TIMESTAMPTZ);
+      case "parse_value" ->
+          CellValues.parseValue(
+              first, SqlType.valueOf(arguments.get(1)), ZoneId.of(arguments.get(2)));
+      case "try_parse_value" ->
+          CellValues.tryParseValue(
+              first, SqlType.valueOf(arguments.get(1)), ZoneId.of(arguments.get(2)));
+      case "try_parse_numeric" ->
+          CellValues.tryParseNumeric(first, RoundingMode.valueOf(arguments.get(1)));
+      case "compare_number" -> CellValues.compareNumber(first, arguments.get(1));
       // The engine's own error() is volatile, and so is refused in a window's ORDER BY.
       case "raise" -> throw new SqlException(SqlState.valueOf(first), "%s", arguments.get(1));
       case "repeat" -> GrowingText.repeat(first, Integer.parseInt(arguments.get(1)));
@@ -107,6 +140,7 @@ public final class PureFunctions {
         BigDecimal number = new BigDecimal(text).stripTrailingZeros();
         yield number.setScale(Math.max(scale, number.scale())).toPlainString();
       }
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> EngineSql.moveEraToEnd(text);
       case INTERVAL -> formatInterval(text);
       case INT2VECTOR, OIDVECTOR -> String.join(" ", ArrayText.parseElements(text));
       default ->

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Executes a fragment on this node. Its scan is local if this node leads the shard. */
-public record FragmentExecutor(FdRepairClient client, Engine engine) {
+public record FragmentExecutor(FdRepairClient client, Engine engine, int nodeId) {
   RowStream execute(Fragment fragment, MemoryAccount memory) {
     Table table = client.openTable(fragment.getTable()).withResultMemory(() -> memory);
     Map<Integer, EngineQuery.Input> inputs = new HashMap<>();

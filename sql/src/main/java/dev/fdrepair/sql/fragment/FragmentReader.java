@@ -5,9 +5,11 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.sql.engine.PureFunctions;
 import dev.fdrepair.sql.fragment.proto.Fragment;
 import dev.fdrepair.sql.fragment.proto.FragmentPage;
 import dev.fdrepair.sql.fragment.proto.FragmentRequest;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FragmentReader extends AbstractIterator<List<@Nullable Value>> {
   private static final int MAX_ATTEMPTS = 4;
+  private static final int MAX_FIXED_NODE_OPEN_COUNT = 8;
   private static final Duration CALL_TIMEOUT = FragmentService.MAX_WAIT.multipliedBy(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final int TOTAL_PAGE_BYTES = 2 << 20;
@@ -37,6 +40,10 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
   private static final int MAX_PAGE_BYTES = 128 << 10;
 
   private final FdRepairClient client;
+
+  /** This node, if the shards' leaders may run a release that cannot execute the fragment. */
+  private final @Nullable Integer fixedNodeId;
+
   private final TableView view;
   private final Fragment fragment;
   private final MemoryAccount memory;
@@ -46,16 +53,24 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
   private Iterator<List<@Nullable Value>> pageRows = Collections.emptyIterator();
 
   private FragmentReader(
-      FdRepairClient client,
+      FragmentExecutor executor,
       TableView view,
       Fragment fragment,
       List<Integer> shards,
       MemoryAccount memory) {
+    this.client = executor.client();
+    this.fixedNodeId =
+        !Release.getActiveVersion().hasWritePositionsInSplits()
+                && PureFunctions.needsEngineParsers(fragment.getSql())
+            ? executor.nodeId()
+            : null;
     int bytesPerShard = fragment.getSerializedSize() + MIN_PAGE_BYTES;
     this.maxOpenCount =
-        Math.clamp(memory.getLimitBytes() / 4 / bytesPerShard, 1, Math.max(1, shards.size()));
+        Math.clamp(
+            memory.getLimitBytes() / 4 / bytesPerShard,
+            1,
+            fixedNodeId != null ? MAX_FIXED_NODE_OPEN_COUNT : Math.max(1, shards.size()));
     int pageBytes = Math.clamp(TOTAL_PAGE_BYTES / maxOpenCount, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-    this.client = client;
     this.view = view;
     this.fragment = fragment.toBuilder().setPageBytes(pageBytes).build();
     this.shards = shards.iterator();
@@ -65,7 +80,7 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
 
   /** Runs {@code fragment}, which names no table yet, on the rows that match {@code filter}. */
   public static RowStream readRows(
-      FdRepairClient client,
+      FragmentExecutor executor,
       ShardedTable table,
       Filter filter,
       Fragment.Builder fragment,
@@ -77,7 +92,7 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
         .setLimit(Long.MAX_VALUE);
     TableView view = table.view().withRequestShards();
     var reader =
-        new FragmentReader(client, view, fragment.build(), view.selectShards(filter), memory);
+        new FragmentReader(executor, view, fragment.build(), view.selectShards(filter), memory);
     return new RowStream(reader, reader::close);
   }
 
@@ -172,7 +187,10 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
           FragmentRequest.newBuilder()
               .setFragmentId(client.getEnvironment().random().nextLong())
               .build();
-      CompletableFuture<Integer> node = view.findLeaderAsync(shard);
+      CompletableFuture<Integer> node =
+          fixedNodeId != null
+              ? CompletableFuture.completedFuture(fixedNodeId)
+              : view.findLeaderAsync(shard);
       return new Attempt(request, node, new FragmentLease(client, request, node));
     }
 

@@ -7,6 +7,7 @@ import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
 import dev.fdrepair.sql.type.TextFormat;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
@@ -17,13 +18,26 @@ import org.jspecify.annotations.Nullable;
 final class Casts {
   private static final int MAX_PRECISION = 38;
 
-  /** Every element is quoted, and {@link PureFunctions#formatValue} removes the needless quotes. */
-  private static final Operator ARRAY_TO_TEXT =
-      Operator.of(
-          """
-          '{' || array_to_string(list_transform($0, lambda e: coalesce('"' || \
-          replace(replace(CAST(e AS VARCHAR), '\\', '\\\\'), '"', '\\"') || '"', 'NULL')), ',') || '}'\
-          """);
+  /**
+   * Quotes every element, whose text takes the place of $text. {@link PureFunctions#formatValue}
+   * removes the needless quotes.
+   */
+  private static final String ARRAY_TO_TEXT =
+      """
+      '{' || array_to_string(list_transform($0, lambda e: coalesce('"' || \
+      replace(replace($text, '\\', '\\\\'), '"', '\\"') || '"', 'NULL')), ',') || '}'\
+      """;
+
+  /** The engine omits the seconds of an offset, which some zones had until 1972. */
+  private static final String INSTANT_TO_TEXT =
+      """
+      CASE WHEN $0 < TIMESTAMPTZ '1973-01-01 00:00:00+00' AND isfinite($0) \
+      THEN fdrepair_call('format_instant', CAST(epoch_us($0) AS VARCHAR), current_setting('TimeZone')) \
+      ELSE CAST($0 AS VARCHAR) END\
+      """;
+
+  private static final Operator MOVE_ERA_TO_END =
+      Operator.of("regexp_replace($0, ' \\(BC\\)(.*)', '\\1 BC')");
 
   /** The engine alone would round 1.5, and accept 0x10. */
   private static final Operator CHECK_INTEGER =
@@ -33,9 +47,6 @@ final class Casts {
           THEN fdrepair_call('raise', 'INVALID_TEXT_REPRESENTATION', \
           'invalid input syntax for an integer: "' || $0 || '"') ELSE $0 END\
           """);
-
-  private static final String PARSE_NUMERIC =
-      "coalesce(" + EngineSql.formatPlainNumeric("$0") + ", CAST($0 AS %s))";
 
   private static final Operator TO_NUMERIC =
       Operator.of(EngineSql.formatCast("$0", SqlType.NUMERIC));
@@ -50,6 +61,10 @@ final class Casts {
   /** Returns the types that untyped parameters have been converted to, by index. */
   Map<Integer, SqlType> getParameterTypes() {
     return parameterTypes;
+  }
+
+  ZoneId getTimeZone() {
+    return context.getTimeZone();
   }
 
   static boolean isImplicit(SqlType from, SqlType to) {
@@ -131,8 +146,10 @@ final class Casts {
         "CAST($0 AS DECIMAL(%d, %d))"
             .formatted(Math.min(length, MAX_PRECISION), Math.min(scale, EngineSql.NUMERIC_SCALE));
     if (term instanceof Term.Column && term.type().isString()) {
-      // That spares a division of 128 bits. The second operand only raises the error.
-      String direct = "coalesce(TRY_%s, %s)".formatted(decimal.replace("$0", "$1"), decimal);
+      // That spares a division of 128 bits for a short, plain number.
+      String direct =
+          "coalesce(CASE WHEN %s IS NOT NULL THEN TRY_%s END, %s)"
+              .formatted(EngineSql.formatPlainNumeric("$1"), decimal.replace("$0", "$1"), decimal);
       return Operator.of(EngineSql.formatCast(direct, type))
           .apply(type, value, term)
           .withScale(scale);
@@ -154,7 +171,10 @@ final class Casts {
         return folded;
       }
     }
-    if (type.isString()) {
+    if (from.isString() && TextConversions.hasParser(type)) {
+      return TextConversions.parseText(term, type, getTimeZone());
+    }
+    if (type.isString() && type != SqlType.UUID) {
       return formatAsText(term, type);
     }
     checkConvertible(from, type);
@@ -172,8 +192,11 @@ final class Casts {
           term,
           new Term.Constant(type.name(), SqlType.TEXT));
     }
-    if (from.isString() && type == SqlType.NUMERIC) {
-      return parseNumeric(term);
+    if (from.isArray()
+        && from.getElementType().isString()
+        && from.getElementType() != type.getElementType()
+        && (!type.getElementType().isString() || type == SqlType.UUID_ARRAY)) {
+      return parseElements(term, type);
     }
     Term operand = term;
     if (from.isString() && (type.isInteger() || type == SqlType.OID)) {
@@ -187,11 +210,11 @@ final class Casts {
     return Operator.of(EngineSql.formatCast("$0", type)).apply(type, operand);
   }
 
-  /** Only a column is worth evaluating several times. */
-  private static Term parseNumeric(Term text) {
-    String template = text instanceof Term.Column ? PARSE_NUMERIC : "CAST($0 AS %s)";
-    return Operator.of(template.formatted(EngineSql.formatType(SqlType.NUMERIC)))
-        .apply(SqlType.NUMERIC, text);
+  private Term parseElements(Term array, SqlType type) {
+    Term element = Operator.of("e").apply(SqlType.TEXT);
+    return Operator.of(
+            "list_transform($0, lambda e: " + cast(element, type.getElementType()).toSql() + ")")
+        .apply(type, array);
   }
 
   /** Returns the text that {@link PureFunctions#formatValue} turns into PostgreSQL's. */
@@ -205,8 +228,18 @@ final class Casts {
           term,
           new Term.Constant(type.name(), SqlType.TEXT));
     }
-    return (type.isArray() ? ARRAY_TO_TEXT : Operator.of("CAST($0 AS VARCHAR)"))
+    return Operator.of(
+            type.isArray()
+                ? ARRAY_TO_TEXT.replace("$text", formatEngineText("e", type.getElementType()))
+                : formatEngineText("$0", type))
         .apply(SqlType.TEXT, term);
+  }
+
+  /** Returns the SQL of the text from which the engine's cast restores {@code operand} exactly. */
+  static String formatEngineText(String operand, SqlType type) {
+    return type == SqlType.TIMESTAMPTZ
+        ? INSTANT_TO_TEXT.replace("$0", operand)
+        : EngineSql.formatCast(operand, SqlType.TEXT);
   }
 
   static Term.Call callJava(String name, Operator.Kind kind, SqlType type, Term... arguments) {
@@ -252,6 +285,7 @@ final class Casts {
     Term text = toEngineText(term);
     return switch (term.type()) {
       case NUMERIC, REAL, DOUBLE, INTERVAL -> formatInJava(text, term, type);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> MOVE_ERA_TO_END.apply(type, text);
       default ->
           term.type().isArray()
               ? formatInJava(text, term, type)

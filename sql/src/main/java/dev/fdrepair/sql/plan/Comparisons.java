@@ -3,17 +3,25 @@ package dev.fdrepair.sql.plan;
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.SqlType;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Binds comparisons. Every cell is text, so unlike PostgreSQL this compares text with a number or a
- * date: as such a value, to which any other text is like NULL.
+ * Binds comparisons. Every cell is text, so unlike PostgreSQL this compares text with a number, a
+ * date, a boolean or a UUID: as such a value, to which any other text is like NULL.
+ *
+ * @param looksUpKeys whether a key column equals only the text that INSERT would store for a
+ *     constant. That misses 017 for 17, so no negation may use the result.
  */
-record Comparisons(Casts casts) {
+record Comparisons(Casts casts, boolean looksUpKeys) {
   static final Set<String> OPERATORS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
+  Comparisons(Casts casts) {
+    this(casts, false);
+  }
 
   /** Uses only {@link Operator#IN}, {@link Operator#LESS} and {@link Operator#NOT}. */
   Term bindComparison(String operator, Term left, Term right) {
@@ -23,7 +31,7 @@ record Comparisons(Casts casts) {
               ? bindMembership(right, List.of(left))
               : bindMembership(left, List.of(right));
       case "<>" -> negate(bindComparison("=", left, right));
-      case "<" -> Operator.LESS.apply(SqlType.BOOLEAN, unifyOperands(left, right, false));
+      case "<" -> Operator.LESS.apply(SqlType.BOOLEAN, unifyOperands("<", left, right));
       case ">" -> bindComparison("<", right, left);
       case "<=" -> negate(bindComparison("<", right, left));
       default -> negate(bindComparison("<", left, right));
@@ -34,7 +42,7 @@ record Comparisons(Casts casts) {
   Term bindMembership(Term subject, List<Term> members) {
     Map<Term, List<Term>> operandsBySubject = new LinkedHashMap<>();
     for (Term member : members) {
-      List<Term> pair = unifyOperands(subject, member, true);
+      List<Term> pair = unifyOperands("=", subject, member);
       operandsBySubject
           .computeIfAbsent(pair.getFirst(), key -> Lists.newArrayList(key))
           .add(pair.getLast());
@@ -72,12 +80,12 @@ record Comparisons(Casts casts) {
   }
 
   /** Returns both operands in types that the engine compares as PostgreSQL would. */
-  List<Term> unifyOperands(Term left, Term right, boolean isEquality) {
-    if (isText(right) && !left.type().isString()) {
-      return unifyOperands(right, left, isEquality).reversed();
+  List<Term> unifyOperands(String operator, Term left, Term right) {
+    if (isText(right) && !isText(left)) {
+      return unifyOperands(mirrorOperator(operator), right, left).reversed();
     }
     SqlType type = right.type();
-    if (left.type().isString() && type.isString()) {
+    if (left.type().isString() && type.isString() && !(isText(left) && type == SqlType.UUID)) {
       return List.of(
           left.type() == SqlType.UNKNOWN ? castLike(left, right) : left,
           type == SqlType.UNKNOWN ? castLike(right, left) : right);
@@ -85,36 +93,60 @@ record Comparisons(Casts casts) {
     if (!isText(left)) {
       return casts.unifyTypes(List.of(left, right));
     }
-    boolean isKey =
-        left instanceof Term.Column column
-            && column.source() instanceof ScanSource scan
-            && scan.isKeyColumn(column.index());
-    if (right instanceof Term.Constant && (type == SqlType.BOOLEAN || (isKey && isEquality))) {
-      // Names the key that INSERT would store, because 17.0 or 017 could be on any shard.
+    if (looksUpKeys && isKeyLookup(left, right)) {
+      // The spellings 17.0 and 017 could be on any shard.
       return List.of(left, casts.cast(right, SqlType.TEXT));
     }
-    if (type.isNumber()) {
-      SqlType common =
-          type == SqlType.REAL || type == SqlType.DOUBLE ? SqlType.DOUBLE : SqlType.NUMERIC;
-      return List.of(
-          (common == SqlType.DOUBLE ? Operator.TRY_DOUBLE : Operator.TRY_NUMERIC)
-              .apply(common, left),
-          casts.cast(right, common));
+    if (type.isInteger() || type == SqlType.NUMERIC) {
+      return right instanceof Term.Constant constant && exceedsNumericScale(constant)
+          ? List.of(
+              TextConversions.COMPARE_NUMBER.apply(
+                  SqlType.INTEGER, left, casts.cast(constant, SqlType.TEXT)),
+              new Term.Constant("0", SqlType.INTEGER))
+          : List.of(
+              TextConversions.tryParseNumeric(left, operator), casts.cast(right, SqlType.NUMERIC));
     }
-    if (type.getCategory() == SqlType.Category.DATE) {
-      SqlType common = type == SqlType.DATE ? SqlType.TIMESTAMP : type;
-      return List.of(
-          Operator.of("TRY_CAST($0 AS " + EngineSql.formatType(common) + ")").apply(common, left),
-          casts.cast(right, common));
+    if (!TextConversions.hasParser(type) || type == SqlType.TIME || type == SqlType.INTERVAL) {
+      return casts.unifyTypes(List.of(left, right));
     }
-    return casts.unifyTypes(List.of(left, right));
+    SqlType common = type == SqlType.DATE ? SqlType.TIMESTAMP : type;
+    return List.of(
+        TextConversions.tryParseText(left, common, casts.getTimeZone()), casts.cast(right, common));
+  }
+
+  /** A timestamp or a boolean has no spelling that most files share. */
+  private static boolean isKeyLookup(Term text, Term value) {
+    SqlType type = value.type();
+    return text instanceof Term.Column column
+        && column.source() instanceof ScanSource scan
+        && scan.isKeyColumn(column.index())
+        && value instanceof Term.Constant
+        && type != SqlType.TIMESTAMP
+        && type != SqlType.TIMESTAMPTZ
+        && type != SqlType.BOOLEAN;
+  }
+
+  private static boolean exceedsNumericScale(Term.Constant constant) {
+    String text = constant.text();
+    return text != null
+        && constant.type() == SqlType.NUMERIC
+        && new BigDecimal(text).scale() > EngineSql.NUMERIC_SCALE;
+  }
+
+  private static String mirrorOperator(String operator) {
+    return switch (operator) {
+      case "<", "<=" -> operator.replace('<', '>');
+      case ">", ">=" -> operator.replace('>', '<');
+      default -> operator;
+    };
   }
 
   private Term castLike(Term term, Term other) {
-    return casts.cast(term, other.type() == SqlType.REGPROC ? SqlType.REGPROC : SqlType.TEXT);
+    SqlType type = other.type();
+    return casts.cast(term, type == SqlType.REGPROC || type == SqlType.UUID ? type : SqlType.TEXT);
   }
 
   private static boolean isText(Term term) {
-    return term.type().isString() && term.type() != SqlType.UNKNOWN;
+    return term.type().isString() && term.type() != SqlType.UNKNOWN && term.type() != SqlType.UUID;
   }
 }

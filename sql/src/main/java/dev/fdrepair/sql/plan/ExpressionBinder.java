@@ -45,7 +45,7 @@ final class ExpressionBinder {
           AggregateBinder.accepts(call)
               ? new AggregateBinder(this, planner, call).bindCall()
               : bindCall(call.name(), bindAll(call.arguments()));
-      case Expression.Quantified quantified -> bindQuantified(quantified);
+      case Expression.Quantified quantified -> bindQuantified(quantified, comparisons);
       case Expression.Subquery subquery ->
           new SubqueryBinder(planner, scope, subquery.query()).bindValue(subquery.kind());
       case Expression.Wildcard _ -> throw SqlException.ofUnsupported("* inside an expression");
@@ -62,6 +62,49 @@ final class ExpressionBinder {
 
   Term bindCondition(Expression expression, String clause) {
     return toCondition(bind(expression), clause);
+  }
+
+  /** Binds WHERE or ON, whose equalities outside any negation may look up keys. */
+  Term bindFilter(Expression expression, String clause) {
+    var lookups = new Comparisons(casts, true);
+    if (expression instanceof Expression.Quantified quantified
+        && !quantified.isAll()
+        && isClientValue(quantified.right())) {
+      return bindQuantified(quantified, lookups);
+    }
+    if (!(expression instanceof Expression.Call call)
+        || !call.modifiers().equals(Expression.Modifiers.NONE)
+        || call.arguments().size() < 2) {
+      return bindCondition(expression, clause);
+    }
+    String name = call.name();
+    List<Expression> arguments = call.arguments();
+    if (name.equals("and") || name.equals("or")) {
+      planner.countStep();
+      return bindCall(
+          name, arguments.stream().map(term -> bindFilter(term, Ascii.toUpperCase(name))).toList());
+    }
+    if (name.equals("=")
+        && arguments.size() == 2
+        && arguments.stream().anyMatch(ExpressionBinder::isClientValue)) {
+      return lookups.bindComparison(name, bind(arguments.getFirst()), bind(arguments.getLast()));
+    }
+    List<Expression> members = arguments.subList(1, arguments.size());
+    return name.equals("in") && members.stream().allMatch(ExpressionBinder::isClientValue)
+        ? lookups.bindMembership(bind(arguments.getFirst()), bindAll(members))
+        : bindCondition(expression, clause);
+  }
+
+  /** Whether {@code expression} is a literal or a parameter, rather than a computed value. */
+  private static boolean isClientValue(Expression expression) {
+    return switch (expression) {
+      case Expression.Literal _, Expression.Parameter _ -> true;
+      case Expression.Cast cast -> isClientValue(cast.operand());
+      case Expression.Call call ->
+          (call.name().equals("array") || (call.name().equals("-") && call.arguments().size() == 1))
+              && call.arguments().stream().allMatch(ExpressionBinder::isClientValue);
+      default -> false;
+    };
   }
 
   private Term toCondition(Term term, String clause) {
@@ -142,7 +185,7 @@ final class ExpressionBinder {
       case "=", "<>", "<", "<=", ">", ">=" -> comparisons.bindComparison(name, left, right);
       case "is distinct from" ->
           Operator.of("($0 IS DISTINCT FROM $1)")
-              .apply(SqlType.BOOLEAN, comparisons.unifyOperands(left, right, true));
+              .apply(SqlType.BOOLEAN, comparisons.unifyOperands("=", left, right));
       case "nullif" -> {
         Term value =
             left.type() == SqlType.UNKNOWN
@@ -185,7 +228,8 @@ final class ExpressionBinder {
   private Term bindConcatenation(Term left, Term right) {
     if (left.type().isArray() && right.type().isArray()) {
       List<Term> arrays = casts.unifyTypes(List.of(left, right));
-      return Operator.of("list_concat($0, $1)").apply(arrays.getFirst().type(), arrays);
+      return Operator.of("CASE WHEN coalesce($0, $1) IS NOT NULL THEN list_concat($0, $1) END")
+          .apply(arrays.getFirst().type(), arrays);
     }
     if ((!left.type().isString() && !right.type().isString())
         || left.type().isArray()
@@ -241,7 +285,7 @@ final class ExpressionBinder {
     return Operator.of("[$*]").apply(type, elements);
   }
 
-  private Term bindQuantified(Expression.Quantified quantified) {
+  private Term bindQuantified(Expression.Quantified quantified, Comparisons equalities) {
     String operator = quantified.operator();
     Term left = bind(quantified.left());
     if (quantified.right() instanceof Expression.Subquery subquery
@@ -264,7 +308,7 @@ final class ExpressionBinder {
       List<Term> elements =
           texts.stream().<Term>map(element -> new Term.Constant(element, elementType)).toList();
       if (operator.equals(quantified.isAll() ? "<>" : "=")) {
-        Term membership = comparisons.bindMembership(left, elements);
+        Term membership = equalities.bindMembership(left, elements);
         return quantified.isAll() ? Comparisons.negate(membership) : membership;
       }
       return bindCall(
@@ -276,8 +320,10 @@ final class ExpressionBinder {
     }
     checkComparison(operator);
     SqlType common = Casts.findCommonType(List.of(left, new Term.Constant(null, elementType)));
+    // The engine takes a NULL array for an empty one.
     return Operator.of(
-            "($0 %s %s ($1))".formatted(operator, quantified.isAll() ? "ALL" : "ANY"),
+            "($0 %s %s (coalesce($1, [NULL])))"
+                .formatted(operator, quantified.isAll() ? "ALL" : "ANY"),
             Operator.Kind.SESSION)
         .apply(SqlType.BOOLEAN, casts.cast(left, common), array);
   }

@@ -2,6 +2,7 @@ package dev.fdrepair.sql.plan;
 
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.sql.type.Spellings;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,10 +87,22 @@ final class FilterConverter {
       BiFunction<String, List<String>, Filter> factory,
       boolean isNegated,
       boolean isEquality) {
+    if (subject instanceof Term.Call call
+        && call.operator().equals(TextConversions.COMPARE_NUMBER)) {
+      return convertComparison(
+          TextConversions.tryParseNumeric(call.operands().getFirst(), "="),
+          call.operands().subList(1, 2),
+          factory,
+          isNegated,
+          isEquality);
+    }
+    if (subject instanceof Term.Call call
+        && (call.operator().equals(TextConversions.TRY_BOOLEAN)
+            || call.operator().equals(TextConversions.TRY_UUID))) {
+      return isEquality ? convertSpellings(call, values, isNegated) : null;
+    }
     boolean isNumeric =
-        subject instanceof Term.Call call
-            && (call.operator().equals(Operator.TRY_NUMERIC)
-                || call.operator().equals(Operator.TRY_DOUBLE));
+        subject instanceof Term.Call call && TextConversions.TRY_NUMERICS.contains(call.operator());
     if (!((isNumeric ? subject.operands().getFirst() : subject) instanceof Term.Column column)
         || !isOwn(column)
         || !(column.type().isString() || (isEquality && hasUniqueText(column.type())))) {
@@ -112,6 +125,29 @@ final class FilterConverter {
     Filter filter = factory.apply(getName(column), texts);
     filter = isNumeric ? filter.asNumeric() : filter;
     return isNegated ? filter.negate() : filter;
+  }
+
+  /** No filter tells the other UUIDs from the cells that are none. */
+  private @Nullable Filter convertSpellings(Term subject, List<Term> values, boolean isNegated) {
+    if (!(subject.operands().getFirst() instanceof Term.Column column)
+        || !isOwn(column)
+        || (isNegated && (subject.type() != SqlType.BOOLEAN || values.size() != 1))) {
+      return null;
+    }
+    List<String> spellings = new ArrayList<>();
+    for (Term value : values) {
+      if (!(value instanceof Term.Constant constant)) {
+        return null;
+      }
+      String text = constant.text();
+      if (text != null) {
+        spellings.addAll(
+            Spellings.listSpellings(
+                isNegated ? SqlType.formatBoolean(!SqlType.parseBoolean(text)) : text,
+                subject.type()));
+      }
+    }
+    return spellings.isEmpty() ? Filter.NONE : Filter.in(getName(column), spellings);
   }
 
   private static boolean hasUniqueText(SqlType type) {

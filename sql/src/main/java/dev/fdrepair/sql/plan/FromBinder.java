@@ -170,7 +170,7 @@ record FromBinder(Planner planner) {
         new ArrayList<>(
             Comparisons.splitConjuncts(
                 new ExpressionBinder(planner, new Scope(scope, columns))
-                    .bindCondition(join.condition(), "ON")));
+                    .bindFilter(join.condition(), "ON")));
     for (int index = 0; index < join.usingNames().size(); index++) {
       var name = new Expression.Name(List.of(), join.usingNames().get(index));
       Scope.Entry leftColumn = new Scope(null, left.columns()).resolveColumn(name);

@@ -148,7 +148,8 @@ final class Inputs {
   private Fragment.Builder createMessage(Block fragment, ScanSource scan) {
     String columns =
         IntStream.range(0, fragment.outputs().size())
-            .mapToObj(index -> "CAST(c" + index + " AS VARCHAR)")
+            .mapToObj(
+                index -> Casts.formatEngineText("c" + index, fragment.outputs().get(index).type()))
             .collect(Collectors.joining(", "));
     return Fragment.newBuilder()
         .setSql("SELECT " + columns + " FROM (" + fragment.toSql() + ")")
@@ -158,11 +159,7 @@ final class Inputs {
 
   private RowStream readFragment(ScanSource scan, ShardedTable table, Fragment.Builder message) {
     return FragmentReader.readRows(
-        context.getExecutor().client(),
-        table,
-        scan.getSelection().filter(),
-        message,
-        context.getMemory());
+        context.getExecutor(), table, scan.getSelection().filter(), message, context.getMemory());
   }
 
   private BatchReader limitRows(Source source, BatchReader reader) {

@@ -1,7 +1,6 @@
 package dev.fdrepair.sql.plan;
 
 import dev.fdrepair.client.table.wire.RowLimits;
-import dev.fdrepair.sql.engine.EngineSql;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -30,17 +29,11 @@ record Operator(String template, String separator, Kind kind, String mergeTempla
    */
   static final Operator UNCORRELATED_VALUE = of("($0 /* uncorrelated */)");
 
-  /** Text as a number, and NULL if it is none. */
-  static final Operator TRY_NUMERIC =
-      of("TRY_CAST($0 AS " + EngineSql.formatType(SqlType.NUMERIC) + ")");
-
   /** A scan replaces this. Anywhere else it is an error. */
   static final Operator IN_SPLIT =
       of(
           "CAST(fdrepair_call('raise', 'FEATURE_NOT_SUPPORTED', 'fdrepair.in_split must be a term of the WHERE of one table: ' || $0) AS BOOLEAN)",
           Kind.SESSION);
-
-  static final Operator TRY_DOUBLE = of("TRY_CAST($0 AS DOUBLE)");
 
   /** These two limits bound the generated text, and the recursion of the engine. */
   private static final int MAX_WEIGHT = 400_000;

@@ -100,8 +100,12 @@ final class Scope {
    * Returns the column of this scope with exactly this name, or else one in another letter case.
    */
   @Nullable Entry findOwnColumn(Expression.Name name) {
-    Entry entry = findUnique(name, name.name()::equals);
+    Entry entry = findExactColumn(name);
     return entry != null ? entry : findUnique(name, name.name()::equalsIgnoreCase);
+  }
+
+  @Nullable Entry findExactColumn(Expression.Name name) {
+    return findUnique(name, name.name()::equals);
   }
 
   Entry resolveColumn(Expression.Name name) {
@@ -109,6 +113,7 @@ final class Scope {
     for (Scope scope = this; scope != null; scope = scope.parent) {
       Entry entry = scope.findOwnColumn(name);
       if (entry != null) {
+        scope.checkNoOuterMatch(name, entry);
         return entry;
       }
       scope.entries.stream()
@@ -132,6 +137,25 @@ final class Scope {
             : "; the nearest name is \""
                 + new ColumnMatcher(visibleNames).findNearestName(name.name())
                 + "\"");
+  }
+
+  /**
+   * PostgreSQL would take an outer column with exactly this name, while the author may mean {@code
+   * entry}. Either guess can make a condition true for every row.
+   */
+  private void checkNoOuterMatch(Expression.Name name, Entry entry) {
+    if (entry.name().equals(name.name()) || !name.qualifier().isEmpty()) {
+      return;
+    }
+    for (Scope scope = parent; scope != null; scope = scope.parent) {
+      if (scope.findExactColumn(name) != null) {
+        throw new SqlException(
+            SqlState.AMBIGUOUS_COLUMN,
+            "column \"%s\" is ambiguous, because the outer query has that name and the subquery has \"%s\"; add its table",
+            name.name(),
+            entry.name());
+      }
+    }
   }
 
   private @Nullable Entry findUnique(Expression.Name name, Predicate<String> isMatch) {

@@ -13,6 +13,7 @@ import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT that follow its FROM, and pushes its WHERE into the scans. */
 final class SelectBinder {
@@ -34,7 +35,7 @@ final class SelectBinder {
     select.items().forEach(this::bindItem);
     List<Term> conjuncts = new ArrayList<>(from.conjuncts());
     for (Term conjunct :
-        Comparisons.splitConjuncts(expressions.bindCondition(select.where(), "WHERE"))) {
+        Comparisons.splitConjuncts(expressions.bindFilter(select.where(), "WHERE"))) {
       ScanSource scan = from.findOnlyScan();
       if ((scan == null || planner.isDescribing() || !scan.pushSplit(conjunct))
           && !from.pushCondition(conjunct)) {
@@ -112,20 +113,32 @@ final class SelectBinder {
       }
       return outputs.get(number - 1);
     }
-    if (key instanceof Expression.Name name
-        && name.qualifier().isEmpty()
-        && (prefersOutput || scope.findOwnColumn(name) == null)) {
+    if (key instanceof Expression.Name name && name.qualifier().isEmpty()) {
       List<Scope.Entry> entries =
           IntStream.range(0, outputs.size())
               .mapToObj(index -> new Scope.Entry(null, names.get(index), outputs.get(index), false))
               .distinct()
               .toList();
-      Scope.Entry output = new Scope(null, entries).findOwnColumn(name);
+      Scope.Entry output = findOutput(name, new Scope(null, entries), prefersOutput);
       if (output != null) {
         return output.term();
       }
     }
     return expressions.bind(key);
+  }
+
+  /** An exact name precedes one in another letter case, wherever that is. */
+  private Scope.@Nullable Entry findOutput(
+      Expression.Name name, Scope outputScope, boolean prefersOutput) {
+    Scope.Entry output = prefersOutput ? outputScope.findExactColumn(name) : null;
+    if (output != null || scope.findExactColumn(name) != null) {
+      return output;
+    }
+    return prefersOutput
+            || outputScope.findExactColumn(name) != null
+            || scope.findOwnColumn(name) == null
+        ? outputScope.findOwnColumn(name)
+        : null;
   }
 
   private Block bindGrouping(Block block, QueryTree.Select select) {

@@ -75,7 +75,8 @@ final class SubqueryBinder {
       }
     }
     FromClause rows = new FromBinder(planner).wrapBlock(block, new QueryTree.Alias("", List.of()));
-    List<Term> operands = comparisons.unifyOperands(left, rows.columns().getFirst().term(), false);
+    List<Term> operands =
+        comparisons.unifyOperands(operator, left, rows.columns().getFirst().term());
     return Operator.of("($0 %s %s ($1))".formatted(operator, isAll ? "ALL" : "ANY"))
         .apply(
             SqlType.BOOLEAN,

@@ -107,14 +107,14 @@ sealed interface Term {
       return EngineSql.formatCast(
           text != null && type().isArray()
               ? ArrayText.parseElements(text).stream()
-                  .map(Constant::formatLiteral)
+                  .map(element -> formatLiteral(element, type().getElementType()))
                   .collect(Collectors.joining(", ", "[", "]"))
-              : formatLiteral(text),
+              : formatLiteral(text, type()),
           type());
     }
 
-    private static String formatLiteral(@Nullable String text) {
-      return text == null ? "NULL" : EngineSql.quoteText(text);
+    private static String formatLiteral(@Nullable String text, SqlType type) {
+      return text == null ? "NULL" : EngineSql.quoteText(EngineSql.toEngineFormat(text, type));
     }
   }
 
@@ -177,7 +177,7 @@ sealed interface Term {
         if (text == null || member.type() != memberType || memberType.isArray()) {
           return Optional.empty();
         }
-        texts.add(text);
+        texts.add(EngineSql.toEngineFormat(text, memberType));
       }
       return EngineSql.formatValueList(texts, memberType)
           .map(list -> operator.formatCall(List.of(operands.getFirst().toSql(), list)));

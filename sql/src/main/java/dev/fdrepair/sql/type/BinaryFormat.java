@@ -12,10 +12,8 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -74,14 +72,9 @@ public final class BinaryFormat {
       case DOUBLE -> output.writeDouble(Double.parseDouble(text));
       case NUMERIC -> writeNumeric(new BigDecimal(text), output);
       case UUID -> output.write(HexFormat.of().parseHex(text.replace("-", "")));
-      case DATE ->
-          output.writeInt((int) ChronoUnit.DAYS.between(EPOCH, DateTimeText.parseLocal(text)));
-      case TIMESTAMP, TIMESTAMPTZ ->
-          output.writeLong(
-              ChronoUnit.MICROS.between(
-                  EPOCH.toInstant(ZoneOffset.UTC),
-                  DateTimeText.parseInstant(text, ZoneOffset.UTC)));
-      case TIME -> output.writeLong(DateTimeText.parseTime(text).getLong(ChronoField.MICRO_OF_DAY));
+      case DATE -> output.writeInt(encodeDate(text));
+      case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(encodeTimestamp(text));
+      case TIME -> output.writeLong(DateTimeText.parseTime(text));
       case INTERVAL -> writeInterval(text, output);
       default -> {
         if (!type.isArray() || type.isVector()) {
@@ -104,13 +97,11 @@ public final class BinaryFormat {
       case DOUBLE -> NumberText.formatDouble(bytes.getDouble());
       case NUMERIC -> NumberText.formatNumeric(readNumeric(bytes));
       case UUID -> new UUID(bytes.getLong(), bytes.getLong()).toString();
-      case DATE -> EPOCH.toLocalDate().plusDays(bytes.getInt()).toString();
-      case TIMESTAMP -> DateTimeText.formatLocal(EPOCH.plus(bytes.getLong(), ChronoUnit.MICROS));
-      case TIMESTAMPTZ ->
-          DateTimeText.formatInstant(
-              EPOCH.plus(bytes.getLong(), ChronoUnit.MICROS).toInstant(ZoneOffset.UTC), zone);
-      case TIME ->
-          DateTimeText.formatTime(LocalTime.MIDNIGHT.plus(bytes.getLong(), ChronoUnit.MICROS));
+      // The parser refuses a value beyond the range of its type.
+      case DATE -> TextFormat.normalizeText(decodeDate(bytes.getInt()), type, zone);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          TextFormat.normalizeText(decodeTimestamp(bytes.getLong()), type, zone);
+      case TIME -> DateTimeText.formatTime(bytes.getLong());
       case INTERVAL ->
           "%d microseconds %d days %d months"
               .formatted(bytes.getLong(), bytes.getInt(), bytes.getInt());
@@ -124,6 +115,42 @@ public final class BinaryFormat {
         yield readArray(bytes, type.getElementType(), zone);
       }
     };
+  }
+
+  private static int encodeDate(String text) {
+    return switch (text) {
+      case DateTimeText.INFINITY -> Integer.MAX_VALUE;
+      case DateTimeText.NEGATIVE_INFINITY -> Integer.MIN_VALUE;
+      default ->
+          Math.toIntExact(
+              ChronoUnit.DAYS.between(EPOCH.toLocalDate(), DateTimeText.parseDate(text)));
+    };
+  }
+
+  private static String decodeDate(int days) {
+    return switch (days) {
+      case Integer.MAX_VALUE -> DateTimeText.INFINITY;
+      case Integer.MIN_VALUE -> DateTimeText.NEGATIVE_INFINITY;
+      default -> DateTimeText.formatDate(EPOCH.toLocalDate().plusDays(days));
+    };
+  }
+
+  private static long encodeTimestamp(String text) {
+    return switch (text) {
+      case DateTimeText.INFINITY -> Long.MAX_VALUE;
+      case DateTimeText.NEGATIVE_INFINITY -> Long.MIN_VALUE;
+      default ->
+          ChronoUnit.MICROS.between(
+              EPOCH.toInstant(ZoneOffset.UTC), DateTimeText.parseInstant(text, ZoneOffset.UTC));
+    };
+  }
+
+  private static String decodeTimestamp(long micros) {
+    if (micros == Long.MAX_VALUE || micros == Long.MIN_VALUE) {
+      return micros > 0 ? DateTimeText.INFINITY : DateTimeText.NEGATIVE_INFINITY;
+    }
+    return DateTimeText.formatInstant(
+        EPOCH.plus(micros, ChronoUnit.MICROS).toInstant(ZoneOffset.UTC), ZoneOffset.UTC);
   }
 
   private static SqlException createTypeError(SqlType type) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.sql.type;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Value;
@@ -78,6 +79,11 @@ public enum SqlType {
     RECORD,
     ARRAY
   }
+
+  static final ImmutableSet<String> TRUE_WORDS =
+      ImmutableSet.of("t", "true", "on", "y", "yes", "1");
+  static final ImmutableSet<String> FALSE_WORDS =
+      ImmutableSet.of("f", "false", "off", "n", "no", "0");
 
   private static final Map<Integer, SqlType> TYPES_BY_OID =
       Maps.uniqueIndex(List.of(values()), SqlType::getOid);
@@ -211,11 +217,11 @@ public enum SqlType {
   }
 
   public static boolean parseBoolean(String text) {
-    return switch (Ascii.toLowerCase(text)) {
-      case "t", "true", "on", "y", "yes", "1" -> true;
-      case "f", "false", "off", "n", "no", "0" -> false;
-      default -> throw BOOLEAN.createInputError(text);
-    };
+    String word = Ascii.toLowerCase(text);
+    if (!TRUE_WORDS.contains(word) && !FALSE_WORDS.contains(word)) {
+      throw BOOLEAN.createInputError(text);
+    }
+    return TRUE_WORDS.contains(word);
   }
 
   public static long parseBigint(String text) {

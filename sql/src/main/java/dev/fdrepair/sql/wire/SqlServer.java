@@ -33,7 +33,11 @@ public final class SqlServer {
    *     spills
    */
   public record Context(
-      Listeners listeners, FdRepairClient client, Path spoolDirectory, RequestObserver observer) {}
+      int nodeId,
+      Listeners listeners,
+      FdRepairClient client,
+      Path spoolDirectory,
+      RequestObserver observer) {}
 
   private final Context context;
   private final FragmentExecutor executor;
@@ -67,7 +71,7 @@ public final class SqlServer {
             context.spoolDirectory().resolve("sql-scratch"),
             context.client().getEnvironment().memory());
     engine.deleteScratchFiles();
-    var executor = new FragmentExecutor(context.client(), engine);
+    var executor = new FragmentExecutor(context.client(), engine, context.nodeId());
     new FragmentService(executor).registerHandlers(dispatcher);
     Supplier<SqlServer> server = Suppliers.memoize(() -> new SqlServer(context, executor));
     context

@@ -83,8 +83,8 @@ class PlannerTest implements PlanContext {
           value > ('9'::int4)                         | 2 3
           value BETWEEN 9 AND 10                      | 1 2 3
           value NOT BETWEEN 0 AND 9                   | 2 3 01
-          id = 1                                      | 1
-          id = 01                                     | 01
+          id = '1'                                    | 1
+          id <> 1                                     | 2 3 4 5
           value <> '10'                               | 1 3 4 01
           value IN ('9', 10, NULL)                    | 1 2 3
           value NOT IN ('9', '10')                    | 3 4 01
@@ -264,7 +264,7 @@ class PlannerTest implements PlanContext {
 
   @Override
   public FragmentExecutor getExecutor() {
-    return new FragmentExecutor(null, engine);
+    return new FragmentExecutor(null, engine, 0);
   }
 
   @Override

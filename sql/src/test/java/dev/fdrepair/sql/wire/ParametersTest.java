@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.Value;
+import dev.fdrepair.sql.type.BinaryFormat;
 import dev.fdrepair.sql.type.SqlType;
 import java.nio.ByteBuffer;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +60,26 @@ class ParametersTest {
     assertThat(decodeText(FLOAT8_OID, text)).isEqualTo(expectedText);
     assertThat(Parameters.decodeParameter(SqlType.DOUBLE, true, binary, ZoneOffset.UTC).text())
         .isEqualTo(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DATE,7fffffff,infinity",
+    "DATE,80000000,-infinity",
+    "DATE,002c95d4,10000-01-01",
+    "DATE,fff49d7b,0044-03-15 BC",
+    "TIMESTAMP,7fffffffffffffff,infinity",
+    "TIMESTAMPTZ,8000000000000000,-infinity",
+    "TIME,000000141dd76000,24:00:00"
+  })
+  void extremeDatesHaveBothFormats(SqlType type, String hexText, String text) {
+    byte[] bytes = HexFormat.of().parseHex(hexText);
+
+    assertThat(
+            Parameters.decodeParameter(type, true, ByteBuffer.wrap(bytes), ZoneOffset.UTC).text())
+        .isEqualTo(text);
+    assertThat(decodeText(type.getOid(), text)).isEqualTo(text);
+    assertThat(BinaryFormat.encodeValue(Value.of(text), type)).isEqualTo(bytes);
   }
 
   @Test

@@ -31,7 +31,9 @@ public final class EmbeddedSessionPool {
           new Session(
               // The statements are point writes, which never start the engine.
               new FragmentExecutor(
-                  client, new Engine(Path.of("sql-scratch"), client.getEnvironment().memory())),
+                  client,
+                  new Engine(Path.of("sql-scratch"), client.getEnvironment().memory()),
+                  /* nodeId= */ 0),
               Path.of(""),
               Role.WRITER,
               Settings.DEFAULTS,

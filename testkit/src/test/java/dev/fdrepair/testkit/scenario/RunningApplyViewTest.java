@@ -57,7 +57,8 @@ class RunningApplyViewTest {
             new Session(
                 new FragmentExecutor(
                     fixture.client,
-                    new Engine(Path.of("sql-scratch"), fixture.client.getEnvironment().memory())),
+                    new Engine(Path.of("sql-scratch"), fixture.client.getEnvironment().memory()),
+                    /* nodeId= */ 0),
                 Path.of(""),
                 Role.READER,
                 Settings.DEFAULTS,

@@ -1,0 +1,132 @@
+package dev.fdrepair.sql.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.sql.type.SqlState;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The forms in which the engine alone would differ from PostgreSQL, or from a shard's filter. */
+class SemanticsTest {
+  @TempDir private static Path directory;
+  @AutoClose private static MemoryQueries queries;
+
+  @BeforeAll
+  static void createEngine() {
+    queries = new MemoryQueries(directory);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          v < date '2020-01-01' | 2015-06-01;12/11/26;25-03-26;2015-02-30;2015-06-01 10:00:00 PM;-infinity | 2015-06-01;-infinity
+          v = timestamp '2026-01-31 10:00' | 2026-01-31T10:00:00;2026-01-31 10:00;2026-01-31 10:00:00 PM | 2026-01-31T10:00:00;2026-01-31 10:00
+          v > 900 | 950; 1000;1_500;1e30;-1e30;900.0000000000000000001;900;NaN;1e999999999 | 950;1e30;900.0000000000000000001;1e999999999
+          v < 0 | -1e-30;1e-30;-1e-999999999;0;-1e30 | -1e-30;-1e-999999999;-1e30
+          v <> 900 | 900.0;9e2;900.0000000000000000001;1e30;x | 900.0000000000000000001;1e30
+          v >= 0.1000000000000000000002 | 0.1;0.1000000000000000000002;0.2;x | 0.1000000000000000000002;0.2
+          v > 900::float8 | 950;NaN;inf;1_500;1e30 | 950;1e30
+          v = 0.1::float8 | 0.1;0.10000000000000001;0.2 | 0.1;0.10000000000000001
+          v = 0.1::real | 0.1;0.2 | 0.1
+          v = true | t;True;YES;1;f;x | t;True;YES;1
+          v <> true | t;True;FALSE;oFF;x | FALSE;oFF
+          v = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | A0EEBC999C0B4EF8BB6D6BB9BD380A11;x | A0EEBC999C0B4EF8BB6D6BB9BD380A11
+          v <> 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | A0EEBC999C0B4EF8BB6D6BB9BD380A11;x;b0eebc999c0b4ef8bb6d6bb9bd380a11 | b0eebc999c0b4ef8bb6d6bb9bd380a11
+          v::uuid = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11' | {a0eebc999c0b4ef8bb6d6bb9bd380a11} | {a0eebc999c0b4ef8bb6d6bb9bd380a11}
+          id <> 17 | 17;017;18 | 18
+          id NOT IN (17, 19) | 17;017;18 | 18
+          id NOT IN (SELECT 17) | 17;017;18 | 18
+          id = (SELECT 17) | 17;017;18 | 17;017
+          id = timestamp '2026-01-31 08:30' | 2026-01-31T08:30:00;x | 2026-01-31T08:30:00
+          NOT 'a' = ANY (string_to_array(nullif(v, 'none'), ',')) | a,b;b;none | b
+          'a' <> ALL (string_to_array(nullif(v, 'none'), ',')) | a,b;b;none | b
+          """)
+  void conditionSelectsTheSameCellsInEveryPlan(String condition, String cells, String expected) {
+    queries.setCells(cells.split(";", -1));
+
+    assertThat(queries.selectCells("SELECT v FROM t WHERE " + condition)).isEqualTo(expected);
+    assertThat(queries.selectCells("SELECT v FROM t WHERE (" + condition + ") IS TRUE"))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void keyEqualityWithALiteralIsALookup() {
+    queries.setCells("17", "017", "18");
+
+    assertThat(queries.selectCells("SELECT v FROM t WHERE id = 17 OR id IN (18, 19)"))
+        .isEqualTo("17;18");
+    assertThat(queries.selectCells("SELECT v FROM t WHERE id = 017")).isEqualTo("017");
+    assertThat(queries.selectCells("SELECT v FROM t WHERE id = ANY (ARRAY[17])")).isEqualTo("17");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          timestamptz | 2026-07-31 10:00:00 BST | 2026-07-31 05:00:00-04
+          timestamptz | 2026-07-31 23:30:00 PST | 2026-08-01 03:30:00-04
+          timestamptz | 1800-01-01T00:00:00Z    | 1799-12-31 19:03:58-04:56:02
+          timestamptz | 0044-03-15 10:00:00 BC  | 0044-03-15 10:00:00-04:56:02 BC
+          date        | 0044-03-15 BC           | 0044-03-15 BC
+          date        | 20266-01-31             | 20266-01-31
+          timestamp   | Infinity                | infinity
+          uuid        | A0EEBC999C0B4EF8BB6D6BB9BD380A11 | a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11
+          """)
+  void cellAndConstantHaveTheSameValue(String type, String text, String expected) {
+    queries.setCells(text);
+
+    for (String value : new String[] {"v::%s", "v::%s::text", "max('" + text + "'::%s)"}) {
+      assertThat(queries.selectCells("SELECT " + value.formatted(type) + " FROM t"))
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INVALID_DATETIME_FORMAT     | 12/11/26               | v::date
+          INVALID_DATETIME_FORMAT     | 12/11/26               | string_to_array(v, ',')::date[]
+          INVALID_DATETIME_FORMAT     | 2026-01-31 10:00:00 PM | v::timestamp
+          INVALID_DATETIME_FORMAT     | 11:30:00 PM            | v::time
+          INVALID_DATETIME_FORMAT     | 10:00:00 3 days        | v::interval
+          DATETIME_FIELD_OVERFLOW     | 0000-01-01             | v::date
+          INVALID_TEXT_REPRESENTATION | 1_500                  | v::numeric
+          INVALID_TEXT_REPRESENTATION | 1_500                  | v::numeric(10, 2)
+          INVALID_TEXT_REPRESENTATION | 1_500                  | v::float8
+          INVALID_TEXT_REPRESENTATION | 1.5                    | string_to_array(v, ',')::int[]
+          INVALID_TEXT_REPRESENTATION | 1-1-1-1-1              | v::uuid
+          AMBIGUOUS_COLUMN            | a | EXISTS (SELECT 1 FROM (SELECT 'b' AS "V") s WHERE "V" = v)
+          """)
+  void refusesWhatItWouldHaveToGuess(SqlState expectedState, String cell, String value) {
+    queries.setCells(cell);
+
+    queries.assertFailure("SELECT " + value + " FROM t", expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT -v::int AS "V" FROM t ORDER BY v LIMIT 1 @ 0
+          SELECT string_to_array(nullif(v, v), ',') || string_to_array(nullif(v, v), ',') FROM t LIMIT 1 @ null
+          """)
+  void queryHasTheResultOfPostgres(String query, String expected) {
+    queries.setCells(IntStream.range(0, 500).mapToObj(Integer::toString).toArray(String[]::new));
+
+    assertThat(queries.selectCells(query)).isEqualTo(expected);
+  }
+}
