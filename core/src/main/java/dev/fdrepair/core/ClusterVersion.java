@@ -128,6 +128,11 @@ public enum ClusterVersion {
     return isAtLeast(V8);
   }
 
+  /** Whether the controller tells the groups of a split to start without their lost nodes. */
+  public boolean startsNewGroupsWithoutLostNodes() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a dry run can still be applied after a load or a repair that changed nothing. */
   public boolean keepsDryRunsAfterEmptyCommits() {
     return isAtLeast(V8);
