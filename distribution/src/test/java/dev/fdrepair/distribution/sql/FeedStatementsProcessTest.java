@@ -100,6 +100,18 @@ class FeedStatementsProcessTest {
   }
 
   @Test
+  void rewritesViewHasAnUndoThatOnlyDeletesRows() throws Exception {
+    other.copyIn("COPY followed FROM STDIN CSV", "4,Acton\n");
+
+    CLUSTER.undoLoad("followed", 2);
+
+    assertThat(
+            sql.selectRows(
+                "SELECT key, reason FROM fdrepair.rewrites WHERE table_name = 'followed'"))
+        .containsExactly("4,undo_insert");
+  }
+
+  @Test
   void refusesAnInvalidOrExpiredCursor() throws SQLException {
     String cursor = fetchCursor();
     other.execute("DROP TABLE followed");

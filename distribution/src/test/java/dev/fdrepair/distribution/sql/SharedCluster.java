@@ -76,6 +76,14 @@ final class SharedCluster implements BeforeAllCallback {
     }
   }
 
+  void undoLoad(String table, int load) {
+    try (var client = FdRepairClient.connect(directory.path(), Role.ADMIN)) {
+      int pass = client.getPassClient().startLoadUndo(table, load, "", /* isDryRun= */ false);
+      assertThat(client.getPassClient().awaitPass(table, pass, _ -> {}).getState())
+          .isEqualTo(Pass.State.COMMITTED);
+    }
+  }
+
   void repairTable(String table) {
     try (var client = FdRepairClient.connect(directory.path(), Role.ADMIN)) {
       assertThat(

@@ -166,11 +166,17 @@ final class ParticipantService {
     if (latest.getStagedFile().hasLoadUndo()) {
       counts.setLoadUndo(latest.getStagedFile().getLoadUndo());
     }
-    return () ->
-        counts
-            .setSupersededRewrites(log.map(RewriteLog::getSupersededCount).orElse(0))
-            .setRestoredCells(latest.getStagedFile().getRestoredCells())
-            .setSkippedCells(latest.getStagedFile().getSkippedCells())
-            .build();
+    return () -> {
+      OperationCounts.Builder result =
+          counts
+              .clone()
+              .setSupersededRewrites(log.map(RewriteLog::getSupersededCount).orElse(0))
+              .setRestoredCells(latest.getStagedFile().getRestoredCells())
+              .setSkippedCells(latest.getStagedFile().getSkippedCells());
+      if (result.hasLoadUndo() && log.isPresent()) {
+        LoadUndoCounter.countSupersededEntries(log.get(), result);
+      }
+      return result.build();
+    };
   }
 }

@@ -82,7 +82,9 @@ final class RewritesView extends PerTableView {
         .transform(PassKind::resolveRunningApply)
         .filter(pass ->
             RewriteLogReader.hasResult(pass)
-                && (pass.getCountsPending() || pass.getStatistics().getRewrites() > 0))
+                && (pass.getCountsPending()
+                    || pass.hasLoadUndo()
+                    || pass.getStatistics().getRewrites() > 0))
         .transform(logOpener::apply)
         .transformAndConcat(log ->
             FluentIterable.from(table.getRewriteLog().readRewrites(log.pass(), List.of()))

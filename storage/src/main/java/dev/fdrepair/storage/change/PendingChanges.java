@@ -47,9 +47,20 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
     Supplier<List<ChangeChunk>> loadChanges =
         Suppliers.memoize(() -> LayerSweep.findLoadChanges(files, layers));
     for (int index = 0; index < layers.merges().size(); index++) {
-      Optional<ChangeBlock> header = createHeader(layers.overlays().get(index)).filter(filter);
-      if (header.isPresent()) {
+      Optional<ChangeBlock> header = createHeader(layers.overlays().get(index));
+      if (header.filter(filter).isPresent()) {
         addOverlay(index, header.get(), loadChanges, action);
+      }
+      if (layers.overlays().get(index) instanceof Memtable memtable
+          && memtable.recordsDeletedRows()) {
+        // A row that no repair has seen has spread nothing.
+        header
+            .map(clients ->
+                addRepairPosition(clients.toBuilder().setSource(ChangeBlock.Source.DELETED_ROWS)))
+            .filter(deleted -> deleted.getRepairPosition() > 0)
+            .filter(filter)
+            .ifPresent(
+                deleted -> addChunks(deleted, deleted.getPosition(), loadChanges.get(), action));
       }
     }
   }
@@ -85,16 +96,31 @@ record PendingChanges(TableFiles files, LayerStack layers, List<StoredCommit> co
                       .setPositionOffset(header.getPosition() - position)));
       case CommittedPatch patch ->
           patch.forEachKey(key -> output.addRow(ChangeCodec.encodeKey(key.values())));
-      case Load load -> {
-        for (ChangeChunk chunk : loadChanges.get()) {
-          if (chunk.position() == load.stamp().position()) {
-            // Concatenated messages parse as one.
-            action.accept(header.toByteString().concat(chunk.readBytes()));
-          }
-        }
-      }
+      case Load load ->
+          addChunks(
+              addRepairPosition(header.toBuilder()),
+              load.stamp().position(),
+              loadChanges.get(),
+              action);
     }
     output.flush();
+  }
+
+  private static void addChunks(
+      ChangeBlock header, long position, List<ChangeChunk> chunks, Consumer<ByteString> action) {
+    for (ChangeChunk chunk : chunks) {
+      if (chunk.position() == position) {
+        // Concatenated messages parse as one.
+        action.accept(header.toByteString().concat(chunk.readBytes()));
+      }
+    }
+  }
+
+  private ChangeBlock addRepairPosition(ChangeBlock.Builder header) {
+    layers.repairs().stream()
+        .filter(repair -> repair.getPosition() < header.getPosition())
+        .forEach(repair -> header.setRepairPosition(repair.getPosition()));
+    return header.build();
   }
 
   private Optional<ChangeBlock> createHeader(Overlay overlay) {

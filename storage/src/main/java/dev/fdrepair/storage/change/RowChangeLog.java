@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The changes of one shard's rows up to one log position. Immutable. Its methods read files, so
@@ -63,8 +64,7 @@ public final class RowChangeLog {
             }
           }
         };
-    blocks.readBlocksAfter(compacted.getArchive(), position).forEachRemaining(reader);
-    pending.forEachBlock(header -> header.getPosition() > position, reader);
+    forEachBlockAfter(position, source -> source != ChangeBlock.Source.DELETED_ROWS, reader);
   }
 
   /**
@@ -141,7 +141,7 @@ public final class RowChangeLog {
     Map<Long, Long> timesByOperation = new LinkedHashMap<>();
     forEachBlockAfter(
         position,
-        ChangeBlock.Source.PATCH,
+        ChangeBlock.Source.PATCH::equals,
         block -> timesByOperation.put(block.getOperationId(), block.getTime()));
     return timesByOperation;
   }
@@ -150,21 +150,36 @@ public final class RowChangeLog {
   public void forEachWrittenKey(long position, Consumer<List<Value>> action) {
     forEachBlockAfter(
         position,
-        ChangeBlock.Source.CLIENT,
+        ChangeBlock.Source.CLIENT::equals,
         block -> block.getRowsList().forEach(row -> action.accept(ChangeCodec.decodeKey(row))));
   }
 
+  /**
+   * Passes on the recorded deletions of rows that a repair after {@code position} can have seen.
+   */
+  public void forEachDeletionAfterRepair(long position, Consumer<StoredRowChange> action) {
+    forEachBlockAfter(
+        position,
+        source -> source == ChangeBlock.Source.LOAD || source == ChangeBlock.Source.DELETED_ROWS,
+        block ->
+            block.getRowsList().stream()
+                .filter(row ->
+                    block.getRepairPosition() > position
+                        && row.getType() == StoredRowChange.Type.DELETE)
+                .forEach(action));
+  }
+
   private void forEachBlockAfter(
-      long position, ChangeBlock.Source source, Consumer<ChangeBlock> action) {
+      long position, Predicate<ChangeBlock.Source> sources, Consumer<ChangeBlock> action) {
     blocks
         .readBlocksAfter(compacted.getArchive(), position)
         .forEachRemaining(block -> {
-          if (block.getSource() == source) {
+          if (sources.test(block.getSource())) {
             action.accept(block);
           }
         });
     pending.forEachBlock(
-        header -> header.getSource() == source && header.getPosition() > position, action);
+        header -> sources.test(header.getSource()) && header.getPosition() > position, action);
   }
 
   private void forEachInitialRow(ChangeBlock block, Consumer<List<Value>> action) {

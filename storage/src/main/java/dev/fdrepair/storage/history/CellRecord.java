@@ -29,7 +29,7 @@ final class CellRecord {
   long rewritePosition;
   long replacedWritePosition;
   ValuePositions valuePositions;
-
+  boolean mayLackChanges;
   private long overruledEditTime;
   private int overrulingRewriteCount;
 
@@ -54,6 +54,7 @@ final class CellRecord {
     rewritePosition = stored.getRewritePosition();
     replacedWritePosition = entry.replacedWritePosition();
     valuePositions = ValuePositions.decodePositions(stored, changePosition);
+    mayLackChanges = stored.getMayLackChanges();
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
   }
@@ -83,6 +84,14 @@ final class CellRecord {
       cell.addChanges(encodeOrigin(CellOrigin.EDIT, editTime));
     }
     return cell.build();
+  }
+
+  /** Only a history that is shorter than its limit, and always was, has evicted no change. */
+  boolean hasAllChanges() {
+    List<CellChange> changes = history.changes();
+    return !mayLackChanges
+        && (changes.isEmpty()
+            || (changes.size() < CellHistory.RETAINED_CHANGE_COUNT && history.digest() == null));
   }
 
   void addChange(CellChange change) {
@@ -144,6 +153,7 @@ final class CellRecord {
 
   private StoredCellHistory encodeOtherFields() {
     if (rewritePosition == 0
+        && !mayLackChanges
         && valuePositions.isImpliedBy(changePosition)
         && history.digest() == null
         && history.exception() == null
@@ -151,7 +161,9 @@ final class CellRecord {
       return StoredCellHistory.getDefaultInstance();
     }
     StoredCellHistory.Builder cell =
-        StoredCellHistory.newBuilder().setRewritePosition(rewritePosition);
+        StoredCellHistory.newBuilder()
+            .setRewritePosition(rewritePosition)
+            .setMayLackChanges(mayLackChanges);
     valuePositions.encodePositions(cell, changePosition);
     RewriteDigest digest = history.digest();
     if (digest != null) {

@@ -261,6 +261,7 @@ public final class HistoryRecord {
   public void recordLoadUndo(
       int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
     CellRecord cell = decodeCell(column, value);
+    cell.mayLackChanges = version.recordsReplacedWrites() && !cell.hasAllChanges();
     cell.history = cell.history.withLoadUndo(value, restoredValue, stamp.time());
     cell.rewritePosition = 0;
     cell.valuePositions = ValuePositions.ofWrite(stamp.position());
@@ -419,6 +420,19 @@ public final class HistoryRecord {
     return isOldValueKnown
         ? Objects.equals(cell.history.changes().get(rewriteCount - 1).oldValue(), replacedValue)
         : cell.history.isRewriteOf(replacedValue);
+  }
+
+  /** Whether the cell's history has each of its changes since the insert. */
+  public boolean hasAllChanges(int column) {
+    return decodeCell(column, null).hasAllChanges();
+  }
+
+  /** Whether a load has inserted the row or changed a cell since the logical {@code time}. */
+  public boolean isLoadedSince(long time) {
+    return (insertion.insertOrigin() == CellOrigin.LOAD && insertion.insertTime() >= time)
+        || cells.stream()
+            .flatMap(cell -> cell.changes().stream())
+            .anyMatch(change -> change.origin() == CellOrigin.LOAD && change.time() >= time);
   }
 
   /** Returns the history of a cell that has {@code value}. */

@@ -2,6 +2,9 @@ package dev.fdrepair.storage.merge;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.storage.base.ChangeChunk;
 import dev.fdrepair.storage.change.proto.ChangeBlock;
 import dev.fdrepair.storage.change.proto.StoredChangedCell;
@@ -13,13 +16,16 @@ import dev.fdrepair.storage.directory.TableFiles;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.Cell;
+import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.row.RowEvent;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes what loads do to rows, for the record of changes. Confined to one thread. */
 final class ChangeWriter {
+  /** The changes of a load expire a day after the time for which its undo is promised. */
+  static final Duration MAX_UNDO_AGE = Duration.ofDays(9);
+
   private static final int CHUNK_BYTES = 32 << 10;
 
   private final TableFiles files;
@@ -120,6 +129,36 @@ final class ChangeWriter {
   /** Notes that the undo of one file cannot compute the next row. */
   void addMergedFiles() {
     row.addNumber(StoredRowChange.HAS_MERGED_FILES_FIELD_NUMBER, 1);
+  }
+
+  /**
+   * Adds a row that a client has deleted, if the undo of a load may need to know which values that
+   * row has spread. It omits long values, because the merge of memtables stays in memory.
+   *
+   * @param stamp the last one of the client's memtable
+   */
+  void addDeletedRow(WriteStamp stamp, PrimaryKey key, MergedRow deleted) {
+    HistoryRecord history = deleted.getHistory();
+    if (!history.isLoadedSince(stamp.time() - MAX_UNDO_AGE.toMillis())) {
+      return;
+    }
+    List<@Nullable Value> values = deleted.getAllValues();
+    for (int column = 0; column < values.size(); column++) {
+      Value value = values.get(column);
+      if (history.hasChanges(column)) {
+        for (CellChange change : deleted.getCellHistory(column).changes()) {
+          if (change.origin() == CellOrigin.LOAD) {
+            value = change.newValue();
+            break;
+          }
+          value = change.oldValue();
+        }
+      }
+      if (value != null && !CellHistory.isTooLong(value)) {
+        addCell(column, value, null, 0, 0);
+      }
+    }
+    addRow(stamp.position(), key, StoredRowChange.Type.DELETE, 0);
   }
 
   /** Ends a row of the load that committed at {@code position}. It omits an empty update. */

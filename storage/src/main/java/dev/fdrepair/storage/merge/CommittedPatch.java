@@ -123,6 +123,9 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
     if (effect.reason() == RewriteReason.UNDO_INSERT) {
       return isWrittenAfterMarker(row) ? row : null;
     }
+    if (concernsWholeRow(effect) && isWrittenAfterMarker(row)) {
+      return row;
+    }
     row.setFormatVersion(formatVersion);
     boolean marksWrittenRow = effect.exception() != null && isWrittenAfterMarker(row);
     row.rewriteCell(
@@ -134,6 +137,12 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
   static boolean insertsRow(Segment entries, int entryRow) {
     RewriteReason reason = PatchFormat.decodeReason(PatchFormat.readCause(entries, entryRow));
     return reason == RewriteReason.UNDO_DELETE || reason == RewriteReason.UNDO_TOMBSTONE;
+  }
+
+  /** Whether the entry removes a row that a load has inserted, possibly in place of another. */
+  private static boolean concernsWholeRow(CellEffect effect) {
+    return effect.reason() == RewriteReason.UNDO_INSERT
+        || (effect.reason() == RewriteReason.UNDO_UPDATE && effect.spreadEditTime() != 0);
   }
 
   private boolean isWrittenAfterMarker(MergedRow row) {
@@ -218,7 +227,7 @@ public record CommittedPatch(Patch patch, WriteStamp stamp, int formatVersion) i
       return row != null || layers.withOverlay(this).findRow(key) == null;
     }
     return row == null
-        || (effect.reason() == RewriteReason.UNDO_INSERT
+        || (concernsWholeRow(effect)
             ? isWrittenAfterMarker(row)
             : row.isWrittenAfter(effect.column(), stamp.position()));
   }

@@ -11,13 +11,16 @@ import dev.fdrepair.storage.directory.BuilderPermit;
 import dev.fdrepair.storage.directory.HelperTasks;
 import dev.fdrepair.storage.directory.SweepMonitor;
 import dev.fdrepair.storage.directory.TableFiles;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneList;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -46,6 +49,7 @@ public final class LayerSweep {
   private final @Nullable ChangeWriter changeWriter;
   private final RowDifferences rowDifferences;
   private final long maxComparisonBytes;
+  private final Map<Memtable, WriteStamp> lastStamps = new HashMap<>();
 
   private LayerSweep(
       TableFiles files,
@@ -242,7 +246,17 @@ public final class LayerSweep {
       TombstoneSlot tombstone,
       @Nullable RowDifferences knownDifferences) {
     return switch (parts.get(partIndex)) {
-      case OverlayPart.MemtablePart part -> part.memtable().applyChanges(key, row, tombstone);
+      case OverlayPart.MemtablePart part -> {
+        MergedRow result = part.memtable().applyChanges(key, row, tombstone);
+        if (changeWriter != null
+            && row != null
+            && result != row
+            && part.memtable().recordsDeletedRows()) {
+          changeWriter.addDeletedRow(
+              lastStamps.computeIfAbsent(part.memtable(), Memtable::findLastStamp), key, row);
+        }
+        yield result;
+      }
       case OverlayPart.PatchPart part ->
           part.patch().applyEntry(row, tombstone, part.segment(), partRow);
       case OverlayPart.LoadPart part -> {

@@ -14,7 +14,6 @@ import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.tombstone.Tombstone;
 import dev.fdrepair.storage.tombstone.TombstoneSlot;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One row of a committed load, and what it does to the table's row with the same {@code key}. */
 record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions actions) {
-  /** The changes of a load expire a day after the time for which its undo is promised. */
-  private static final Duration MAX_UNDO_AGE = Duration.ofDays(9);
 
   /**
    * See {@link Overlay#applyChanges}.
@@ -107,7 +104,8 @@ record LoadedRow(Load load, PrimaryKey key, RowLocation location, RowActions act
     // No undo concerns an old row that has never changed, as most rows of a full export are.
     if (changes != null
         && load.recordsReplacedWrites()
-        && !row.getHistory().isUnchangedSince(stamp.time() - MAX_UNDO_AGE.toMillis())) {
+        && !row.getHistory()
+            .isUnchangedSince(stamp.time() - ChangeWriter.MAX_UNDO_AGE.toMillis())) {
       changes.addReplacedWrites(row.getHistory(), writtenColumns);
     }
     row.updateHistory(history -> history.recordWrite(writtenColumns, stamp.position()));

@@ -177,6 +177,11 @@ public final class Memtable implements Overlay {
     return formatVersion;
   }
 
+  /** Whether the record of changes has the cells of some rows that this memtable deletes. */
+  public boolean recordsDeletedRows() {
+    return FormatVersion.STORAGE_FILE.findClusterVersion(formatVersion).recordsReplacedWrites();
+  }
+
   /** Must precede the first write and the first read. */
   public void setFormatVersion(int version) {
     formatVersion = version;

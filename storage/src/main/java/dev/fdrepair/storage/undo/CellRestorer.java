@@ -64,8 +64,13 @@ final class CellRestorer {
     }
   }
 
-  /** Returns the entries in column order. */
-  Collection<CellRewrite> restoreCells(List<ChangedCell> loadedCells, Set<LoggedCell> spreadCells) {
+  /**
+   * Returns the entries in column order.
+   *
+   * @param deletionTime not 0 if {@code loadedCells} are those of a row that replaced a deleted one
+   */
+  Collection<CellRewrite> restoreCells(
+      List<ChangedCell> loadedCells, Set<LoggedCell> spreadCells, long deletionTime) {
     Map<Integer, CellRewrite> entries = new TreeMap<>();
     BitSet reviewedColumns = findReviewedColumns(loadedCells);
     for (ChangedCell cell : loadedCells) {
@@ -82,7 +87,7 @@ final class CellRestorer {
           entries.put(
               column,
               UndoEntries.createEntry(
-                  key, column, value, cell.oldValue(), RewriteReason.UNDO_UPDATE, 0));
+                  key, column, value, cell.oldValue(), RewriteReason.UNDO_UPDATE, deletionTime));
         }
       }
     }

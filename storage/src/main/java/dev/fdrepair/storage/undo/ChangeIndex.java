@@ -41,7 +41,7 @@ final class ChangeIndex implements AutoCloseable {
     builder = new SegmentBuilder(layout, files.getLimits().otherSegments());
   }
 
-  /** Adds the only change of {@code key}. */
+  /** Of several changes of {@code key}, a search finds any one. */
   void addChange(List<Value> key, StoredRowChange change) {
     builder.getColumn(CHANGE_COLUMN).addValue(Messages.encodeCell(change));
     for (int index = 0; index < key.size(); index++) {

@@ -163,7 +163,10 @@ public final class LoadUndoWriter {
     }
     var restorer = new CellRestorer(load, key, row, writePositions);
     for (CellRewrite entry :
-        restorer.restoreCells(keepsRow ? List.of() : listChangedCells(change), spreadCells)) {
+        restorer.restoreCells(
+            keepsRow ? List.of() : listChangedCells(change),
+            spreadCells,
+            isReplacement && writesUnloggedEntries ? load.getCommit().time() : 0)) {
       sizeCheck.recordRestoration(
           row,
           UndoEntries.createEntry(

@@ -3,9 +3,11 @@ package dev.fdrepair.storage.undo;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.storage.change.ChangeCodec;
 import dev.fdrepair.storage.change.RowChange;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -16,16 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts, for a group of a rule and one of its values, the rows of one shard that owe that
- * combination to a load, and those that owe it to a later pass.
+ * combination to a load, and those that owe it to a later pass. An instance counts once.
  */
 public final class SupportCounter {
-  private SupportCounter() {}
+  private final UndoneLoad load;
+  private final HashCounts counts;
+  private final ChangeIndex deletedRows;
+  private boolean hasReadDeletedRows;
+
+  private SupportCounter(UndoneLoad load, HashCounts counts, ChangeIndex deletedRows) {
+    this.load = load;
+    this.counts = counts;
+    this.deletedRows = deletedRows;
+  }
 
   /** Reads the load's changes and the later logs, so it belongs in a task. */
   public static HashCounts countSupport(UndoneLoad load) {
     var counts = new HashCounts(load.getFiles());
-    try {
-      load.forEachChange(change -> addLoadedRow(load, change, counts), () -> {});
+    try (var deletedRows = new ChangeIndex(load.getFiles())) {
+      load.forEachChange(new SupportCounter(load, counts, deletedRows)::addLoadedRow, () -> {});
       load.forEachLaterVote((later, vote) -> {
         for (long groupValue : load.hashGroupValues(later, vote)) {
           counts.add(hashCopies(groupValue), 1);
@@ -49,16 +60,16 @@ public final class SupportCounter {
     return Hashes.combineHashes(groupValue, operationId);
   }
 
-  private static void addLoadedRow(UndoneLoad load, KeyChange change, HashCounts counts) {
+  private void addLoadedRow(KeyChange change) {
     boolean isInsert = change.type() == StoredRowChange.Type.INSERT;
     if (!isInsert && change.type() != StoredRowChange.Type.UPDATE) {
       return;
     }
     var changedColumns = new BitSet();
-    Map<Integer, RowChange.ChangedCell> cellsByColumn = new HashMap<>();
+    Map<Integer, Optional<Value>> loadedValues = new HashMap<>();
     for (RowChange.ChangedCell cell : change.cells()) {
-      cellsByColumn.put(cell.column(), cell);
       changedColumns.set(cell.column());
+      loadedValues.put(cell.column(), Optional.ofNullable(cell.newValue()));
     }
     List<Dependency> dependencies =
         load.getDependencies().stream()
@@ -67,28 +78,52 @@ public final class SupportCounter {
                     || changedColumns.get(dependency.dependent())
                     || dependency.hasDeterminantIn(changedColumns))
             .toList();
-    MergedRow row = dependencies.isEmpty() ? null : load.findLoadedRow(change.key());
-    if (row == null) {
+    if (dependencies.isEmpty()) {
       return;
     }
-    Map<Integer, Optional<Value>> loadedValues = new HashMap<>();
-    cellsByColumn.forEach(
-        (column, cell) -> loadedValues.put(column, Optional.ofNullable(cell.newValue())));
+    MergedRow row = load.findLoadedRow(change.key());
+    if (row == null) {
+      StoredRowChange deletion = findDeletion(change.key());
+      if (deletion == null) {
+        return;
+      }
+      ChangeCodec.decodeCells(deletion)
+          .forEach(cell ->
+              loadedValues.putIfAbsent(cell.column(), Optional.ofNullable(cell.oldValue())));
+    }
     IntFunction<@Nullable Value> loadedCells =
         column ->
             loadedValues
                 .computeIfAbsent(
                     column,
-                    _ -> Optional.ofNullable(findValueAt(row, column, load.getCommit().time())))
+                    _ ->
+                        Optional.ofNullable(
+                            row == null ? null : findValueAt(row, column, load.getCommit().time())))
                 .orElse(null);
     // The groups of a pass are those after its own rewrites of the determinants.
     IntFunction<@Nullable Value> determinantCells =
-        column -> isRewritten(row, column) ? row.getValue(column) : loadedCells.apply(column);
+        column ->
+            row != null && isRewritten(row, column)
+                ? row.getValue(column)
+                : loadedCells.apply(column);
     for (Dependency dependency : dependencies) {
       counts.add(
           dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())),
           1);
     }
+  }
+
+  /** Returns null if no repair has seen the deleted row. */
+  private @Nullable StoredRowChange findDeletion(List<Value> key) {
+    if (!hasReadDeletedRows) {
+      hasReadDeletedRows = true;
+      load.getChanges()
+          .forEachDeletionAfterRepair(
+              load.getCommit().position(),
+              change -> deletedRows.addChange(ChangeCodec.decodeKey(change), change));
+      deletedRows.finish();
+    }
+    return deletedRows.findChange(PrimaryKey.of(key));
   }
 
   private static boolean isRewritten(MergedRow row, int column) {

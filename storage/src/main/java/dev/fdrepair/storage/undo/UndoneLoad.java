@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's view of the load that an undo reverts, at the undo's marker. Thread-safe. */
@@ -181,21 +182,15 @@ public final class UndoneLoad {
   }
 
   /**
-   * Like {@link #findLastRow}, but prefers the earliest snapshot if the key has been deleted and
-   * inserted again since the load.
+   * Returns the row that had {@code key} after the load, at the marker or else in the earliest
+   * retained snapshot. Returns null if it was deleted before all of these.
    */
   @Nullable MergedRow findLoadedRow(List<Value> key) {
-    MergedRow row = snapshot.findRowWithHistory(key);
-    if (row != null && row.getHistory().getInsertPosition() <= commit.position()) {
-      return row;
-    }
-    for (TableSnapshot later : laterSnapshots) {
-      MergedRow earlierRow = later.findRowWithHistory(key);
-      if (earlierRow != null) {
-        return earlierRow;
-      }
-    }
-    return row;
+    return Stream.concat(Stream.of(snapshot), laterSnapshots.stream())
+        .flatMap(rows -> Stream.ofNullable(rows.findRowWithHistory(key)))
+        .filter(row -> row.getHistory().getInsertPosition() <= commit.position())
+        .findFirst()
+        .orElse(null);
   }
 
   private static @Nullable Value findValueBeforeWrites(MergedRow row, int column, long time) {

@@ -144,6 +144,7 @@ final class WriteResolver implements AutoCloseable {
     return status.undoIds().stream()
         .flatMap(undoId -> load.findLog(undoId).stream())
         .flatMap(log -> log.findEntries(key.values()).stream())
+        .filter(entry -> !entry.superseded())
         .map(entry -> entry.rewrite().reason())
         .anyMatch(
             reason -> reason == RewriteReason.UNDO_UPDATE || reason == RewriteReason.UNDO_DELETE);

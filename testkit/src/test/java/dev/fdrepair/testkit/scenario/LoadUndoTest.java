@@ -7,29 +7,37 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.Provenance;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.proto.LoadUndoCounts;
+import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.testkit.history.ListRowSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Undoes loads on a simulated cluster, with edits, later loads and passes in between. */
 class LoadUndoTest {
   private static final List<String> COLUMNS = List.of("id", "zip", "city");
   private static final List<String> FEED_COLUMNS = List.of("id", "zip", "city", "op");
   private static final LoadRequest REQUEST =
-      LoadRequest.of(TABLE, List.of(), List.of()).withDeleteCondition("op", "d");
+      LoadRequest.of(TABLE, List.of(), List.of())
+          .withDeleteCondition("op", "d")
+          .withOnDuplicate(OnDuplicate.LAST)
+          .withNearDuplicatesAllowed();
 
   @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 3);
 
@@ -129,6 +137,8 @@ class LoadUndoTest {
 
     assertThat(readRows()).containsExactly("1,a,late", "2,null,late", "4,x,late");
     assertThat(undo.getStatistics().getRewritesSuperseded()).isEqualTo(8);
+    assertThat(undo.getStatistics().getLoadUndo())
+        .isEqualTo(LoadUndoCounts.newBuilder().setSkippedRows(3).build());
   }
 
   @ParameterizedTest
@@ -152,10 +162,221 @@ class LoadUndoTest {
     assertThat(readRows()).isEqualTo(rowsBefore);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowThatReplacedAnotherStaysWholeIfAnyCellIsWritten(boolean writesDuringUndo) {
+    createTable("1,a,A", "2,a,A");
+    int load = loadFeed("1,,,d", "1,x,X,c", "2,,,d", "2,x,X,c");
+    Table table = fixture.client.openTable(TABLE);
+    Mutation write = Mutation.put(Key.of("1")).set("city", "late");
+    if (writesDuringUndo) {
+      fixture.runOnNextRequest(
+          "shard.stageUndo",
+          () -> {
+            var _ = table.writeAsync(write);
+          });
+    } else {
+      table.write(write);
+    }
+
+    assertThat(undoLoad(load).getStatistics().getRewrites()).isEqualTo(2);
+
+    assertThat(readRows()).containsExactly("1,x,late", "2,a,A");
+  }
+
+  @Test
+  void undoneLoadHidesNoEarlierWrite() {
+    createTable("1,a,A", "2,a,A", "3,a,A", "4,a,A");
+    int first =
+        loadFeed("1,a,X,u", "2,a,X,u", "3,a,X,u", "4,a,X,u", "5,a,X,c", "6,a,X,c", "7,a,X,c");
+    Table table = fixture.client.openTable(TABLE);
+    List.of("1", "4", "5").forEach(id -> table.put(Key.of(id), Map.of("city", "X")));
+    loadFeed("2,a,X,u", "6,a,X,u");
+    undoLoad(loadFeed("1,a,X,u", "2,a,Y,u", "3,a,Y,u", "4,,,d", "5,a,Y,u", "6,a,X,u", "7,,,d"));
+
+    undoLoad(first);
+
+    assertThat(readRows()).containsExactly("1,a,X", "2,a,X", "3,a,A", "4,a,X", "5,a,X", "6,a,X");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, '1,a,west;2,b,west;3,a,west'", "1, '1,a,east;3,a,east'"})
+  void undoOfOneFileLeavesTheResultOfTheOther(int file, String expectedRows) {
+    createTable("1,a,A", "2,a,A");
+    int load =
+        loadFiles(
+            REQUEST,
+            splitRows("1,a,east,u", "2,,,d", "3,a,east,c"),
+            splitRows("1,a,west,u", "2,b,west,c", "3,a,west,u"));
+
+    undoFile(load, file);
+    assertThat(String.join(";", readRows())).isEqualTo(expectedRows);
+    undoFile(load, 1 - file);
+    assertThat(readRows()).containsExactly("1,a,A", "2,a,A");
+  }
+
+  @Test
+  void correctedFeedLoadsWithTheIdAndTheSequenceValuesOfTheUndoneOne() {
+    createTable("1,1,A");
+    LoadRequest request = REQUEST.withIfNewerColumn("zip").withLoadId("night");
+    int load = loadFiles(request, splitRows("1,5,,d", "2,5,,d"), splitRows("3,5,C,c", "3,6,,d"));
+    List<List<String>> correctedRows = splitRows("1,5,X,u", "2,5,B,c", "3,5,C,c");
+    undoFile(load, 0);
+    assertThatThrownBy(() -> loadFiles(request, correctedRows))
+        .hasMessageContaining("some of its files have been undone");
+    undoFile(load, 1);
+
+    int correctedLoad = loadFiles(request, correctedRows);
+
+    assertThat(readRows()).containsExactly("1,5,X", "2,5,B", "3,5,C");
+    assertThat(loadFiles(request, correctedRows)).isEqualTo(correctedLoad).isEqualTo(load + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 6", "true, 6"})
+  void revertsWhatDeletedRowsHaveSpread(boolean deletesByLoad, int laterPassCount) {
+    createTable("1,a,A", "2,a,A", "b1,b,B", "b2,b,B", "b3,b,B");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("3,a,bad,c", "4,a,bad,c", "5,a,bad,c", "6,a,bad,c");
+    repairTable();
+    assertThat(readRows()).contains("1,a,bad");
+    if (deletesByLoad) {
+      loadFeed("3,,,d", "4,,,d", "5,,,d", "6,,,d");
+    } else {
+      List.of("3", "4", "5", "6").forEach(id -> fixture.client.openTable(TABLE).delete(Key.of(id)));
+    }
+    for (int pass = 0; pass < laterPassCount; pass++) {
+      loadFeed("typo" + pass + ",b,typo" + pass + ",c");
+      repairTable();
+    }
+
+    undoLoad(load);
+
+    assertThat(readRows()).contains("1,a,A", "2,a,A");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revertsWhatSeveralLoadsHaveSpreadTogether(boolean undoesLatestFirst) {
+    createTable("1,a,A", "2,a,A", "3,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    List<Integer> loads = new ArrayList<>();
+    for (int load = 0; load < 3; load++) {
+      int prefix = load;
+      loads.add(
+          loadFeed(
+              IntStream.range(0, 4)
+                  .mapToObj(row -> prefix + "-" + row + ",a,bad,c")
+                  .toArray(String[]::new)));
+    }
+    repairTable();
+    assertThat(readRows()).contains("1,a,bad");
+
+    (undoesLatestFirst ? loads.reversed() : loads).forEach(this::undoLoad);
+
+    assertThat(readRows()).containsExactly("1,a,A", "2,a,A", "3,a,A");
+  }
+
+  @Test
+  void revertsASpreadValueInARestoredRowAndInAMovedRow() {
+    createTable("1,a,A", "2,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("3,a,bad,c", "4,a,bad,c", "5,a,bad,c", "6,a,bad,c");
+    repairTable();
+    undoLoad(loadFeed("1,,,d"));
+    fixture.client.openTable(TABLE).put(Key.of("2"), Map.of("zip", "b"));
+
+    undoLoad(load);
+
+    assertThat(readRows()).containsExactly("1,a,A", "2,b,A");
+  }
+
+  @Test
+  void keepsARewriteThatFollowedAClientsEdit() {
+    createTable("1,a,A", "2,b,B", "3,b,B", "4,b,B");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("1,x,A,u");
+    fixture.client.openTable(TABLE).put(Key.of("1"), Map.of("zip", "b"));
+    repairTable();
+
+    undoLoad(load);
+
+    assertThat(readRows()).contains("1,b,B");
+  }
+
+  @Test
+  void keepsTheCellsThatAReviewerHasConfirmed() {
+    createTable("1,x,X", "2,a,A", "3,a,A", "4,a,A", "5,a,A", "6,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("1,a,rare,u", "7,a,other,c");
+    var _ = fixture.awaitPass(fixture.passes.startRejectUpTo(TABLE, repairTable().getNumber(), 1));
+
+    Pass undo = undoLoad(load);
+
+    assertThat(readRows()).contains("1,a,rare", "7,a,other");
+    assertThat(undo.getStatistics().getCellsSkipped()).isEqualTo(2);
+    assertThat(undo.getStatistics().getLoadUndo().getSkippedRows()).isOne();
+  }
+
+  @Test
+  void keepsTheCellsThatAReviewerHasResolved() {
+    createTable("1,a,A", "2,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("1,a,bad,u");
+    var _ =
+        fixture.awaitPass(
+            fixture.passes.startResolve(TABLE, "zip -> city", List.of("a"), "chosen"));
+
+    assertThat(undoLoad(load).getStatistics().getCellsSkipped()).isOne();
+
+    assertThat(readRows()).containsExactly("1,a,chosen", "2,a,chosen");
+  }
+
+  @Test
+  void provenanceNamesALoadOnlyForItsOwnValue() {
+    createTable("1,a,1");
+    IntStream.rangeClosed(2, 6).forEach(load -> loadFeed("1,a," + load + ",u"));
+
+    for (int load = 6; load > 3; load--) {
+      undoLoad(load);
+
+      List<Provenance.Version> versions =
+          new Provenance(fixture.client, fixture.client.openTable(TABLE))
+              .readCells(Key.of("1"))
+              .get(2)
+              .versions();
+      assertThat(versions.getFirst().value()).isEqualTo(Integer.toString(load - 1));
+      assertThat(versions)
+          .filteredOn(version -> version.isValueKnown() && version.load() != null)
+          .allMatch(version -> String.valueOf(version.load()).equals(version.value()));
+    }
+  }
+
+  @SafeVarargs
+  private int loadFiles(LoadRequest request, List<List<String>>... files) {
+    List<List<List<String>>> rowsByFile = new ArrayList<>();
+    for (List<List<String>> file : files) {
+      rowsByFile.add(file);
+    }
+    return fixture
+        .client
+        .getLoader()
+        .loadRows(request, new FileRowSource(FEED_COLUMNS, rowsByFile), _ -> {})
+        .number();
+  }
+
+  private void undoFile(int load, int file) {
+    Pass pass =
+        fixture.awaitPass(
+            fixture.passes.startLoadUndo(TABLE, load, FileRowSource.getFileName(file), false));
+    assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+  }
+
   private void createTable(String... rows) {
     fixture.loadRows(COLUMNS, splitRows(rows));
   }
 
+  @CanIgnoreReturnValue
   private int loadFeed(String... rows) {
     return fixture
         .client
@@ -168,12 +389,14 @@ class LoadUndoTest {
     return Stream.of(rows).map(Splitter.on(',')::splitToList).toList();
   }
 
-  private void repairTable() {
+  @CanIgnoreReturnValue
+  private Pass repairTable() {
     Pass pass =
         fixture.awaitPass(
             fixture.passes.startRepair(
                 TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build()));
     assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+    return pass;
   }
 
   @CanIgnoreReturnValue

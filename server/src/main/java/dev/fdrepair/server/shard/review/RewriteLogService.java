@@ -13,7 +13,6 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;
-import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.shard.state.RequestMemory;
@@ -150,8 +149,7 @@ public final class RewriteLogService {
         .setSuperseded(entry.superseded())
         .setDecisionId(rewrite.decisionId())
         .setConfidence(rewrite.confidence())
-        .setSpreadsEdit(
-            rewrite.spreadEditTime() != 0 && rewrite.reason() != RewriteReason.UNDO_DELETE)
+        .setSpreadsEdit(rewrite.spreadEditTime() != 0 && rewrite.reason().isRepair())
         .setDecision(explanation.decision())
         .addAllClassRuleIndexes(explanation.ruleIndexes())
         .setClassCellCount(explanation.cellCount())

@@ -68,7 +68,11 @@ public record RowHistoryService(
     }
     Map<Long, RowChange> changesByTime = findLoadChanges(changes, key, loadIds);
     for (int column = 0; column < schema.getColumnCount(); column++) {
-      CellVersions.Builder cell = listVersions(row.getCellHistory(column), row.getValue(column));
+      CellVersions.Builder cell =
+          listVersions(
+              row.getCellHistory(column),
+              row.getValue(column),
+              row.getHistory().hasAllChanges(column));
       for (CellVersion.Builder version : cell.getVersionsBuilderList()) {
         RowChange change = changesByTime.get(version.getLogicalTime());
         if (change != null && getFileNumber(change, column) != RowChange.UNKNOWN_FILE) {
@@ -112,17 +116,18 @@ public record RowHistoryService(
   }
 
   private static CellVersions.Builder listVersions(
-      CellHistory history, @Nullable Value currentValue) {
+      CellHistory history, @Nullable Value currentValue, boolean hasAllChanges) {
     CellVersions.Builder cell = CellVersions.newBuilder();
     List<CellChange> changes = history.changes();
     changes.forEach(change ->
         cell.addVersions(createVersion(change.newValue(), change.origin(), change.time())));
-    // Only a history that is shorter than its limit has evicted no change.
+    if (changes.isEmpty() && !hasAllChanges) {
+      // A history retains the last change of each origin, so the forgotten ones were loads.
+      cell.addVersions(createVersion(currentValue, CellOrigin.LOAD, /* time= */ 0));
+    }
     boolean isComplete =
-        changes.isEmpty()
-            || (changes.size() < CellHistory.RETAINED_CHANGE_COUNT
-                && history.digest() == null
-                && history.isOldValueKnown(changes.size() - 1));
+        hasAllChanges && (changes.isEmpty() || history.isOldValueKnown(changes.size() - 1));
+
     Value insertedValue = changes.isEmpty() ? currentValue : changes.getLast().oldValue();
     return cell.addVersions(
         createVersion(
