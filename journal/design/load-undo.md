@@ -40,11 +40,38 @@ With 3 million rows on three nodes and four cores, a load of 400,000 rows took 3
 ## Undoing several loads
 
 The first design compared a cell's write position only with the load's. Then undoing night 2 and night 1 in turn restored nothing in the second step, because night 2's
-position stays, even where it wrote the same value. The positions of undone loads are now ignored, and the value decides. A row that an undo has inserted again has lost its
-history, so the undo of the load that first inserted it keeps it: it may hold a client's edit.
+position stays, even where it wrote the same value. 0.3.0 ignored the positions of undone loads, and let the value decide. That was a wrong guess: it
+[lost every write](../bugs/undone-load-hides-write.md) that had confirmed a value. These options were compared by reading, and only the last was built:
+
+| Option | Why not, or why |
+|---|---|
+| Keep all writes of 8 days in the row's history | Every pass reads the histories, and would pay for a rare undo |
+| Record the columns of clients' writes | Misses a load that writes the same value, which has no row change |
+| Let an undo restore the write positions | Needs the same record, and also a patch entry for every unchanged row |
+| **Record the positions that a load replaces** | Chosen. Only the undo of an earlier load reads them, from a temporary index by key |
+
+A row that a load leaves unchanged needs a record too, which would add every key of a nightly full export. But an undo asks only about rows that a load has inserted or something has changed,
+so a row that is over 9 days old and has never changed gets none. A missing record protects the cell.
+
+Loads of 0.3.0 lack the positions. Protecting all their cells would make the second undo useless until 8 days after `finalize`. Their predecessor is known, however, if no client has
+written the key and all loads in between are undone, and the record has always had that.
+
+A deletion and an insert of one key are one update in the record. Reverting it cell by cell beside a client's edit would mix two people's cells, so it stays or goes as a whole.
+
+## Votes that are gone
+
+The rows that have outvoted a group can be deleted before the undo, by a client, by a load, or by the undo of another load.
+
+| Option | Why not, or why |
+|---|---|
+| Record all cells of an insert | Doubles the writes of every inserted row, and still lacks the determinants of an update |
+| Keep cell hashes in the tombstone | 520 bytes per deleted insurer row for 30 days, which is more than the row |
+| **Read the later passes' snapshots** | Exact and free, but only five are kept, which a schedule uses up within an hour |
+| **Record a recently loaded row when a client deletes it** | For the rest. A load's deletions were recorded already. A row counts only if a repair lies between the load and the delete |
+| **Leave the removed votes in the undo's patch** | For the rows of undone loads: one entry per rewrite that lost votes but stayed. The next undo adds them to its own, in any order of loads |
 
 ## Limits
 
 - A class that only a chain of several rules connects to the load's row is not followed.
 - Rewrites that the load caused by deleting a majority, and NULLs in other rows, stay.
-- The tombstone of a deletion whose key had no row stays.
+- A large load into an empty shard has no record, so its deleted rows count as no votes.
