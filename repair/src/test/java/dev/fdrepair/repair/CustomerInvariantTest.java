@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.table.CellOrigin;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -65,6 +67,7 @@ class CustomerInvariantTest {
     for (int index = 0; index < CASE_COUNT; index++) {
       addStrangersWithOneId();
       addMistypedId();
+      addHousemateWithMistypedId();
       addMissingMajority();
     }
     List.of("N/A", "unknown", "--", "none", "0", "000-000-0000").forEach(this::addMarkerPhone);
@@ -219,10 +222,20 @@ class CustomerInvariantTest {
         with(customers.drawCustomer(), "customer", getCell(owner, "customer"));
     return with(
         stranger,
+        "birth",
+        drawOtherBirth(owner),
         "phone",
         customers.choose(List.of(NULL, getCell(stranger, "phone"))),
         "last",
         customers.choose(List.of(getCell(owner, "last") + "s", getCell(stranger, "last"))));
+  }
+
+  /** Returns a date that is no typo of the one in {@code record}. */
+  private String drawOtherBirth(Map<String, String> record) {
+    return LocalDate.parse(getCell(record, "birth"))
+        .plusYears(customers.random.nextInt(1, 20))
+        .plusMonths(3)
+        .toString();
   }
 
   private void addStrangersWithOneId() {
@@ -242,6 +255,31 @@ class CustomerInvariantTest {
     Map<String, String> mistyped =
         with(other, "customer", getCell(owner, "customer"), "day", NEWEST_DAY);
     expect("a mistyped id is recovered", customers.addRows(1, mistyped), columns, other);
+  }
+
+  private void addHousemateWithMistypedId() {
+    Map<String, String> household = customers.drawHousehold();
+    Map<String, String> owner = customers.drawCustomer(household);
+    Map<String, String> housemate =
+        with(
+            customers.drawCustomer(household),
+            "first",
+            "Alexandra",
+            "birth",
+            drawOtherBirth(owner),
+            "email",
+            "alexandra.%s%d@example.com"
+                .formatted(
+                    getCell(household, "last").toLowerCase(Locale.ROOT),
+                    customers.random.nextInt(100)));
+    expect("a housemate replaces no customer", addRows(1, 5, owner), PERSON_COLUMNS, owner);
+    addRows(1, 4, housemate);
+    expect(
+        "a housemate keeps its cells",
+        customers.addRows(
+            1, with(housemate, "customer", getCell(owner, "customer"), "day", NEWEST_DAY)),
+        PERSON_COLUMNS,
+        housemate);
   }
 
   private void addMissingMajority() {

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.model.Violation;
@@ -65,7 +66,7 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     }
     return support.editCount() > 0
         ? support.time()
-        : support.loadedRowCount() > 0 ? support.loads().time() : Recency.NONE;
+        : support.loads().insertTime() == 0 ? support.loads().time() : Recency.NONE;
   }
 
   private boolean isWellFormedChange(Violation violation, Violation.Side side) {
@@ -74,7 +75,12 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     ValueModel values = errors.getValueModel(column);
     return value != null
         && getWriteTime(side.support()) != Recency.NONE
-        && rules.getPreference(column) == null
+        && (rules.getPreference(column) == null
+            || rules.getPreference(column) instanceof RuleSet.PreferEdits)
+        && violation.getSides().stream()
+            .noneMatch(other ->
+                other.support().time() > getWriteTime(side.support())
+                    && other.support().states().acceptedCount() == 0)
         && !violation.isPrescribed()
         && NullMarkers.isRealValue(rules.getTable(), column, value)
         && !values.isMalformed(value)

@@ -42,6 +42,10 @@ public final class ValueSimilarity {
   private static final Pattern NAME =
       Pattern.compile("(?=.*\\p{Ll})(?=.*\\p{Lu})[\\p{L}\\d](?:[-'.,&/]?+ ?+[\\p{L}\\d&]++)*+");
 
+  /** A word beside a space, as an address has it, but no number plate or postcode. */
+  private static final Pattern SPACED_WORD =
+      Pattern.compile(" (?:\\p{L}\\p{Ll}{2}|\\p{L}{5})|(?:\\p{L}\\p{Ll}{2}|\\p{L}{5})\\.? ");
+
   /** A shift key that was released one letter late. */
   private static final Pattern HELD_SHIFT = Pattern.compile("\\p{Lu}\\p{Lu}\\p{Ll}");
 
@@ -134,7 +138,7 @@ public final class ValueSimilarity {
       return addsText(value, original)
           && isAbbreviation(normalizeBytes(original.getBytes()), normalizeBytes(value.getBytes()));
     }
-    if (isPhrase(value.getBytes())) {
+    if (SPACED_WORD.matcher(value.toString()).find()) {
       return true;
     }
     byte[] digits = listSignificantDigits(value);
@@ -145,17 +149,6 @@ public final class ValueSimilarity {
             && isOneKeystrokeApart(value.getBytes(), original.getBytes());
     return !isMistypedCode
         && countUneditedBytes(digits, originalDigits) < MIN_IDENTIFIER_DIGIT_COUNT;
-  }
-
-  /** Whether {@code bytes} are words with a number, such as an address, and no code. */
-  private static boolean isPhrase(byte[] bytes) {
-    int letterCount = 0;
-    int digitCount = 0;
-    for (byte character : bytes) {
-      letterCount += character < 0 || Character.isLetter(character) ? 1 : 0;
-      digitCount += isDigit(character) ? 1 : 0;
-    }
-    return letterCount >= digitCount && Bytes.contains(bytes, (byte) ' ');
   }
 
   /**
@@ -182,6 +175,17 @@ public final class ValueSimilarity {
         CharMatcher.ascii()
             .retainFrom(Normalizer.normalize(value.toString(), Normalizer.Form.NFD))
             .getBytes(UTF_8));
+  }
+
+  /**
+   * Whether {@code value} has letters but no word, like a number plate, in which a new digit may be
+   * a typo.
+   */
+  public static boolean isAlphanumericCode(Value value) {
+    String text = value.toString();
+    return text.chars().anyMatch(Character::isLetter)
+        && text.chars().anyMatch(Character::isDigit)
+        && !SPACED_WORD.matcher(text).find();
   }
 
   /** Whether one keystroke turns one of two different values into the other. */

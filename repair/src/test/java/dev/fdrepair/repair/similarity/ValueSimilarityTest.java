@@ -51,4 +51,16 @@ class ValueSimilarityTest {
   void tellsARevisionFromATypo(String value, String original, boolean expected) {
     assertThat(ValueSimilarity.isRevision(Value.of(value), Value.of(original))).isEqualTo(expected);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1230 Elm St, 1232 Elm St, true",
+    "1230 HARBOR RD, 1232 HARBOR RD, true",
+    "Hauptstr. 1230, Hauptstr. 1232, true",
+    "AB 1230 CD, AB 1232 CD, false"
+  })
+  void newNumberIsARevisionBesideWordsButNotInACode(
+      String original, String value, boolean expected) {
+    assertThat(ValueSimilarity.isRevision(Value.of(value), Value.of(original))).isEqualTo(expected);
+  }
 }

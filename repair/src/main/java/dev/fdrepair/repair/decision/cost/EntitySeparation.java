@@ -36,6 +36,9 @@ public final class EntitySeparation {
   /** The same for all differences, of which one that is no identifier counts half. */
   private static final double MIN_DIFFERENCE_COUNT = 3;
 
+  /** The same for two members of a household, who have fewer columns in which they can differ. */
+  private static final double MIN_HOUSEHOLD_DIFFERENCE_COUNT = 2.5;
+
   private final RuleIndex rules;
   private final ErrorModel errors;
   private final KeyAgreement agreement;
@@ -130,9 +133,7 @@ public final class EntitySeparation {
     boolean isSeparate =
         (hasConfirmedIdentifier || identifiers.size() >= MIN_IDENTIFIER_COUNT)
             && !identifiers.intStream().allMatch(rules::prefersLatest)
-            && (hasOwnKey
-                || (differenceCount >= MIN_DIFFERENCE_COUNT
-                    && !sharesIdentifier(row, group, identifiers)))
+            && (hasOwnKey || outweighsAgreement(row, group, identifiers, differenceCount))
             && !hasCopiedRecord(row, conflicts)
             && !isKeyConfirmed(row, group, identifiers);
     return isSeparate
@@ -261,19 +262,50 @@ public final class EntitySeparation {
         .reduce(1, Math::max);
   }
 
-  /** Whether rows without the row's values in {@code identifiers} have another one of its. */
-  private boolean sharesIdentifier(ViolatingRow row, Group group, IntList identifiers) {
+  /**
+   * Whether the differences show two entities in spite of the identifiers that they share. Two
+   * members of a household share its key, such as a phone, that key's dependents, and often a
+   * surname.
+   */
+  private boolean outweighsAgreement(
+      ViolatingRow row, Group group, IntList identifiers, double differenceCount) {
+    if (differenceCount < MIN_HOUSEHOLD_DIFFERENCE_COUNT) {
+      return false;
+    }
+    IntList shared = listSharedIdentifiers(row, group, identifiers);
+    int key = rules.getKeyColumns(group.getDeterminant())[0];
+    return shared.isEmpty()
+        ? differenceCount >= MIN_DIFFERENCE_COUNT
+        : shared
+            .intStream()
+            .anyMatch(householdKey ->
+                rules.getDeterminantsWithInput(householdKey).length > 0
+                    && !rules.hasPath(householdKey, key)
+                    && shared
+                            .intStream()
+                            .filter(column ->
+                                column != householdKey && !rules.hasPath(householdKey, column))
+                            .count()
+                        < MIN_IDENTIFIER_COUNT
+                    && identifiers
+                        .intStream()
+                        .noneMatch(column -> rules.hasPath(householdKey, column)));
+  }
+
+  /** Returns the row's identifiers that rows without its values in {@code identifiers} have too. */
+  private IntList listSharedIdentifiers(ViolatingRow row, Group group, IntList identifiers) {
     long ownRowCount = countOwnRows(row, group, identifiers);
+    var shared = new IntArrayList();
     for (int column : rules.getDependents(group.getDeterminant())) {
       Value value = row.getDependentValue(group, column);
       if (value != null
           && isIdentifier(group.getDeterminant(), column)
           && group.countRows(column, value) > ownRowCount
           && isWellFormed(column, value)) {
-        return true;
+        shared.add(column);
       }
     }
-    return false;
+    return shared;
   }
 
   /**
