@@ -8,6 +8,9 @@
 
 **Fix.** Every statement confirms a cached table before the transaction is bound to it: by the reads of its write, by one extra read for a blind upsert, and otherwise at the controller. So a blind upsert also reopens a replaced table, where its commit used to fail.
 
+The new history check then found that the repetition could fail too, with 42703, if another column arrived during it: the statement's second
+reference to the table it had just opened counted as a use of the cache. It no longer does.
+
 **Cost.** One read by key in a transaction whose first use of a table is a blind upsert.
 
 **Test.** `StatementOutcomeProcessTest.transactionHasTheColumnsThatWereAddedBeforeIt`.

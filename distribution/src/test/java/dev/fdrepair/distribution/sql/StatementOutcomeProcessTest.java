@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.JdbcConnectionPool;
+import dev.fdrepair.testkit.read.ReadHistory;
+import dev.fdrepair.testkit.read.ReadWorkload;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +159,48 @@ class StatementOutcomeProcessTest {
   }
 
   @Test
+  void cellThatOnlyASubqueryNamesIsAConditionOfTheWrite() throws SQLException {
+    sql.connection().setAutoCommit(false);
+    sql.execute(
+        "UPDATE jobs SET state = 'mine' WHERE id = (SELECT min(id) FROM jobs WHERE state = '0')");
+    other.execute("UPDATE jobs SET state = 'other' WHERE id = '1'");
+
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO jobs VALUES (1) ON CONFLICT DO NOTHING RETURNING id",
+        "INSERT INTO jobs SELECT 3 FROM jobs WHERE id = '3'"
+      })
+  void insertOfNoRowRequiresThePinnedVersion(String statement) throws Exception {
+    sql.execute("SET fdrepair.pin_version = on");
+    sql.connection().setAutoCommit(false);
+    sql.execute("SELECT * FROM jobs");
+    other.copyIn("COPY jobs FROM STDIN CSV", "3,loaded\n");
+    other.execute("DELETE FROM jobs WHERE id = '1'");
+
+    sql.execute(statement);
+
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void deleteByKeysKeepsToItsSplit() throws SQLException {
+    sql.connection().setAutoCommit(false);
+    int rowCount = 0;
+    for (String split : sql.selectRows("SELECT unnest(fdrepair.split_table('jobs'))")) {
+      int expectedCount = other.selectRows("SELECT id FROM jobs WHERE " + split).size();
+      assertThat(other.execute("DELETE FROM jobs WHERE id IN ('1', '2') AND " + split))
+          .isEqualTo(expectedCount);
+      rowCount += expectedCount;
+    }
+
+    assertThat(rowCount).isEqualTo(2);
+  }
+
+  @Test
   void splitHasTheSameRowsInEachReference() throws SQLException {
     sql.connection().setAutoCommit(false);
     List<String> splits = sql.selectRows("SELECT unnest(fdrepair.split_table('jobs'))");
@@ -169,5 +215,26 @@ class StatementOutcomeProcessTest {
     }
 
     assertThat(rows).containsExactlyInAnyOrder("1,0", "2,0");
+  }
+
+  @Test
+  void historyOfReadsKeepsEveryPromise() throws SQLException {
+    try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.ADMIN);
+        var pool = new JdbcConnectionPool(CLUSTER.getDirectory(), /* connectionsPerNode= */ 3)) {
+      ReadWorkload workload = ReadWorkload.start(client, "teams", 1, pool);
+      while (!workload.hasFailed() && !isSufficient(workload.getHistory())) {
+        client.getEnvironment().scheduler().sleep(Duration.ofMillis(200));
+      }
+      ReadHistory history = workload.finish();
+
+      assertThat(history.findViolations()).as("%s", history).isEmpty();
+    }
+  }
+
+  private static boolean isSufficient(ReadHistory history) {
+    return history.listReadKinds().size() == 7
+        && history.reads().size() >= 150
+        && history.columnAdditions().size() >= 2
+        && history.violationCounts().size() >= 3;
   }
 }

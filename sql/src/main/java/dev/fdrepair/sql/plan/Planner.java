@@ -131,6 +131,13 @@ public final class Planner implements AutoCloseable {
     relationsByName.values().forEach(Relation::close);
   }
 
+  /** Returns {@code scan}, and the other scans of its table. */
+  List<ScanSource> listScansOfTable(ScanSource scan) {
+    return scans.stream()
+        .filter(other -> other.equals(scan) || other.getRelation().hasSameTable(scan.getRelation()))
+        .toList();
+  }
+
   static void checkSqlLength(int length) {
     RowLimits.checkLimit("the length of the translated query", length, MAX_SQL_LENGTH);
   }

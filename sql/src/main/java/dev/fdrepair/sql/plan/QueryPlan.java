@@ -72,15 +72,26 @@ public final class QueryPlan {
   }
 
   /**
-   * Returns the rows of a {@link Planner#planProjection}, if a shard's filter finds exactly those.
+   * Returns the rows of a {@link Planner#planProjection}, if a shard's filter finds exactly those,
+   * and no subquery reads their table.
    */
   public Optional<Selection> findSelection() {
-    return block.conjuncts().isEmpty() ? Optional.of(getScan().getSelection()) : Optional.empty();
+    return block.conjuncts().isEmpty()
+            && !getScan().isSplit()
+            && planner.listScansOfTable(getScan()).size() == 1
+        ? Optional.of(getScan().getSelection())
+        : Optional.empty();
   }
 
-  /** Returns the columns that a {@link Planner#planProjection} names. */
+  /**
+   * Returns the columns of its table that a {@link Planner#planProjection} names, also in
+   * subqueries.
+   */
   public List<Integer> listReferencedColumns() {
-    return getScan().listReferencedColumns();
+    return planner.listScansOfTable(getScan()).stream()
+        .flatMap(scan -> scan.listReferencedColumns().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns a {@link Planner#planProjection} that has these columns after its outputs. */

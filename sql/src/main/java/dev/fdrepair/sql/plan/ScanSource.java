@@ -24,6 +24,7 @@ final class ScanSource extends Source {
   private final BitSet referencedColumns = new BitSet();
   private final BitSet listedKeyColumns = new BitSet();
   private int filterTermCount;
+  private boolean isSplit;
 
   ScanSource(int id, Relation relation) {
     super(id);
@@ -32,6 +33,11 @@ final class ScanSource extends Source {
 
   Relation getRelation() {
     return relation;
+  }
+
+  /** Whether a condition that is in no {@link #getSelection} restricts the scan to one split. */
+  boolean isSplit() {
+    return isSplit;
   }
 
   Schema getSchema() {
@@ -69,6 +75,7 @@ final class ScanSource extends Source {
       filters.add(Filter.NONE);
     } else {
       relation = relation.openSplit(text);
+      isSplit = true;
     }
     return true;
   }

@@ -24,6 +24,11 @@ public interface Relation {
     return false;
   }
 
+  /** Whether this relation and {@code other} both have rows of one table. */
+  default boolean hasSameTable(Relation other) {
+    return false;
+  }
+
   /** Returns nothing if {@code selection} has few rows, or if only {@link #readRows} sees them. */
   default Optional<ShardedTable> findShardedTable(Selection selection) {
     return Optional.empty();

@@ -229,11 +229,15 @@ public final class Session implements AutoCloseable {
   }
 
   private OpenTable openCachedTable(RelationName name) {
-    tablesByName.computeIfPresent(
-        name.getTableName(), (_, table) -> table.table().hasAddedColumns() ? null : table);
-    if (tablesByName.containsKey(name.getTableName())) {
-      tableCacheHitCount++;
-      usesCachedTable = true;
+    OpenTable cachedTable = tablesByName.get(name.getTableName());
+    // A table that this statement has opened itself is as current as the statement needs.
+    if (cachedTable != null && !statementTables.contains(cachedTable)) {
+      if (cachedTable.table().hasAddedColumns()) {
+        tablesByName.remove(name.getTableName());
+      } else {
+        tableCacheHitCount++;
+        usesCachedTable = true;
+      }
     }
     return tablesByName.computeIfAbsent(
         name.getTableName(),
@@ -364,7 +368,12 @@ public final class Session implements AutoCloseable {
    */
   public <T> T runAtomically(Supplier<T> write) {
     if (!transaction.isSingleStatement()) {
-      return write.get();
+      int writeCount = transaction.getWrites().size();
+      T result = write.get();
+      if (transaction.getWrites().size() == writeCount) {
+        transaction.recordSkippedChange();
+      }
+      return result;
     }
     transaction.markAsAtomicWriteStatement();
     Scheduler scheduler = client.getEnvironment().scheduler();
@@ -394,6 +403,11 @@ public final class Session implements AutoCloseable {
                     .nextInt(Math.min(2 * attempt, MAX_BACKOFF_MILLIS))));
       }
     }
+  }
+
+  /** See {@link TableWriter#createDuplicateKeyError}. */
+  public SqlException createDuplicateKeyError(OpenTable table, RowChange insertion) {
+    return createWriter(table).createDuplicateKeyError(insertion);
   }
 
   /** Notes a change whose condition the statement has found not to hold. */

@@ -87,6 +87,11 @@ final class TableReader implements Relation, StatementCut.Reader {
   }
 
   @Override
+  public boolean hasSameTable(Relation other) {
+    return other instanceof TableReader reader && reader.table.getId() == table.getId();
+  }
+
+  @Override
   public RowStream readRows(Selection selection, List<Integer> columns, long limit) {
     Optional<List<Key>> keys = findKeys(selection);
     if (keys.isEmpty()) {

@@ -5,6 +5,7 @@ import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.WriteResult;
+import dev.fdrepair.sql.type.SqlException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -69,13 +70,9 @@ record TableWriter(
         appliedCount++;
         changedKeys.add(change.key());
       } else if (change.kind() == RowChange.Kind.INSERT) {
-        if (transaction.getVersions().findPinnedView(table).isPresent()) {
-          // An outdated version keeps rows that have since been deleted.
-          transaction.checkCurrent(table);
-        }
-        throw change.createDuplicateKeyError();
+        throw createDuplicateKeyError(change);
       } else {
-        transaction.recordSkippedChange();
+
         skippedChanges.add(change);
       }
     }
@@ -83,6 +80,15 @@ record TableWriter(
     skippedChanges.removeIf(change -> changedKeys.contains(change.key()));
     skippedChanges.forEach(change -> transaction.getSkippedChanges().addChange(table, change));
     return appliedCount;
+  }
+
+  /** Throws 40001 instead if the row is of a pinned version that has ended. */
+  SqlException createDuplicateKeyError(RowChange insertion) {
+    if (transaction.getVersions().findPinnedView(table).isPresent()) {
+      // An outdated version keeps rows that have since been deleted.
+      transaction.checkCurrent(table);
+    }
+    return insertion.createDuplicateKeyError();
   }
 
   /** Returns those of {@code keys} whose rows exist after the pending writes. */

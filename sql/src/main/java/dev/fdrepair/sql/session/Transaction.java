@@ -301,8 +301,8 @@ public final class Transaction {
     usedTablesByName.put(table.getName(), table);
   }
 
-  /** A change whose condition failed requires the versions that were read, as a write does. */
-  public void recordSkippedChange() {
+  /** A statement that has changed no row requires the versions that were read, as a write does. */
+  void recordSkippedChange() {
     hasSkippedChange = true;
   }
 

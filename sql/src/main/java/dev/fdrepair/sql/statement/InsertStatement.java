@@ -261,7 +261,7 @@ public record InsertStatement(
           returning.rows().add(requireNonNull(insertion.applyTo(schema, null)));
         }
       } else if (onConflict == null) {
-        throw row.toChange(RowChange.Kind.INSERT).createDuplicateKeyError();
+        throw session.createDuplicateKeyError(table, row.toChange(RowChange.Kind.INSERT));
       } else if (updater == null) {
         session.addSkippedChange(table, row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
       } else {

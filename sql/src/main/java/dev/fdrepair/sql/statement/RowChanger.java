@@ -111,9 +111,7 @@ record RowChanger(
         returning.rows().add(requireNonNullElse(change.applyTo(schema, oldRow), oldRow));
       }
     }
-    if (rows.isEmpty()) {
-      session.getTransaction().recordSkippedChange();
-    }
+
     return changes;
   }
 

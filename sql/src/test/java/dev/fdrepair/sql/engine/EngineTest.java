@@ -7,6 +7,7 @@ import com.google.common.collect.Iterators;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.sql.relation.RowStream;
 import dev.fdrepair.sql.type.SqlException;
+import dev.fdrepair.sql.type.SqlType;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +15,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,10 +81,34 @@ class EngineTest {
         .isEqualTo(2_000_000);
   }
 
+  @Test
+  void inputThatCanChangeIsScannedOnlyOnce() {
+    String scan = EngineSql.formatScan(0);
+
+    assertThat(executeWithSingleScan("SELECT max(c0) OVER (PARTITION BY c0) FROM " + scan)).isOne();
+    assertThatThrownBy(() ->
+            executeWithSingleScan(
+                "SELECT c0 FROM %s UNION ALL SELECT c0 || 'x' FROM %<s WHERE c0 <> ''"
+                    .formatted(scan)))
+        .hasMessageContaining("scans one reference to a table twice");
+  }
+
+  private int executeWithSingleScan(String sql) {
+    var input =
+        new EngineQuery.Input(
+            1,
+            columns ->
+                BatchReader.ofRows(RowStream.of(List.of(SqlType.formatRow("cell"))), columns));
+    return execute(sql, Map.of(0, SingleScan.restrictInput(input)));
+  }
+
   private int execute(String sql) {
+    return execute(sql, Map.of());
+  }
+
+  private int execute(String sql, Map<Integer, EngineQuery.Input> inputs) {
     try (RowStream rows =
-        engine.execute(
-            new EngineQuery(sql, Map.of(), ZoneOffset.UTC, PureFunctions::callFunction))) {
+        engine.execute(new EngineQuery(sql, inputs, ZoneOffset.UTC, PureFunctions::callFunction))) {
       return Iterators.size(rows.iterator());
     }
   }

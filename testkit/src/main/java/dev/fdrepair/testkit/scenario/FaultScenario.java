@@ -20,6 +20,8 @@ import dev.fdrepair.testkit.history.PromiseViolation;
 import dev.fdrepair.testkit.lifecycle.EmbeddedSessionPool;
 import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
 import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
+import dev.fdrepair.testkit.read.ReadHistory;
+import dev.fdrepair.testkit.read.ReadWorkload;
 import dev.fdrepair.testkit.sim.Simulation;
 import dev.fdrepair.testkit.transaction.TransactionHistory;
 import dev.fdrepair.testkit.transaction.TransactionWorkload;
@@ -124,6 +126,12 @@ public final class FaultScenario {
   static ScenarioResult runTransactionSeed(long seed, List<SimulatedFault> possibleFaults) {
     return runWorkload(
         seed, possibleFaults, TRANSACTION_NODE_COUNTS, FaultScenario::checkTransactions);
+  }
+
+  /** Runs the read workload. Its faults interrupt the reads. */
+  public static ScenarioResult runReadSeed(long seed) {
+    return runWorkload(
+        seed, List.of(SimulatedFault.values()), NODE_COUNTS, FaultScenario::checkReads);
   }
 
   /**
@@ -264,6 +272,17 @@ public final class FaultScenario {
     TransactionHistory history = workload.finish();
     history.findViolations().forEach(violationListener);
     counts.put("committed transactions of several shards", history.getCommittedCount());
+  }
+
+  private void checkReads(Consumer<PromiseViolation> violationListener) {
+    FdRepairClient client = startClient();
+    triggerMethodPrefixes = List.of("rows.get", "rows.startScan", "rows.openCut", "job.");
+    ReadWorkload workload = ReadWorkload.start(client, "teams", random.nextLong(), null);
+    injectFaults();
+    ReadHistory history = workload.finish();
+    history.findViolations().forEach(violationListener);
+    counts.put("reads of several requests", (long) history.reads().size());
+    counts.put("runs of verify", (long) history.violationCounts().size());
   }
 
   private void injectFaults() {

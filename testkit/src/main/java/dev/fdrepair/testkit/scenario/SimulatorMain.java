@@ -100,7 +100,8 @@ public final class SimulatorMain {
           List.of(
               FaultScenario.runSeed(seed),
               FaultScenario.runLifecycleSeed(seed),
-              FaultScenario.runTransactionSeed(seed));
+              FaultScenario.runTransactionSeed(seed),
+              FaultScenario.runReadSeed(seed));
     };
   }
 }

@@ -41,6 +41,15 @@ class FaultScenarioTest {
     assertThat(result.counts().get("committed transactions of several shards")).isPositive();
   }
 
+  @Test
+  void readsOfSeveralRequestsHaveOneState() {
+    ScenarioResult result = FaultScenario.runReadSeed(1);
+
+    assertThat(result.failures()).as("%s", result).isEmpty();
+    assertThat(result.counts().get("reads of several requests")).isGreaterThan(10);
+    assertThat(result.counts().get("runs of verify")).isPositive();
+  }
+
   /** The second run has other identity hash codes, even for enum constants and classes. */
   @Test
   void seedDeterminesTheTrace() throws ReflectiveOperationException {
