@@ -228,16 +228,16 @@ final class EngineProcess {
   }
 
   private Process startProcess(Path directory) throws IOException {
-    Path libraryDirectory = Files.createTempDirectory("fdrepair-engine-");
+    Path libraryDirectory =
+        LibraryDirectories.createDirectory(LibraryDirectories.listCandidates(scratchDirectory));
     try {
       Process child = EngineCommand.createBuilder(directory, libraryDirectory, limits).start();
       process = child;
       String line = child.inputReader(UTF_8).readLine();
       if (!EngineMain.READY_LINE.equals(line)) {
         throw new IOException(
-            "%s; it needs the jars from which the node has started, and 70 MB for an executable file in %s"
-                .formatted(
-                    line == null ? "its process has ended" : line, libraryDirectory.getParent()));
+            "%s; it needs the jars from which the node has started"
+                .formatted(line == null ? "its process has ended" : line));
       }
       return child;
     } finally {

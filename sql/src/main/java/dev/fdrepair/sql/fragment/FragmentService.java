@@ -41,6 +41,14 @@ public final class FragmentService {
   /** The thread and one batch. The scan reserves its own pages. */
   private static final long FRAGMENT_OVERHEAD_BYTES = 512 << 10;
 
+  private static final long WAITING_FRAGMENT_BYTES = 32 << 10;
+
+  /** A fragment and its scan hold up to half of this. The sessions need the rest of the pool. */
+  private static final long POOL_BYTES_PER_ADMISSION = 10 << 20;
+
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final FragmentAdmission admission;
   private final FragmentExecutor executor;
   private final Environment environment;
   private final Map<Long, RunningFragment> fragmentsById = new ConcurrentHashMap<>();
@@ -48,6 +56,10 @@ public final class FragmentService {
   public FragmentService(FragmentExecutor executor) {
     this.executor = executor;
     this.environment = executor.client().getEnvironment();
+    long poolBytes = environment.memory().getLimitBytes(MemoryPool.SQL);
+    this.admission =
+        new FragmentAdmission(
+            Math.clamp(poolBytes / POOL_BYTES_PER_ADMISSION, 2, Integer.MAX_VALUE), STALL_TIMEOUT);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -90,9 +102,7 @@ public final class FragmentService {
 
   private RunningFragment startFragment(FragmentRequest request) {
     var fragment = new RunningFragment(request.getFragmentId(), request.getFragment());
-    fragment.memory.reserveBytes(
-        FRAGMENT_OVERHEAD_BYTES
-            + 2L * (request.getSerializedSize() + request.getFragment().getPageBytes()));
+    fragment.memory.reserveBytes(WAITING_FRAGMENT_BYTES + 2L * request.getSerializedSize());
     fragmentsById.put(request.getFragmentId(), fragment);
     boolean hasStarted = false;
     try {
@@ -156,7 +166,8 @@ public final class FragmentService {
 
     /** Delivers every page but the last, and returns that. */
     private FragmentPage computePages() throws InterruptedException {
-      try (RowStream rows = executor.execute(fragment, memory)) {
+      Runnable admitNextFragment = admission.awaitAdmission();
+      try (RowStream rows = startQuery()) {
         while (true) {
           FragmentPage.Builder page =
               FragmentPage.newBuilder()
@@ -164,6 +175,8 @@ public final class FragmentService {
           if (!rows.iterator().hasNext()) {
             return page.setIsLast(true).build();
           }
+          // From now on the fragment can wait for its reader, which may wait for other fragments.
+          admitNextFragment.run();
           deliverPage(page.build());
         }
       } catch (RuntimeException failure) {
@@ -177,7 +190,14 @@ public final class FragmentService {
             .setErrorState(error.getState().name())
             .setErrorMessage(error.getMessage())
             .build();
+      } finally {
+        admitNextFragment.run();
       }
+    }
+
+    private RowStream startQuery() {
+      memory.reserveBytes(FRAGMENT_OVERHEAD_BYTES + 2L * fragment.getPageBytes());
+      return executor.execute(fragment, memory);
     }
 
     private void deliverPage(FragmentPage page) throws InterruptedException {

@@ -192,6 +192,15 @@ class EngineIsolationTest {
     }
   }
 
+  @Test
+  void libraryAvoidsADirectoryWithoutSpace(@TempDir Path usable) throws IOException {
+    Path withoutSpace = Path.of("/proc");
+
+    assertThat(LibraryDirectories.createDirectory(List.of(withoutSpace, usable))).hasParent(usable);
+    assertThatThrownBy(() -> LibraryDirectories.createDirectory(List.of(withoutSpace)))
+        .hasMessageContaining("/proc");
+  }
+
   private static void assertState(SqlState expectedState, ThrowingCallable action) {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
