@@ -8,6 +8,6 @@
 
 **Fix.** The marker of a RECOVER reopens the store on every shard, which ends its parts and its commit history, as a split does.
 
-**Cost.** The indexes are built again. For the second between a promotion and that marker, a lookup can still miss such a row.
+**Cost.** The indexes are built again. A promoted shard refuses clients until that marker, but a lookup that asks only intact shards can still miss such a row for that second.
 
 **Test.** `MissedChangeRecoveryTest.globalIndexFindsTheValuesThatHaveComeBack`.

@@ -49,6 +49,26 @@ public record Schema(
     return resolveColumn(columnNames, name);
   }
 
+  /** Returns the column count in the high 32 bits, and a hash of the names in the low ones. */
+  public long hashColumnNames() {
+    return hashColumnNames(getColumnCount());
+  }
+
+  /** Whether this schema starts with the columns whose {@link #hashColumnNames} is {@code hash}. */
+  public boolean startsWithColumns(long hash) {
+    long columnCount = hash >>> Integer.SIZE;
+    return columnCount <= getColumnCount() && hashColumnNames((int) columnCount) == hash;
+  }
+
+  /** The hash of no columns is 0. */
+  private long hashColumnNames(int columnCount) {
+    int hash = 0;
+    for (int column = 0; column < columnCount; column++) {
+      hash = 0x9e3779b1 * hash + columnNames.get(column).hashCode();
+    }
+    return (long) columnCount << Integer.SIZE | Integer.toUnsignedLong(hash);
+  }
+
   public List<String> getKeyNames() {
     return keyColumns.stream().map(columnNames::get).toList();
   }

@@ -29,7 +29,8 @@ final class BackupsCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "Read all objects and verify their checksums. Exits with 2 if any is damaged.")
+      description =
+          "Read all objects and verify their checksums. Exits with 2 if any is damaged, or if there is no backup.")
   boolean verifies;
 
   /** Accepted so that a script can pass it to every command. */
@@ -48,7 +49,9 @@ final class BackupsCommand implements Callable<Integer> {
       terminal.printResult(
           Map.of("backups", Lists.transform(backups, BackupView::toJson)),
           backups.isEmpty() ? "No backups." : BackupView.formatList(backups));
-      return verifies && backups.stream().anyMatch(backup -> !backup.getProblem().isEmpty())
+      return verifies
+              && (backups.isEmpty()
+                  || backups.stream().anyMatch(backup -> !backup.getProblem().isEmpty()))
           ? ExitCodes.BAD_INPUT
           : ExitCodes.SUCCESS;
     }

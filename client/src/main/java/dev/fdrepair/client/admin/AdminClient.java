@@ -244,6 +244,11 @@ public final class AdminClient {
       names.add(column);
     }
     try (LoadOperation operation = beginLoad(table, columns)) {
+      // Another client may have added a column in another spelling before this one got the lock.
+      if (!operation.getTable().getSchema().getColumnNamesList().containsAll(columns)) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT, "the table already has one of the columns " + columns);
+      }
       return operation.commit();
     }
   }

@@ -271,7 +271,10 @@ record TableContext(
   }
 
   ViewSelector.Builder createSelector() {
-    return ViewSelector.newBuilder().setTableId(getTableId()).setShardCount(getShardCount());
+    return ViewSelector.newBuilder()
+        .setTableId(getTableId())
+        .setShardCount(getShardCount())
+        .setColumnNamesHash(schema.hashColumnNames());
   }
 
   /** Returns the shard of {@code key}, or throws INVALID_INPUT if it has the wrong length. */

@@ -122,6 +122,7 @@ public final class WriteBatch {
                         WriteRequest.newBuilder()
                             .setShard(key.shard())
                             .setShardCount(table.getShardCount())
+                            .setColumnNamesHash(table.schema().hashColumnNames())
                             .setTableId(key.tableId()),
                         new ArrayList<>()));
         part.request().addMutations(mutation.toMessage(table.schema()));

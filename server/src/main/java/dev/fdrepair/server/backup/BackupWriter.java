@@ -28,6 +28,9 @@ import java.util.stream.IntStream;
 final class BackupWriter {
   private static final int MAX_CUT_ATTEMPTS = 5;
 
+  /** Each moved replica can lose the cuts of all tables, and a repetition stores only new files. */
+  private static final int MAX_UPLOAD_ATTEMPTS = 20;
+
   private final JobRun run;
   private final BackupContext context;
   private final BackupLocation location;
@@ -144,7 +147,7 @@ final class BackupWriter {
             isUploading
                 ? code == ErrorCode.VERSION_EXPIRED || code == ErrorCode.TABLE_NOT_FOUND
                 : code.isRetryable() || code == ErrorCode.ABORTED;
-        if (!needsNewCuts || attempt == MAX_CUT_ATTEMPTS) {
+        if (!needsNewCuts || attempt >= (isUploading ? MAX_UPLOAD_ATTEMPTS : MAX_CUT_ATTEMPTS)) {
           throw failure;
         }
       }

@@ -15,6 +15,8 @@ import dev.fdrepair.client.recovery.proto.Promotion;
 import dev.fdrepair.client.recovery.proto.TableNames;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -24,6 +26,7 @@ import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftService;
+import dev.fdrepair.server.shard.proto.ShardCommand;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -120,8 +123,18 @@ record RecoveryService(
             promotion,
             group == ShardMap.CONTROLLER_GROUP
                 ? controller.encodePromotionCommand(newestMap)
-                : ByteString.EMPTY)
+                : encodeShardPromotion(promotion))
         .thenRun(() -> recordPromotion(group, requireNonNull(raft.getPlacements().get(group))));
+  }
+
+  private static ByteString encodeShardPromotion(Promotion promotion) {
+    return promotion.getKeepsLog() && Release.getActiveVersion().tracksCommittedColumns()
+        ? ShardCommand.newBuilder()
+            .setFormatVersion(FormatVersion.SHARD_STATE.getCurrent())
+            .setPromoted(true)
+            .build()
+            .toByteString()
+        : ByteString.EMPTY;
   }
 
   /** Repeats until the map has the promotion. No map may name a promoted controller's node yet. */

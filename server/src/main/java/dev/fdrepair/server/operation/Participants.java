@@ -73,6 +73,10 @@ public final class Participants {
         .setNewShardCount(operation.getNewShardCount())
         .setSourceOperationId(operation.getSourceOperationId())
         .setTableName(operation.getTable().getName())
+        .setRecoveryOperationId(
+            operation.getKind() == OperationKind.RECOVER
+                ? operation.getId()
+                : operation.getTable().getRecoveryOperationId())
         .setCommittedColumnCount(operation.getCommittedColumnCount())
         .setTimeOffsetMillis(operation.getTable().getTimeOffsetMillis())
         .build();

@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.statement;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -109,7 +110,7 @@ public final class SchemaStatements {
       String columnName = schema.getColumnName(Columns.ofTable(schema).resolveColumn(column));
       if (name == null) {
         submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName));
-      } else if (findIndexedTable(admin, name).isEmpty()) {
+      } else if (listIndexedTables(admin, name).isEmpty()) {
         submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName, name));
       } else if (!ifNotExists) {
         throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
@@ -122,7 +123,15 @@ public final class SchemaStatements {
     return (session, _) -> {
       session.checkWriteAccess("DROP INDEX", Role.ADMIN);
       AdminClient admin = session.getClient().getAdminClient();
-      Optional<TableDescriptor> table = findIndexedTable(admin, name.getTableName());
+      List<TableDescriptor> tables = listIndexedTables(admin, name.getTableName());
+      if (tables.size() > 1) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE,
+            "the tables %s each have an index \"%s\"; drop one with AdminClient.dropIndex, which takes the table",
+            Lists.transform(tables, TableDescriptor::getName),
+            name.name());
+      }
+      Optional<TableDescriptor> table = tables.stream().findAny();
       if (table.isPresent()) {
         submitChange(
             session,
@@ -136,10 +145,8 @@ public final class SchemaStatements {
     };
   }
 
-  private static Optional<TableDescriptor> findIndexedTable(AdminClient admin, String indexName) {
-    return admin.listTables().stream()
-        .filter(table -> table.containsIndexes(indexName))
-        .findFirst();
+  private static List<TableDescriptor> listIndexedTables(AdminClient admin, String indexName) {
+    return admin.listTables().stream().filter(table -> table.containsIndexes(indexName)).toList();
   }
 
   /** {@code change} receives a client that is bound to {@code table} as the transaction saw it. */

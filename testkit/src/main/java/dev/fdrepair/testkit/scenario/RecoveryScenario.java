@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.backup.BackupClient;
 import dev.fdrepair.client.backup.proto.BackupLocation;
 import dev.fdrepair.client.backup.proto.BackupOptions;
 import dev.fdrepair.client.backup.proto.BackupSummary;
@@ -23,6 +24,7 @@ import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.server.backup.BackupRepository;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,9 +54,10 @@ public final class RecoveryScenario {
   private static final List<Integer> NODE_COUNTS = List.of(3, 5, 5);
   private static final List<Integer> SNAPSHOT_INTERVALS = List.of(10, 40, 20_000);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(40);
-  private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(3);
   private static final int MAX_STEP_COUNT = 6;
   private static final int KEEP_COUNT = 2;
+  private static final String INTERRUPTED_TABLE = "interrupted";
 
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -122,6 +126,7 @@ public final class RecoveryScenario {
     events.add("node %d stops".formatted(survivor));
     runSteps(/* areAllNodesUp= */ false);
 
+    CompletableFuture<?> interruptedJob = startJob();
     lostNodes.forEach(node -> cluster.getProcess(node).losePower());
     cluster.startNode(survivor);
     RecoveryClient recovery = client.getRecoveryClient();
@@ -130,6 +135,11 @@ public final class RecoveryScenario {
         "nodes %s are lost, with groups %s at risk".formatted(lostNodes, plan.listGroupsAtRisk()));
     checkEqual("groups without a leader", List.of(), recovery.executePlan(plan, RECOVERY_TIMEOUT));
     checkEqual("unrecovered tables", List.of(), recovery.listUnrecoveredTables());
+    simulation.runUntil(interruptedJob::isDone, COMPLETION_TIMEOUT);
+    if (client.getAdminClient().findTable(INTERRUPTED_TABLE).isPresent()) {
+      var _ = TableModel.readTable(client.openTable(INTERRUPTED_TABLE));
+      client.getAdminClient().dropTable(INTERRUPTED_TABLE);
+    }
     adoptRecoveredTables(plan);
 
     for (int node : lostNodes) {
@@ -142,6 +152,37 @@ public final class RecoveryScenario {
     restoreTable();
     changes.getModels().forEach(this::checkTable);
     cluster.awaitReady();
+  }
+
+  /** May start a backup or a restore, and returns at a random step of it. It is allowed to fail. */
+  private CompletableFuture<?> startJob() {
+    if (random.nextBoolean()) {
+      return CompletableFuture.allOf();
+    }
+    SimulatedProcess process = cluster.startClientProcess();
+    BackupClient operator = cluster.connectClient(process).getBackupClient();
+    Optional<RestoreOptions> restore =
+        Optional.ofNullable(modelsByBackupId.lastEntry())
+            .filter(backup -> !backup.getValue().isEmpty() && random.nextBoolean())
+            .map(backup ->
+                RestoreOptions.newBuilder()
+                    .setBackupId(backup.getKey())
+                    .addTables(backup.getValue().firstKey())
+                    .setNewName(INTERRUPTED_TABLE)
+                    .build());
+    recordEvent(restore.isPresent() ? "interrupted RESTORE" : "interrupted BACKUP");
+    CompletableFuture<?> job =
+        process
+            .getScheduler()
+            .startTask(
+                "job",
+                () ->
+                    restore.isPresent()
+                        ? operator.restoreBackup(location, restore.get(), _ -> {})
+                        : operator.createBackup(
+                            location, BackupOptions.getDefaultInstance(), _ -> {}));
+    simulation.runFor(Duration.ofMillis(random.nextInt(100)));
+    return job;
   }
 
   private void runSteps(boolean areAllNodesUp) {
@@ -194,7 +235,7 @@ public final class RecoveryScenario {
 
   private void awaitBalance() {
     var membership = new MembershipClient(client.getControllerClient());
-    long deadlineNanos = simulation.getNanoTime() + SPLIT_TIMEOUT.toNanos();
+    long deadlineNanos = simulation.getNanoTime() + COMPLETION_TIMEOUT.toNanos();
     while (!client
         .getEnvironment()
         .scheduler()

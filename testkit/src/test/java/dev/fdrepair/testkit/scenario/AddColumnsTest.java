@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +97,27 @@ class AddColumnsTest {
     assertThat(table.get(Key.of("0"))).isPresent();
     assertThat(table.hasAddedColumns()).isFalse();
     assertThat(fixture.passes.checkTable(TABLE, _ -> {}).getViolations()).isPositive();
+  }
+
+  @Test
+  void columnThatAnotherClientHasJustAddedInAnotherSpellingIsRefused() {
+    fixture.loadDirtyTable(1);
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    AdminClient other = fixture.cluster.connectClient(process).getAdminClient();
+    List<CompletableFuture<TableDescriptor>> results =
+        Stream.of("email", "EMAIL")
+            .map(name ->
+                process
+                    .getScheduler()
+                    .startTask(name, () -> other.addColumns(TABLE, List.of(name))))
+            .toList();
+
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(results)
+        .allMatch(CompletableFuture::isDone)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(1);
   }
 
   @CanIgnoreReturnValue

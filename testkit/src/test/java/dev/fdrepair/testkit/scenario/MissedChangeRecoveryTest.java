@@ -18,8 +18,11 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,6 +161,52 @@ class MissedChangeRecoveryTest {
                     .toList()
                     .size()
                 == 1);
+  }
+
+  @Test
+  void promotedShardAcknowledgesNoWriteThatItsRecoveryDiscards() {
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    Table table = fixture.cluster.connectClient(process).openTable(TABLE).withTimeout(TIMEOUT);
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+
+    recoverShards(() -> {
+      fixture.admin.dropTable(TABLE);
+      fixture.runOnNextRequest(
+          "recovery.readLogs",
+          () -> {
+            for (int row = 0; row < 20; row++) {
+              Key key = Key.of(Integer.toString(row));
+              writes.add(
+                  process
+                      .getScheduler()
+                      .startTask(
+                          "write",
+                          Executors.callable(() -> table.put(key, Map.of("city", "lost")))));
+            }
+          });
+      // The promoted shards serve for a while before the controller reaches them.
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestDelays(
+              method -> Duration.ofSeconds(method.equals("shard.listUnlistedTables") ? 3 : 0));
+    });
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(writes).hasSize(20).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void logOfAMissedPassHasTheRewritesOfTheOtherShards() {
+    recoverShards(() -> {
+      var _ =
+          fixture.passes.repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+    });
+
+    Table table = fixture.client.openTable(TABLE);
+    assertThat(table.getRewriteLog().readPass(1))
+        .hasSize(ROW_COUNT / 5 - (int) table.count(Filter.equalTo("city", "wrong")))
+        .hasSizeBetween(1, ROW_COUNT / 5 - 1);
   }
 
   @Test

@@ -120,6 +120,20 @@ class RestoreTest {
   }
 
   @Test
+  void handleWithARemovedColumnDoesNotReachALaterOne() {
+    fixture.admin.addColumns(TABLE, List.of("email"));
+    Table table = fixture.client.openTable(TABLE);
+
+    restoreBackup();
+    fixture.admin.addColumns(TABLE, List.of("ssn"));
+
+    assertThatThrownBy(() -> table.get(Key.of("0"))).hasMessageContaining("reopen it");
+    assertThatThrownBy(() -> table.count(Filter.isNull("email"))).hasMessageContaining("reopen it");
+    assertThatThrownBy(() -> table.put(Key.of("0"), Map.of("email", "a")))
+        .hasMessageContaining("reopen it");
+  }
+
+  @Test
   void viewOfAVersionInTheBackupStaysReadable() {
     TableView view = fixture.client.openTable(TABLE).pinVersion();
     restoreBackup();

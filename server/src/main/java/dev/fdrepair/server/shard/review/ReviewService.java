@@ -53,6 +53,9 @@ public final class ReviewService {
         .readInTask(
             ShardReplica.selectLiveTable(request.getTableId(), request.getShardCount()),
             table -> {
+              if (table.hasMissedPass(request.getOperationId())) {
+                return DecisionPage::getDefaultInstance;
+              }
               RewriteLog log =
                   table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());
               boolean isPassConfirmed =

@@ -62,6 +62,9 @@ public final class RewriteLogService {
               .participant()
               .getRetained()
               .checkPatchUnchanged(request.getOperationId(), request.getOpenedVersion());
+          if (table.hasMissedPass(request.getOperationId())) {
+            return RewritePage::getDefaultInstance;
+          }
           RewriteLog log =
               table.getRewriteLog(request.getOperationId(), request.getStartTimeMillis());
           boolean isPassConfirmed =

@@ -73,7 +73,10 @@ public final class LookupService {
       int shard, ScanRequest scan, MemoryAccount memory) {
     ShardReplica replica = replicas.apply(shard);
     return replica.readInForegroundTask(
-        ShardReplica.selectLiveTable(scan.getView().getTableId(), scan.getView().getShardCount()),
+        ShardReplica.selectLiveTable(scan.getView().getTableId(), scan.getView().getShardCount())
+            .toBuilder()
+            .setColumnNamesHash(scan.getView().getColumnNamesHash())
+            .build(),
         table -> {
           ShardRows header =
               ShardRows.newBuilder()

@@ -200,6 +200,14 @@ public final class OperationParticipant {
     };
   }
 
+  /**
+   * Refuses clients until the next marker, which a shard that has missed a commit accepts only from
+   * a RECOVER.
+   */
+  void recordPromotion() {
+    latest = latest.toBuilder().setAwaitsRecovery(true).build();
+  }
+
   void applyRetention(Retention retention) {
     retained.applyRetention(
         retention, isOperationOpen() ? latest.getOperation().getSourceOperationId() : NO_OPERATION);
@@ -257,6 +265,7 @@ public final class OperationParticipant {
             .setCommittedColumnCount(operation.getCommittedColumnCount())
             .setTimeOffsetMillis(operation.getTimeOffsetMillis())
             .setTableName(operation.getTableName())
+            .setRecoveryOperationId(operation.getRecoveryOperationId())
             .build();
     if (hasOwnPatch(operation)) {
       store.addMarker(operation.getOperationId(), position);

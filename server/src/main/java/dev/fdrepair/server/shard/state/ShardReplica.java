@@ -351,11 +351,18 @@ public final class ShardReplica {
 
   private CompletableFuture<WriteResponse> executeWrite(WriteRequest request, long timeMillis) {
     long tableId = request.getTableId();
+    // This replica may lag behind the table's creation or a new column, which only a read can tell.
     return stateMachine
         .getState()
         .findTable(tableId)
+        .filter(table -> table.getSchema().startsWithColumns(request.getColumnNamesHash()))
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> readLiveTable(tableId, Function.identity()))
+        .orElseGet(() ->
+            readTable(
+                selectLiveTable(tableId).toBuilder()
+                    .setColumnNamesHash(request.getColumnNamesHash())
+                    .build(),
+                Function.identity()))
         .thenAccept(table -> admitWrite(table, request))
         .thenCompose(_ -> resolveKnownOperation(selectLiveTable(tableId)))
         .thenCompose(operationId ->

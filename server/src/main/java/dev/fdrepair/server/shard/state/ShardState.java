@@ -140,6 +140,10 @@ final class ShardState implements AutoCloseable {
             : result;
       }
       case COMPACTION -> applyCompaction(position, command.getCompaction());
+      case PROMOTED -> {
+        tables.values().forEach(table -> table.participant().recordPromotion());
+        yield CommandResult.ACCEPTED;
+      }
       case RETAIN -> applyRetention(command.getRetain());
       case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
     };

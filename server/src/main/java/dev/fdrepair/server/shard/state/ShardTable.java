@@ -34,6 +34,10 @@ public record ShardTable(
           ErrorCode.VERSION_EXPIRED,
           "the cluster has been restored from a backup that precedes the view");
 
+  static final CommandResult.Rejected AWAITS_RECOVERY =
+      new CommandResult.Rejected(
+          ErrorCode.UNAVAILABLE, "the table is being recovered from the loss of replicas");
+
   /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
   public static ShardTable open(TableFiles files, StoreHost host, StoredTable stored) {
     TableStore store =
@@ -73,9 +77,18 @@ public record ShardTable(
 
   /**
    * Throws SHARD_SPLIT if the reader of {@code view} is mistaken about the rows that this shard
-   * has.
+   * has, and TABLE_NOT_FOUND if it is mistaken about the columns.
    */
   void checkShardCount(ViewSelector view) {
+    // Only clients name their columns, and the recovery's own reads must pass.
+    if (view.getColumnNamesHash() != 0 && participant.getLatest().getAwaitsRecovery()) {
+      throw AWAITS_RECOVERY.toException();
+    }
+    if (!getSchema().startsWithColumns(view.getColumnNamesHash())) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "a restore or a recovery has changed the table's columns since it was opened; reopen it");
+    }
     if (!view.hasVersion() || view.getVersion() >= store.getVersion()) {
       checkShardCount(view.getShardCount());
     }
@@ -177,6 +190,12 @@ public record ShardTable(
       throw REPLACED_VIEW.toException();
     }
     return getRewriteLog(operationId);
+  }
+
+  /** Whether this shard was promoted without the operation, so that it has none of its rewrites. */
+  public boolean hasMissedPass(long operationId) {
+    return operationId < participant.getLatest().getRecoveryOperationId()
+        && store.findRewriteLog(operationId).isEmpty();
   }
 
   /** Returns the log of an operation's patch, or throws NOT_FOUND. */

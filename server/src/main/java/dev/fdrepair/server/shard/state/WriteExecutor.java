@@ -45,6 +45,10 @@ record WriteExecutor(
     if (table == null) {
       return ShardState.rejectMissingTable(request.getTableId());
     }
+    if (table.participant().getLatest().getAwaitsRecovery()) {
+      // The recovery may discard the rows, if the shard has missed a drop or a split.
+      return ShardTable.AWAITS_RECOVERY;
+    }
     Optional<OperationAttempt> inDoubt =
         table.participant().findInDoubtOperation(command.getUndecidedOperationId());
     if (inDoubt.isPresent()) {
