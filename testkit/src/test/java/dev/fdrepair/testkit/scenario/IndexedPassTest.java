@@ -66,6 +66,27 @@ class IndexedPassTest extends IndexedTableFixture {
   }
 
   @Test
+  void splitKeyOfOneWorkerLosesAllOfItsRows() {
+    random = new SplittableRandom(1);
+    fixture = new ClusterFixture(1, NODE_COUNT);
+    loadRows(0, 10 * ROW_COUNT);
+    table = fixture.client.openTable(TABLE);
+    List<Key> keys =
+        IntStream.iterate(0, number -> number + 1)
+            .mapToObj(number -> Key.of("skewed" + number))
+            .filter(key -> table.getShard(key) == 0)
+            .limit(60)
+            .toList();
+    keys.forEach(key -> table.put(key, Map.of("a", "placeholder", "b", key.toString())));
+    fixture.admin.setRules(TABLE, "a -> b");
+    fixture.awaitRetainedIndex();
+
+    keys.forEach(key -> assertThat(table.delete(key)).isTrue());
+
+    assertPassEqualsFullPass("indexed");
+  }
+
+  @Test
   void indexSurvivesAPowerLossOfAllNodesAndEndsWithItsTable() {
     startIndexedTable(new ClusterFixture(1, NODE_COUNT));
     compactTable();

@@ -151,11 +151,13 @@ final class Recheck {
     long keyHash = channel.hashKey(key);
     ByteSlice encodedSummary = splitGroups.getSummary(group);
     GroupSummary summary = channel.getSummaryFormat().wrapSummary(encodedSummary);
-    // These terms cancel if all workers have the same summary.
-    checksum +=
-        TupleHasher.computeChecksum(
-            keyHash + encodedSummary.hashBytes(),
-            splitGroups.isOwned(group) ? 1 - channel.getContext().getWorkerCount() : 1);
+    if (splitGroups.hasSummary(group)) {
+      // These terms cancel if all workers have the same summary.
+      checksum +=
+          TupleHasher.computeChecksum(
+              keyHash + encodedSummary.hashBytes(),
+              splitGroups.isOwned(group) ? 1 - channel.getContext().getWorkerCount() : 1);
+    }
     for (int variant = store.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = store.getNextVariant(variant)) {

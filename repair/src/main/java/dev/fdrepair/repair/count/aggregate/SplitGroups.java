@@ -203,7 +203,8 @@ final class SplitGroups {
   }
 
   /**
-   * Returns this worker's variants. The store has every split group that has had a row anywhere.
+   * Returns this worker's variants. The store has every split group that {@linkplain #hasSummary
+   * has a summary}.
    */
   GroupStore getLocalVariants() {
     return localVariants;
@@ -217,6 +218,14 @@ final class SplitGroups {
                 channel.getGrouping(), channel.getAggregateFormat(), channel::reserveSummaryBytes)
             .summarizeAbsentGroup()
         : summary;
+  }
+
+  /**
+   * Whether the group's summary has been broadcast. It has not if all of its rows left before the
+   * first round, and then only their former holders know the group.
+   */
+  boolean hasSummary(int group) {
+    return summariesByGroup.containsKey(group);
   }
 
   boolean isOwned(int group) {
