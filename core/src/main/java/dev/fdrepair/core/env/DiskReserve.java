@@ -8,6 +8,9 @@ import java.nio.file.Path;
 public final class DiskReserve {
   private static final long RESERVED_BYTES = 64 << 20;
 
+  /** The part of the reserve for elections, checkpoints and the commands that free space. */
+  private static final long CONTROL_BYTES = 24 << 20;
+
   private DiskReserve() {}
 
   /** The IO_ERROR of a local write that would use the reserve. */
@@ -29,12 +32,9 @@ public final class DiskReserve {
     }
   }
 
-  /**
-   * Returns how much of {@code usableBytes} row writes may add to the logs. Half of the reserve
-   * stays for elections, checkpoints and the commands that free space.
-   */
+  /** Returns how much of {@code usableBytes} row writes may add to the logs. */
   public static long getRowWriteBytes(long usableBytes) {
-    return usableBytes - RESERVED_BYTES / 2;
+    return usableBytes - CONTROL_BYTES;
   }
 
   /** Whether the free space is less than the reserve. */

@@ -72,7 +72,7 @@ class DiskReserveTest {
       Table table = fixture.client.openTable(TABLE);
       for (int node = 0; node < smallDiskCount; node++) {
         SimulatedDisk disk = fixture.cluster.getDisk(node);
-        disk.setCapacityBytes(disk.getUsedBytes() + (36 << 20));
+        disk.setCapacityBytes(disk.getUsedBytes() + (28 << 20));
       }
       fixture.simulation.runFor(Duration.ofSeconds(10));
       var random = new Random(1);

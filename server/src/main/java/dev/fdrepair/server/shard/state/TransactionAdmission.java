@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  * Thread-safe.
  */
 final class TransactionAdmission {
-  static final int MAX_LIMIT = 512;
+  static final int MAX_LIMIT = 1_024;
   static final int MIN_LIMIT = 32;
 
   /** A part that lasts longer is overdue, and lowers the limit. Any other part raises it by one. */

@@ -41,7 +41,7 @@ class TransactionAdmissionTest {
 
   private List<Permit> fillLimit(int primaryShard) {
     return Stream.generate(() -> admission.admitPart(createPrepare(primaryShard, false)))
-        .limit(20_000)
+        .limit(50_000)
         .filter(Permit.class::isInstance)
         .map(Permit.class::cast)
         .toList();
