@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -94,12 +96,18 @@ record NodeChanges(ShardMap shardMap, Set<Integer> downNodes) {
             .toList());
   }
 
-  /** {@code endMillis} is 0 to end the maintenance. */
-  NodesChange planMaintenance(List<Integer> nodeIds, long endMillis) {
+  /**
+   * {@code endMillis} is 0 to end the maintenance. {@code isActive} says whether a group's replica
+   * on a node votes and can serve.
+   */
+  NodesChange planMaintenance(
+      List<Integer> nodeIds, long endMillis, BiPredicate<Integer, Integer> isActive) {
     checkNotEmpty(nodeIds);
     nodeIds.forEach(this::checkNodeId);
     if (endMillis > 0) {
-      shardMap.streamGroups().forEach(group -> checkMajority(group, nodeIds));
+      shardMap
+          .streamGroups()
+          .forEach(group -> checkMajority(group, nodeIds, node -> isActive.test(group, node)));
     }
     NodesChange.Builder change =
         NodesChange.newBuilder().setExpectedVersion(shardMap.getChanges().getNodesVersion());
@@ -170,13 +178,14 @@ record NodeChanges(ShardMap shardMap, Set<Integer> downNodes) {
   }
 
   /** A node that is already down may always enter maintenance, which only postpones its rebuild. */
-  private void checkMajority(int group, List<Integer> nodeIds) {
+  private void checkMajority(int group, List<Integer> nodeIds, IntPredicate isActive) {
     List<Integer> nodes = shardMap.getReplicas(group);
     List<Integer> absentNodes =
         nodes.stream()
             .filter(node ->
                 nodeIds.contains(node)
                     || downNodes.contains(node)
+                    || !isActive.test(node)
                     || shardMap.isInMaintenance(node))
             .sorted()
             .toList();
@@ -185,10 +194,11 @@ record NodeChanges(ShardMap shardMap, Set<Integer> downNodes) {
             .anyMatch(node ->
                 nodeIds.contains(node)
                     && !downNodes.contains(node)
+                    && isActive.test(node)
                     && !shardMap.isInMaintenance(node));
     if (losesRunningNode && 2 * absentNodes.size() >= nodes.size()) {
       throw createRefusal(
-          "cannot start the maintenance of nodes %s: %s is on nodes %s, and would have no majority while %s are down or in maintenance",
+          "cannot start the maintenance of nodes %s: %s is on nodes %s, and would have no majority while %s are down, recovering or in maintenance",
           nodeIds,
           group == ShardMap.CONTROLLER_GROUP ? "the controller" : "shard " + group,
           nodes,

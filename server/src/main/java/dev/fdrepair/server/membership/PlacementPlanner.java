@@ -39,6 +39,26 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
   }
 
   /**
+   * Returns a placement in which a node with space replaces a substitute whose disk is too full for
+   * its copy. The group's last move must be incomplete.
+   *
+   * @param activeNodes the nodes that have an active replica of the group
+   */
+  Optional<Placement> planOtherSubstitute(int group, Set<Integer> activeNodes) {
+    List<Integer> inactiveNodes =
+        shardMap.getReplicas(group).stream().filter(node -> !activeNodes.contains(node)).toList();
+    if (inactiveNodes.size() != 1) {
+      return Optional.empty();
+    }
+    int oldNode = inactiveNodes.getFirst();
+    return getHealth(oldNode) == NodeHealth.FULL && !shardMap.getTarget(group).contains(oldNode)
+        ? chooseSubstitute(group, oldNode, activeNodes)
+            .filter(this::canReceive)
+            .map(node -> replaceNode(group, oldNode, node))
+        : Optional.empty();
+  }
+
+  /**
    * Returns a placement that is one step nearer to the group's target, or that leaves a slow or a
    * leaving node. The old replica votes until the new one has caught up.
    */
@@ -140,8 +160,8 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
   }
 
   /**
-   * Prefers a node of the target, then another zone, then another host, then fewer leaders, then a
-   * node outside the controller, then fewer replicas.
+   * Prefers a node with space, then one of the target, then another zone, then another host, then
+   * fewer leaders, then a node outside the controller, then fewer replicas.
    */
   private Optional<Integer> chooseSubstitute(int group, int oldNode, Set<Integer> excludedNodes) {
     List<Integer> nodes = shardMap.getReplicas(group);
@@ -153,13 +173,15 @@ record PlacementPlanner(ShardMap shardMap, Map<Integer, NodeHealth> healthByNode
     }
     var domains = new FailureDomains(shardMap);
     Comparator<Integer> preference =
-        Comparator.<Integer, Boolean>comparing(node -> !shardMap.getTarget(group).contains(node))
+        Comparator.<Integer, Boolean>comparing(node -> getHealth(node) == NodeHealth.FULL)
+            .thenComparing(node -> !shardMap.getTarget(group).contains(node))
             .thenComparingInt(node -> domains.computeSharingChange(nodes, oldNode, node))
             .thenComparingInt(node -> leaderCounts[node])
             .thenComparing(shardMap.getReplicas(ShardMap.CONTROLLER_GROUP)::contains)
             .thenComparingInt(node -> replicaCounts[node]);
     return shardMap.listNodes().stream()
-        .filter(node -> canReceive(node) && !nodes.contains(node) && !excludedNodes.contains(node))
+        .filter(node -> getHealth(node).acceptsReplicas() && !isLeaving(node))
+        .filter(node -> !nodes.contains(node) && !excludedNodes.contains(node))
         .min(preference);
   }
 

@@ -90,7 +90,7 @@ final class ReplicaRebuilder {
   /** Returns the nodes that can take new replicas. Thread-safe. */
   Set<Integer> listRunningNodes() {
     return leadership.getLiveness().getStatuses().stream()
-        .filter(status -> getHealth(status) == NodeHealth.RUNNING)
+        .filter(status -> getHealth(status).acceptsReplicas())
         .map(NodeStatus::getId)
         .collect(Collectors.toSet());
   }
@@ -109,7 +109,13 @@ final class ReplicaRebuilder {
     for (int group : controller.getShardMap().streamGroups().toArray()) {
       var planner = new PlacementPlanner(controller.getShardMap(), health);
       Set<Integer> activeNodes = activeNodesByGroup.get(group);
-      Optional<Placement> rebuild = planner.planRebuild(group, activeNodes);
+      Optional<Placement> rebuild =
+          planner
+              .planRebuild(group, activeNodes)
+              .or(() ->
+                  isReached(planner.shardMap(), group)
+                      ? Optional.empty()
+                      : planner.planOtherSubstitute(group, activeNodes));
       if (rebuild.isPresent()) {
         recordPlacement(group, rebuild.get());
       } else if (!isMoving(planner, group, activeNodes)) {
@@ -238,6 +244,9 @@ final class ReplicaRebuilder {
     if (!isInMaintenance && status.getSlowDiskMillis() > rebuildDelay.toMillis()) {
       return NodeHealth.SLOW;
     }
-    return isInMaintenance || status.getIsDraining() ? NodeHealth.DRAINING : NodeHealth.RUNNING;
+    if (isInMaintenance || status.getIsDraining()) {
+      return NodeHealth.DRAINING;
+    }
+    return status.getHasNearlyFullDisk() ? NodeHealth.FULL : NodeHealth.RUNNING;
   }
 }

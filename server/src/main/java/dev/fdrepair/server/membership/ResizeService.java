@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.proto.NodeRecord;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.membership.MembershipClient;
@@ -19,8 +20,10 @@ import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.NodeLiveness;
 import dev.fdrepair.server.controller.proto.NodesChange;
 import dev.fdrepair.server.controller.proto.ShardMapCommand;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,7 @@ final class ResizeService {
   }
 
   void start(Dispatcher dispatcher) {
+    splits.registerHandlers(dispatcher);
     controller.addLeaderTask(
         "rebuild-replicas",
         leadership -> {
@@ -61,7 +65,7 @@ final class ResizeService {
     dispatcher.register(
         MembershipClient.ADD_NODES,
         request ->
-            changeNodes(changes -> changes.planAddition(request.getNodesList()))
+            changeNodes((changes, _) -> changes.planAddition(request.getNodesList()))
                 .thenApply(change ->
                     NodeIds.newBuilder()
                         .addAllNodeIds(
@@ -70,13 +74,17 @@ final class ResizeService {
     dispatcher.register(
         MembershipClient.REMOVE_NODES,
         request ->
-            changeNodes(changes -> changes.planRemoval(request.getNodeIdsList()))
+            changeNodes((changes, _) -> changes.planRemoval(request.getNodeIdsList()))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(
         MembershipClient.SET_MAINTENANCE,
         request ->
-            changeNodes(changes ->
-                    changes.planMaintenance(request.getNodeIdsList(), computeEndMillis(request)))
+            changeNodes((changes, statuses) ->
+                    changes.planMaintenance(
+                        request.getNodeIdsList(),
+                        computeEndMillis(request),
+                        RebalanceProgresses.collectNodes(statuses, ReplicaStatus::getActive)
+                            ::containsEntry))
                 .thenApply(_ -> Empty.getDefaultInstance()));
     dispatcher.register(
         MembershipClient.SPLIT_SHARDS,
@@ -120,16 +128,20 @@ final class ResizeService {
   }
 
   /** Planning takes a task, because it can take a second for 1,000 nodes. */
-  private CompletableFuture<NodesChange> changeNodes(Function<NodeChanges, NodesChange> planner) {
+  private CompletableFuture<NodesChange> changeNodes(
+      BiFunction<NodeChanges, List<NodeStatus>, NodesChange> planner) {
     return controller
         .readCatalog()
-        .thenCompose(_ -> findDownNodes())
-        .thenCompose(downNodes ->
+        .thenCompose(_ -> fetchStatuses())
+        .thenCompose(statuses ->
             dependencies
                 .scheduler()
                 .startTask(
                     "plan-nodes",
-                    () -> planner.apply(new NodeChanges(controller.getShardMap(), downNodes))))
+                    () ->
+                        planner.apply(
+                            new NodeChanges(controller.getShardMap(), findDownNodes(statuses)),
+                            statuses)))
         .thenCompose(change ->
             dependencies
                 .writer()
@@ -139,18 +151,20 @@ final class ResizeService {
   }
 
   /** Asks the nodes, because the heartbeat of one that has just stopped is still valid. */
-  private CompletableFuture<Set<Integer>> findDownNodes() {
+  private CompletableFuture<List<NodeStatus>> fetchStatuses() {
     NodeLiveness liveness = getCompleteLiveness();
     return Futures.collectResults(
-            controller.getShardMap().listNodes().stream()
-                .map(nodeId -> liveness.confirmStatus(transport, nodeId))
-                .toList())
-        .thenApply(statuses ->
-            statuses.stream()
-                .filter(status ->
-                    status.getState() == NodeStatus.State.DOWN || status.getDiskFailureMillis() > 0)
-                .map(NodeStatus::getId)
-                .collect(Collectors.toSet()));
+        controller.getShardMap().listNodes().stream()
+            .map(nodeId -> liveness.confirmStatus(transport, nodeId))
+            .toList());
+  }
+
+  private static Set<Integer> findDownNodes(List<NodeStatus> statuses) {
+    return statuses.stream()
+        .filter(status ->
+            status.getState() == NodeStatus.State.DOWN || status.getDiskFailureMillis() > 0)
+        .map(NodeStatus::getId)
+        .collect(Collectors.toSet());
   }
 
   private NodeLiveness getCompleteLiveness() {

@@ -1,7 +1,9 @@
 package dev.fdrepair.server.membership;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.GroupTarget;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -9,7 +11,11 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.membership.proto.RebalanceProgress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Release;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
@@ -24,10 +30,12 @@ import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.storage.split.TableSplitter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
@@ -48,6 +56,10 @@ public final class SplitScheduler {
   private static final Duration GROUP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration MIN_ABORT_DELAY = Duration.ofSeconds(5);
   private static final Duration MAX_ABORT_DELAY = Duration.ofMinutes(10);
+
+  /** Lets a new group start without the given nodes, which are among its initial replicas. */
+  private static final Method<GroupTarget, Empty> START_NEW_GROUP =
+      Method.of("membership.startNewGroup", Role.NODE, GroupTarget.parser(), Empty.parser());
 
   private final Scheduler scheduler;
   private final RaftService raft;
@@ -70,6 +82,14 @@ public final class SplitScheduler {
     this.writer = writer;
     this.transport = transport;
     this.controller = controller;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(
+        START_NEW_GROUP,
+        request ->
+            raft.declareLost(request.getGroup(), Set.copyOf(request.getNodeIdsList()))
+                .thenApply(_ -> Empty.getDefaultInstance()));
   }
 
   /**
@@ -146,7 +166,7 @@ public final class SplitScheduler {
     var planner = new NewGroupPlanner(shardMap);
     int shardCount = planner.computeShardCount();
     if (shardMap.getGroupCount() > shardMap.getShardCount()) {
-      activateGroups(shardMap, cancellation);
+      activateGroups(shardMap, rebuilder.listRunningNodes(), cancellation);
     } else if (shardCount > shardMap.getShardCount()) {
       if (rebuilder.getProgress().getIsComplete()) {
         planner
@@ -165,7 +185,8 @@ public final class SplitScheduler {
    * An active replica has stored its start number, so its group no longer looks like a lost one.
    * Its node must also find the group in its shard map file after a restart.
    */
-  private void activateGroups(ShardMap shardMap, Cancellation cancellation) {
+  private void activateGroups(
+      ShardMap shardMap, Set<Integer> runningNodes, Cancellation cancellation) {
     List<Integer> groups =
         IntStream.range(shardMap.getShardCount(), shardMap.getGroupCount()).boxed().toList();
     cancellation.awaitAll(
@@ -176,6 +197,9 @@ public final class SplitScheduler {
                 transport.call(
                     node, MembershipService.SAVE_SHARD_MAP, shardMap.getChanges(), SAVE_TIMEOUT))
             .toList());
+    if (Release.getActiveVersion().startsNewGroupsWithoutLostNodes()) {
+      startWithoutLostNodes(shardMap, runningNodes, cancellation);
+    }
     List<Boolean> areStarted =
         cancellation.awaitAll(
             groups.stream()
@@ -189,6 +213,28 @@ public final class SplitScheduler {
           writer.executeCommand(
               ShardMapCommand.newBuilder().setSetShardCount(shardMap.getGroupCount())));
     }
+  }
+
+  /**
+   * A replica starts only once every other has reported its log. A new group has never held a
+   * table, so it loses nothing if it takes the disk of a replaced initial replica for empty.
+   */
+  private void startWithoutLostNodes(
+      ShardMap shardMap, Set<Integer> runningNodes, Cancellation cancellation) {
+    List<CompletableFuture<Empty>> calls = new ArrayList<>();
+    for (GroupTarget initial : shardMap.getChanges().getAddedGroupsList()) {
+      List<Integer> nodes = shardMap.getReplicas(initial.getGroup());
+      List<Integer> lostNodes =
+          initial.getNodeIdsList().stream()
+              .filter(node -> !nodes.contains(node) && !runningNodes.contains(node))
+              .toList();
+      if (shardMap.isNewGroup(initial.getGroup()) && !lostNodes.isEmpty()) {
+        GroupTarget request = initial.toBuilder().clearNodeIds().addAllNodeIds(lostNodes).build();
+        nodes.forEach(
+            node -> calls.add(transport.call(node, START_NEW_GROUP, request, SAVE_TIMEOUT)));
+      }
+    }
+    cancellation.awaitAll(calls);
   }
 
   private void splitNextTable(Cancellation cancellation) {

@@ -150,15 +150,17 @@ public final class LocalSnapshots {
 
   /** Calls {@code reader} on the job's shards, which this node must lead. */
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
-    return readUnderLease(() -> {
-      List<Part> parts =
-          openParts(
-              job,
-              job.shards(),
-              shard ->
-                  shard.openSnapshot(input.getView(), input.getSchema().getColumnNamesCount()));
-      return readOwnShare(job, input, parts, reader);
-    });
+    return readUnderLease(
+        job.shards(),
+        () -> {
+          List<Part> parts =
+              openParts(
+                  job,
+                  job.shards(),
+                  shard ->
+                      shard.openSnapshot(input.getView(), input.getSchema().getColumnNamesCount()));
+          return readOwnShare(job, input, parts, reader);
+        });
   }
 
   /** Calls {@code reader} on {@code parts}, as this node's only worker. */
@@ -178,11 +180,13 @@ public final class LocalSnapshots {
    * followers learn at once that the view exists.
    */
   <R> R openAssignedShards(JobContext job, TableInput input, Function<List<Part>, R> reader) {
-    return readUnderLease(() -> {
-      List<Part> parts = openShards(job, job.shards(), input.getView());
-      parts.forEach(part -> part.shard().updateFollowers());
-      return reader.apply(parts);
-    });
+    return readUnderLease(
+        job.shards(),
+        () -> {
+          List<Part> parts = openShards(job, job.shards(), input.getView());
+          parts.forEach(part -> part.shard().updateFollowers());
+          return reader.apply(parts);
+        });
   }
 
   /** See {@link WorkBalancer#surveyParts}. */
@@ -236,7 +240,10 @@ public final class LocalSnapshots {
       Function<LogicalWorker, byte[]> function =
           exchange -> {
             try {
-              return readUnderLease(() -> worker.apply(exchange)).toByteArray();
+              return readUnderLease(
+                      placement.getPart(exchange.getWorkerIndex()).getShardsList(),
+                      () -> worker.apply(exchange))
+                  .toByteArray();
             } catch (RuntimeException failure) {
               timedParts.remove(exchange.getWorkerIndex());
               throw failure;
@@ -308,13 +315,20 @@ public final class LocalSnapshots {
     }
   }
 
-  /** Keeps the files mapped, and has a corrupt one that {@code reader} encounters replaced. */
-  private <R> R readUnderLease(Supplier<R> reader) {
+  /**
+   * Keeps the directories of the shards and their files' mappings, and has a corrupt file that
+   * {@code reader} encounters replaced.
+   */
+  private <R> R readUnderLease(List<Integer> shardNumbers, Supplier<R> reader) {
+    List<Runnable> retentions = new ArrayList<>();
     try (var _ = host.openLease()) {
+      shardNumbers.forEach(number -> retentions.add(host.getLocalShard(number).retainDirectory()));
       return reader.get();
     } catch (FdRepairException | InternalError failure) {
       host.reportReadFailure(failure);
       throw failure;
+    } finally {
+      retentions.forEach(Runnable::run);
     }
   }
 

@@ -41,6 +41,12 @@ public interface RaftGroup<R> {
    */
   OptionalLong findMajorityFreeBytes();
 
+  /**
+   * Postpones the deletion of a replica that moves away until the result is run, so that a job can
+   * still write its files and have the leader fetch them.
+   */
+  Runnable retainDirectory();
+
   /** Proposes a command that names no files. */
   default CompletableFuture<R> propose(ByteString command) {
     return propose(command, List.of());

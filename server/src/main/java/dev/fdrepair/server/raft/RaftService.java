@@ -219,6 +219,11 @@ public final class RaftService {
         hostsByGroup.values().stream().map(host -> host.declareLost(lostNodes)).toList());
   }
 
+  /** Like {@link #declareLost(Set)}, for one group. */
+  public CompletableFuture<?> declareLost(int group, Set<Integer> lostNodes) {
+    return getHost(group).declareLost(lostNodes);
+  }
+
   /** See {@link GroupHost#promoteReplica}. */
   public CompletableFuture<Void> promoteReplica(Promotion promotion, ByteString firstCommand) {
     return getHost(promotion.getGroup()).promoteReplica(promotion, firstCommand);

@@ -49,6 +49,13 @@ public final class LocalShard {
     return replica.getGroup().getStatus().isLeader();
   }
 
+  /**
+   * Keeps the directory of {@link #getFiles} until the result is run, also if the replica moves.
+   */
+  public Runnable retainDirectory() {
+    return replica.getGroup().retainDirectory();
+  }
+
   public ReplicatedFiles getFiles() {
     return replica.getGroup().getFiles();
   }

@@ -114,11 +114,12 @@ class NodeChangesTest {
 
   @Test
   void onlyOneZoneCanBeInMaintenance() {
-    applyChange(createChanges().planMaintenance(List.of(0, 3, 6), 1));
+    applyChange(createChanges().planMaintenance(List.of(0, 3, 6), 1, (_, _) -> true));
 
-    assertThatThrownBy(() -> createChanges().planMaintenance(List.of(1), 1))
+    assertThatThrownBy(() -> createChanges().planMaintenance(List.of(1), 1, (_, _) -> true))
         .hasMessageContaining("would have no majority");
-    assertThatCode(() -> new NodeChanges(shardMap, Set.of(1)).planMaintenance(List.of(1), 1))
+    assertThatCode(() ->
+            new NodeChanges(shardMap, Set.of(1)).planMaintenance(List.of(1), 1, (_, _) -> true))
         .doesNotThrowAnyException();
   }
 

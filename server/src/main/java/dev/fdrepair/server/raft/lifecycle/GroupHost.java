@@ -468,7 +468,7 @@ public final class GroupHost<R> {
             && isReplaced(target, Placement.fromReport(report))
             && !report.getCurrentMembersList().contains(id.toMessage())
             && !report.getPossibleMembersList().contains(id.toMessage());
-    if (isRemoved && isCurrent(target)) {
+    if (isRemoved && isCurrent(target) && !target.isDirectoryRetained()) {
       LOGGER.info("Deleting the replica of {}, which has been replaced", context.group());
       if (deleteReplica(target, report)) {
         openPlacedReplica();

@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
   private final RequestBatcher<Proposal<R>> proposals;
 
   private final ReplicaLifecycle<R> lifecycle;
+  private final AtomicInteger retentionCount = new AtomicInteger();
   private volatile GroupStatus status;
 
   /** Where a replica lives, and what it runs. */
@@ -118,6 +120,16 @@ public final class Replica<R> implements RaftGroup<R>, FileOwner {
         .findInstance()
         .map(RaftInstance::findMajorityFreeBytes)
         .orElse(OptionalLong.empty());
+  }
+
+  @Override
+  public Runnable retainDirectory() {
+    retentionCount.incrementAndGet();
+    return retentionCount::decrementAndGet;
+  }
+
+  boolean isDirectoryRetained() {
+    return retentionCount.get() > 0;
   }
 
   /** Like {@link #getStatus}, but not ACTIVE if the replica has been unable to store entries. */
