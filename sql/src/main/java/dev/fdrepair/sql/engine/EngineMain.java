@@ -4,8 +4,6 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.StandardProtocolFamily;
-import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -16,16 +14,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The engine's process. It serves one query for each connection to a socket in its working
- * directory, which only the node's user can enter. Its input has the ids of cancelled queries, and
- * ends with the node. Its output has {@link #READY_LINE} or an error, and then each change of the
- * number of cancelled queries that do not stop.
+ * The engine's process. It serves one query for each connection to its socket. Its input has the
+ * ids of cancelled queries, and ends with the node. Its output has an error, or {@link
+ * #READY_PREFIX} and the socket's address, and then each change of the number of cancelled queries
+ * that do not stop.
  */
 public final class EngineMain {
-  static final String SOCKET_NAME = "socket";
-  static final String READY_LINE = "ready";
+  static final String READY_PREFIX = "listening on ";
 
-  private static final int SOCKET_BACKLOG = 4_096;
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
 
   /** DuckDB recurses once for each subquery and join. Only the used part is resident. */
@@ -46,12 +42,10 @@ public final class EngineMain {
     try {
       preferForOutOfMemoryKill();
       var engine = new EngineMain(Database.open(new EngineLimits(Long.parseLong(arguments[0]))));
-      ServerSocketChannel server =
-          ServerSocketChannel.open(StandardProtocolFamily.UNIX)
-              .bind(UnixDomainSocketAddress.of(SOCKET_NAME), SOCKET_BACKLOG);
-      startEssentialThread("acceptor", () -> engine.acceptQuery(server));
+      var socket = UnlinkedSocket.open(Path.of(System.getProperty("java.io.tmpdir")));
+      startEssentialThread("acceptor", () -> engine.acceptQuery(socket.server()));
       startEssentialThread("maintenance", engine::runMaintenance);
-      System.out.println(READY_LINE);
+      System.out.println(READY_PREFIX + socket.address());
       engine.readCancellations();
     } catch (IOException | SQLException | RuntimeException | LinkageError failure) {
       System.out.println(Throwables.getRootCause(failure));

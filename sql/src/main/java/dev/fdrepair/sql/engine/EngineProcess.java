@@ -51,7 +51,6 @@ final class EngineProcess {
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
   private static final int MAX_ABANDONED_QUERIES = 16;
-  private static final int MAX_SOCKET_PATH_BYTES = 100;
   private static final Pattern RESIDENT_SIZE = Pattern.compile("RssAnon:\\s*(\\d+) kB");
 
   /** The exit statuses after SIGHUP, SIGINT, SIGKILL and SIGTERM, which no query causes. */
@@ -203,9 +202,8 @@ final class EngineProcess {
     Path directory = null;
     try {
       directory = Files.createTempDirectory(Files.createDirectories(scratchDirectory), "");
-      Process child = startProcess(directory);
-      address.complete(locateSocket(directory, child));
-      monitorProcess(child);
+      address.complete(startProcess(directory));
+      monitorProcess(requireNonNull(process));
     } catch (IOException | RuntimeException failure) {
       LOGGER.warn("The SQL engine has failed: {}", failure.toString());
       synchronized (this) {
@@ -227,31 +225,22 @@ final class EngineProcess {
     }
   }
 
-  private Process startProcess(Path directory) throws IOException {
+  private UnixDomainSocketAddress startProcess(Path directory) throws IOException {
     Path libraryDirectory =
         LibraryDirectories.createDirectory(LibraryDirectories.listCandidates(scratchDirectory));
     try {
       Process child = EngineCommand.createBuilder(directory, libraryDirectory, limits).start();
       process = child;
       String line = child.inputReader(UTF_8).readLine();
-      if (!EngineMain.READY_LINE.equals(line)) {
+      if (line == null || !line.startsWith(EngineMain.READY_PREFIX)) {
         throw new IOException(
             "%s; it needs the jars from which the node has started"
                 .formatted(line == null ? "its process has ended" : line));
       }
-      return child;
+      return UnixDomainSocketAddress.of(line.substring(EngineMain.READY_PREFIX.length()));
     } finally {
       deleteDirectory(libraryDirectory);
     }
-  }
-
-  /** A socket's address holds only a short path, and a data directory's can be longer. */
-  private static UnixDomainSocketAddress locateSocket(Path directory, Process child) {
-    Path path = directory.resolve(EngineMain.SOCKET_NAME);
-    return UnixDomainSocketAddress.of(
-        path.toString().getBytes(UTF_8).length <= MAX_SOCKET_PATH_BYTES
-            ? path
-            : Path.of("/proc/" + child.pid(), "cwd", EngineMain.SOCKET_NAME));
   }
 
   /** Returns when the process has ended, or must be killed. */

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,8 +47,7 @@ class EngineIsolationTest {
 
   @BeforeAll
   static void createEngine() {
-    // The path is too long for the address of a socket.
-    scratchDirectory = directory.resolve("d".repeat(120));
+    scratchDirectory = directory.resolve("scratch");
     engine = new Engine(scratchDirectory, MEMORY);
   }
 
@@ -68,6 +68,14 @@ class EngineIsolationTest {
       assertState(SqlState.SERIALIZATION_FAILURE, () -> Iterators.size(cursor.iterator()));
     }
     assertThat(selectCell("SELECT 'a'")).isEqualTo("a");
+  }
+
+  @Test
+  void scratchDirectoryHasNoSocketThatWouldFailACopy() throws IOException {
+    try (var _ = execute("SELECT 'a'");
+        Stream<Path> files = Files.walk(scratchDirectory)) {
+      assertThat(files).allMatch(Files::isDirectory);
+    }
   }
 
   @Test
