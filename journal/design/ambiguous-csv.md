@@ -86,10 +86,10 @@ The 81 have cells such as `Called⏎Paid $1,200`, and all but one have two or th
     Al,"Hauptplatz            Bo,"Television
     Graz, Austria"            Anna, Monitor"
 
-A rule without a dictionary loads both or refuses both. `InputFilesTest.readsIrregularlyPaddedRowsLikeTheAddressThatHasTheirForm` pins the choice. Two adjacent rows also merge if one is malformed.
+A rule without a dictionary loads both or refuses both. Both were loaded until 0.3.0, and are [now refused](../bugs/padded-row-between-stray-quotes.md). Two adjacent rows also merge if one is malformed.
 
 `COPY` assigns fields by position. Two labels that are no column's name could be swapped, so a table with rows then needs a column list. An empty table has no cell to
-overwrite, and its first `COPY` behaves as in PostgreSQL. `COPY TO` streams, so it cannot mark its header.
+overwrite, and its first `COPY` behaves as in PostgreSQL. `COPY TO` streams, so it cannot mark its header. It [marks a row](../bugs/copy-drops-row-equal-to-header.md) that equals the header.
 
 ## Headers
 

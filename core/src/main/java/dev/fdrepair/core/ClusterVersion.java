@@ -123,6 +123,11 @@ public enum ClusterVersion {
     return isAtLeast(V9);
   }
 
+  /** Whether every node knows the CSV option that limits escapes to quoted fields. */
+  public boolean hasEscapeScope() {
+    return isAtLeast(V9);
+  }
+
   /** Whether a delete leaves a tombstone. */
   public boolean hasTombstones() {
     return isAtLeast(V8);

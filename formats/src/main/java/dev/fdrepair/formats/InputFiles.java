@@ -16,6 +16,7 @@ import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.proto.SourceFile;
 import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.formats.csv.CsvOptions;
@@ -88,7 +89,18 @@ public final class InputFiles implements RowSource {
         List.of());
     new ExportParts(Lists.transform(inputPaths, InputPath::path))
         .describeMissingParts()
-        .ifPresent(notices::add);
+        .ifPresent(this::reportMissingParts);
+  }
+
+  /** Only a user who names the files has chosen the parts. */
+  private void reportMissingParts(String description) {
+    if (!inputPaths.stream().allMatch(InputPath::isArgument)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          description
+              + "; repeat the export, or to read only these parts, name the files and not their directory");
+    }
+    notices.add(description);
   }
 
   /**

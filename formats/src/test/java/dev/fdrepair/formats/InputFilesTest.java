@@ -382,18 +382,47 @@ class InputFilesTest {
    */
   @ParameterizedTest
   @CsvSource({"Al, Hauptplatz, Graz, Austria", "Bo, Television, Anna, Monitor"})
-  void readsIrregularlyPaddedRowsLikeTheAddressThatHasTheirForm(
+  void refusesIrregularlyPaddedRowsAndTheAddressThatHasTheirForm(
       String key, String street, String city, String country) throws IOException {
     String cell = street + "\n" + city + ", " + country;
     Path file = writeFile("items.csv", "name,text\n" + key + ",\"" + cell + "\"\n");
 
-    assertThat(readRows(file)).containsExactly(createRow("name", "text"), createRow(key, cell));
+    Path largeFile = writeFile("large.csv", Files.readString(file) + "Cy,Chair\n".repeat(40));
+
+    for (Path path : List.of(file, largeFile)) {
+      assertThatThrownBy(() -> readRows(path)).hasMessageContainingAll(".csv:2:", "--quote none");
+    }
+    assertThat(
+            readRows(
+                new InputFiles(
+                    List.of(file), CsvOptions.DEFAULT.withOption(CsvOptions.QUOTE, '"'))))
+        .containsExactly(createRow("name", "text"), createRow(key, cell));
     assertThat(
             readRows(
                 new InputFiles(
                     List.of(file),
                     CsvOptions.DEFAULT.withOption(CsvOptions.QUOTE, CsvOptions.NO_QUOTE))))
         .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Bo,\"Lee, Bob\"\n"})
+  void reportsACellWhoseLinesHaveTheFieldCountOfARow(String otherRow) throws IOException {
+    String street = otherRow.isEmpty() ? "12 Main St" : "Main St";
+    Path file = writeFile("items.csv", "name,text\nAl,\"" + street + "\nTroy, NY\"\n" + otherRow);
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).contains(createRow("Al", street + "\nTroy, NY"));
+    assertThat(input.getFiles().getFirst().getRowNotices())
+        .singleElement()
+        .asString()
+        .contains("items.csv:2:", "--quote none");
+  }
+
+  @Test
+  void readsARowThatCopyHasMarkedAsNoHeader() throws IOException {
+    assertThat(readRows(writeFile("items.csv", "id,city\nid,\"city\"\n")))
+        .containsExactly(createRow("id", "city"), createRow("id", "city"));
   }
 
   @Test

@@ -131,10 +131,19 @@ final class S3Store implements ObjectStore {
 
   @Override
   public InputStream openObject(String key) throws IOException {
+    return openObject(key, null);
+  }
+
+  /** Throws INVALID_INPUT if {@code entityTag} is neither null nor the object's. */
+  InputStream openObject(String key, @Nullable String entityTag) throws IOException {
     String name = resolveKey(key);
     var response =
-        callStore(key, () -> client.getObject(request -> request.bucket(bucket).key(name)));
-    return new CompleteStream(response, response.response().contentLength(), describeKey(key));
+        callStore(
+            key,
+            () -> client.getObject(request -> request.bucket(bucket).key(name).ifMatch(entityTag)));
+    // A chunked response has no length, and the HTTP client detects its early end.
+    long byteCount = Objects.requireNonNullElse(response.response().contentLength(), 0L);
+    return new CompleteStream(response, byteCount, describeKey(key));
   }
 
   @Override
@@ -243,7 +252,7 @@ final class S3Store implements ObjectStore {
     throw new IOException(describeKey(key) + ": the store did not confirm the end of the upload");
   }
 
-  private Optional<HeadObjectResponse> findMetadata(String key) throws IOException {
+  Optional<HeadObjectResponse> findMetadata(String key) throws IOException {
     String name = resolveKey(key);
     try {
       return Optional.of(
@@ -253,25 +262,30 @@ final class S3Store implements ObjectStore {
     }
   }
 
+  private List<String> listObjectKeys(String directory, @Nullable String delimiter)
+      throws IOException {
+    return listObjects(ObjectKeys.checkKey(directory) + "/", delimiter).stream()
+        .map(S3Object::key)
+        .toList();
+  }
+
   /**
    * The SDK takes an empty response for the last page, so each page must say whether it is that.
    */
-  private List<String> listObjectKeys(String directory, @Nullable String delimiter)
-      throws IOException {
-    String directoryPrefix = resolveKey(directory) + "/";
+  List<S3Object> listObjects(String keyPrefix, @Nullable String delimiter) throws IOException {
     List<ListObjectsV2Response> pages =
         callStore(
-            directory,
+            keyPrefix,
             () ->
                 client
                     .listObjectsV2Paginator(request ->
-                        request.bucket(bucket).prefix(directoryPrefix).delimiter(delimiter))
+                        request.bucket(bucket).prefix(prefix + keyPrefix).delimiter(delimiter))
                     .stream()
                     .toList());
     if (!Boolean.FALSE.equals(pages.getLast().isTruncated())) {
-      throw new IOException(describeKey(directory) + ": the store's listing is incomplete");
+      throw new IOException(describeKey(keyPrefix) + ": the store's listing is incomplete");
     }
-    return pages.stream().flatMap(page -> page.contents().stream()).map(S3Object::key).toList();
+    return pages.stream().flatMap(page -> page.contents().stream()).toList();
   }
 
   private String resolveKey(String key) {
@@ -298,6 +312,9 @@ final class S3Store implements ObjectStore {
       if (failure instanceof S3Exception response
           && "NoSuchUpload".equals(response.awsErrorDetails().errorCode())) {
         throw new NoSuchFileException(describeKey(key));
+      }
+      if (status == HttpURLConnection.HTTP_PRECON_FAILED) {
+        throw S3Reader.createChangeError(describeKey(key));
       }
       String message = describeKey(key) + ": " + failure.getMessage();
       if (status == HttpURLConnection.HTTP_FORBIDDEN) {
@@ -366,6 +383,19 @@ final class S3Store implements ObjectStore {
     }
   }
 
+  /** The connection failed within an object's content. */
+  static final class IncompleteContentException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    IncompleteContentException(String location, @Nullable IOException cause) {
+      super(
+          location
+              + ": the connection closed before the object's end"
+              + (cause == null ? "" : " (" + cause.getMessage() + ")"),
+          cause);
+    }
+  }
+
   /** The JDK's HTTP client reports a connection that closes early as the end of the content. */
   private static final class CompleteStream extends FilterInputStream {
     private final String location;
@@ -385,9 +415,14 @@ final class S3Store implements ObjectStore {
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      int readCount = in.read(buffer, offset, length);
+      int readCount;
+      try {
+        readCount = in.read(buffer, offset, length);
+      } catch (IOException failure) {
+        throw new IncompleteContentException(location, failure);
+      }
       if (readCount < 0 && remainingBytes > 0) {
-        throw new IOException(location + ": the connection closed before the object's end");
+        throw new IncompleteContentException(location, null);
       }
       remainingBytes -= Math.max(0, readCount);
       return readCount;

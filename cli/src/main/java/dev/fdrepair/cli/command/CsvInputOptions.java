@@ -7,6 +7,7 @@ import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.csv.CsvOptions;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -26,6 +27,14 @@ final class CsvInputOptions extends CsvDialectOptions {
       description = "The column names of CSV files without a header.")
   @Nullable String columnNames;
 
+  @Option(
+      names = "--escape-scope",
+      paramLabel = "quoted|all",
+      order = 52,
+      description =
+          "The fields in which --escape applies: quoted for Spark's files, all for MySQL's.")
+  CsvOptions.@Nullable EscapeScope escapeScope;
+
   /** Reads the headers of the files, and prints what was skipped or inferred. */
   static InputFiles openFiles(List<Path> paths, CsvOptions options, Terminal terminal) {
     var input = new InputFiles(paths, options);
@@ -40,7 +49,13 @@ final class CsvInputOptions extends CsvDialectOptions {
           ErrorCode.INVALID_INPUT,
           "expected --skip-lines of at least 0, but got " + skippedLineCount);
     }
+    if (escapeScope == CsvOptions.EscapeScope.QUOTED
+        && Objects.equals(quote, CsvOptions.NO_QUOTE)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "pass only one of --escape-scope quoted and --quote none");
+    }
     return super.toCsvOptions()
+        .withOption(CsvOptions.ESCAPE_SCOPE, escapeScope)
         .withOption(CsvOptions.SKIP_LINES, skippedLineCount)
         .withOption(CsvOptions.COLUMNS, columnNames);
   }

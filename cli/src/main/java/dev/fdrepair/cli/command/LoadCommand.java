@@ -151,6 +151,7 @@ final class LoadCommand extends TableCommand {
     Consumer<ReadReport> reportListener =
         createReportListener(isOnNodes ? nodeDownloads::restoreNames : downloads::restoreNames);
     if (isOnNodes) {
+      checkNodesKnowOptions(client, options);
       NodeSource source =
           NodeFilesProvider.createSource(
               nodeDownloads.fetchAssignments(paths, options, terminal::printNotice),
@@ -160,7 +161,7 @@ final class LoadCommand extends TableCommand {
           .applyOptions(loader, paths, terminal)
           .loadRows(request, source, createProgressListener(terminal));
     }
-    var files = new InputFiles(paths.stream().map(downloads::resolvePath).toList(), options);
+    var files = new InputFiles(downloads.resolvePaths(paths), options);
     files.getNotices().forEach(notice -> terminal.printNotice(downloads.restoreNames(notice)));
 
     return rejects
@@ -169,6 +170,20 @@ final class LoadCommand extends TableCommand {
             request,
             downloads.restoreNames(new ReportingRows(files, reportListener)),
             createProgressListener(terminal));
+  }
+
+  private static void checkNodesKnowOptions(FdRepairClient client, CsvOptions options) {
+    if (options.createDialect(',').escapesOnlyInQuotes()
+        && !client
+            .getEnvironment()
+            .scheduler()
+            .await(client.getControllerClient().refreshShardMap())
+            .getClusterVersion()
+            .hasEscapeScope()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "--escape-scope quoted with --on-nodes needs a finalized upgrade; until then, omit --on-nodes");
+    }
   }
 
   /** Each attempt of the load repeats the notices. */

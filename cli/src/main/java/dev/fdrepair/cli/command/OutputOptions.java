@@ -116,7 +116,8 @@ final class OutputOptions {
     Consumer<Path> writer =
         localPath -> {
           if (FileFormats.isDirectoryOutput(localPath)) {
-            exporter.writeDirectory(localPath);
+            exporter.writeDirectory(
+                localPath, /* namesPartCount= */ S3Location.tryParse(path).isPresent());
           } else {
             exporter.writeFile(localPath);
           }

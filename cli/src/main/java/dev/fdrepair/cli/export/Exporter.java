@@ -60,11 +60,16 @@ public final class Exporter {
     }
   }
 
-  public void writeDirectory(Path directory) {
+  /**
+   * Parts that will appear one by one need {@code namesPartCount}, so that a load can count them.
+   */
+  public void writeDirectory(Path directory, boolean namesPartCount) {
     try (StagedOutput output = StagedOutput.createDirectory(directory)) {
       scheduler.runInParallel(
           rows.shardCount(),
-          shard -> writeShard(shard, format, output.getPath().resolve(getPartName(shard))));
+          shard ->
+              writeShard(
+                  shard, format, output.getPath().resolve(getPartName(shard, namesPartCount))));
       output.commit();
     }
   }
@@ -81,9 +86,7 @@ public final class Exporter {
           try (MemoryAccount writerMemory = memory.openChild();
               StagedOutput output =
                   StagedOutput.createFile(
-                      directory.resolve(
-                          ExportParts.formatName(shard, rows.shardCount())
-                              + format.getExtension()))) {
+                      directory.resolve(getPartName(shard, /* namesPartCount= */ true)))) {
             writerMemory.awaitBytes(writerBytes, scheduler::sleep);
             writeShard(shard, format.limitBuffers(writerBytes), output.getPath());
             output.commit();
@@ -121,7 +124,10 @@ public final class Exporter {
     }
   }
 
-  private String getPartName(int shard) {
-    return String.format(Locale.ROOT, "part-%05d%s", shard, format.getExtension());
+  private String getPartName(int shard, boolean namesPartCount) {
+    return (namesPartCount
+            ? ExportParts.formatName(shard, rows.shardCount())
+            : String.format(Locale.ROOT, "part-%05d", shard))
+        + format.getExtension();
   }
 }

@@ -1,9 +1,11 @@
 package dev.fdrepair.cli.remote;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.Empty;
 import dev.fdrepair.cli.remote.proto.DownloadRequest;
 import dev.fdrepair.cli.remote.proto.DownloadResponse;
-import dev.fdrepair.cli.remote.proto.ObjectList;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.load.NodeCalls;
@@ -14,6 +16,7 @@ import dev.fdrepair.formats.InputFiles;
 import dev.fdrepair.formats.csv.CsvOptions;
 import dev.fdrepair.formats.nodes.NodeListings;
 import dev.fdrepair.formats.proto.FileAssignment;
+import dev.fdrepair.objectstore.S3Reader.ObjectVersion;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +39,7 @@ public final class NodeDownloads implements AutoCloseable {
   private final Map<Integer, CompletableFuture<DownloadResponse>> downloadsByNode = new TreeMap<>();
   private final Map<Integer, String> directoriesByNode = new TreeMap<>();
 
-  private record InputObject(int locationIndex, String key) {}
+  private record InputObject(int locationIndex, ObjectVersion version) {}
 
   public NodeDownloads(FdRepairClient client) {
     this.client = client;
@@ -56,8 +59,10 @@ public final class NodeDownloads implements AutoCloseable {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "with --on-nodes, expected s3:// in every PATH or in none");
     }
-    startDownloads(locations);
+    List<InputObjects> lists = InputObjects.listLocations(locations);
+    startDownloads(lists);
     var _ = calls.awaitAll(List.copyOf(downloadsByNode.values()));
+    lists.forEach(InputObjects::checkUnmodified);
     downloadsByNode.forEach(
         (nodeId, download) -> directoriesByNode.put(nodeId, download.join().getDirectory()));
     return NodeListings.fetchDownloadAssignments(
@@ -91,16 +96,16 @@ public final class NodeDownloads implements AutoCloseable {
                 .toList());
   }
 
-  private void startDownloads(List<S3Location> locations) {
-    List<ObjectList> lists = locations.stream().map(DownloadedInput::listObjects).toList();
+  private void startDownloads(List<InputObjects> lists) {
     List<InputObject> objects = new ArrayList<>();
     for (int index = 0; index < lists.size(); index++) {
-      for (String key : lists.get(index).getInputKeysList()) {
-        objects.add(new InputObject(index, key));
+      for (ObjectVersion version : lists.get(index).versions()) {
+        objects.add(new InputObject(index, version));
       }
     }
     objects.sort(
-        Comparator.comparing(object -> Path.of(object.key()), InputFiles.DMS_FULL_LOAD_FIRST));
+        Comparator.comparing(
+            object -> Path.of(object.version().key()), InputFiles.DMS_FULL_LOAD_FIRST));
     var _ = calls.scheduler().await(client.getControllerClient().refreshShardMap());
     List<NodeStatus> nodes = client.getAdminClient().getClusterStatus().getNodesList();
     for (int index = 0; index < nodes.size(); index++) {
@@ -121,17 +126,15 @@ public final class NodeDownloads implements AutoCloseable {
     }
   }
 
-  /** Only the node with a location's first object gets the names of those beside them. */
-  private DownloadRequest createRequest(List<ObjectList> lists, List<InputObject> part) {
+  private DownloadRequest createRequest(List<InputObjects> lists, List<InputObject> part) {
     DownloadRequest.Builder request = DownloadRequest.newBuilder().setDownloadId(downloadId);
-    lists.forEach(list -> request.addObjectsBuilder().setBucket(list.getBucket()));
-    for (InputObject object : part) {
-      ObjectList all = lists.get(object.locationIndex());
-      ObjectList.Builder own =
-          request.getObjectsBuilder(object.locationIndex()).addInputKeys(object.key());
-      if (object.key().equals(all.getInputKeys(0))) {
-        own.addAllOtherKeys(all.getOtherKeysList());
-      }
+    ListMultimap<Integer, InputObject> objectsByLocation =
+        Multimaps.index(part, InputObject::locationIndex);
+    for (int index = 0; index < lists.size(); index++) {
+      request.addObjects(
+          lists
+              .get(index)
+              .toMessage(Lists.transform(objectsByLocation.get(index), InputObject::version)));
     }
     return request.build();
   }

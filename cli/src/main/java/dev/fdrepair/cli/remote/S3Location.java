@@ -1,10 +1,12 @@
 package dev.fdrepair.cli.remote;
 
 import dev.fdrepair.client.backup.proto.BackupLocation;
+import dev.fdrepair.client.backup.proto.S3Credentials;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.objectstore.ObjectStore;
 import dev.fdrepair.objectstore.S3Options;
+import dev.fdrepair.objectstore.S3Reader;
 import dev.fdrepair.server.backup.BackupRepository;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -64,6 +66,18 @@ public record S3Location(String bucket, String key) {
 
   ObjectStore openBucket() {
     return BackupRepository.openStore(getBucketMessage());
+  }
+
+  static S3Reader openReader(BackupLocation bucket) {
+    S3Credentials credentials = bucket.getS3Credentials();
+    return new S3Reader(
+        bucket.getUri(),
+        new S3Options(
+            bucket.getS3Endpoint(),
+            bucket.getS3Region(),
+            credentials.getAccessKeyId(),
+            credentials.getSecretAccessKey(),
+            credentials.getSessionToken()));
   }
 
   @Override

@@ -240,8 +240,10 @@ public final class BulkLoader {
       shards = stager.stageAllShards(plan);
     }
     List<String> notices =
-        new NearDuplicateCheck(calls, controller, plan, shards)
-            .checkInserts(stager.getInput(), layout);
+        new ArrayList<>(
+            new NearDuplicateCheck(calls, controller, plan, shards)
+                .checkInserts(stager.getInput(), layout));
+    Placeholders.describeIncompleteInserts(plan, shards).ifPresent(notices::add);
     List<ColumnChange> changes = ColumnChange.sumChanges(shards, plan, layout);
     ColumnChange.checkShares(changes, plan);
     List<RejectedRow> rejectedRows = stager.listRejectedRows();

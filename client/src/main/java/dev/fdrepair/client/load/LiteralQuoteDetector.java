@@ -29,6 +29,11 @@ public final class LiteralQuoteDetector {
   /** A quote after a longer number, such as a postal code, is no inch mark. */
   private static final int MAX_SIZE_DIGIT_COUNT = 3;
 
+  private static final int MIN_POSTAL_CODE_DIGIT_COUNT = 4;
+
+  /** Fewer records between quotes can all be accidents. */
+  private static final int MIN_QUOTED_RECORD_COUNT = 3;
+
   private static final long LAYOUT_MULTIPLIER = 1_000_003;
 
   // The type of a first field is a combination of these bits. A set of types has the bit 1 << type.
@@ -54,6 +59,8 @@ public final class LiteralQuoteDetector {
    * @param delimiterStyles those of the delimiters between quotes
    * @param hasInchMark whether a quote after the first line follows a small number
    * @param isAligned whether the fields of all those lines are as long as those of the first line
+   * @param hasCellShape whether it has a line that is no row, a quoted text that starts with a
+   *     house number, or a postal code after the first line
    */
   private record Candidate(
       int firstFieldTypes,
@@ -61,6 +68,7 @@ public final class LiteralQuoteDetector {
       int rowCount,
       boolean hasInchMark,
       boolean isAligned,
+      boolean hasCellShape,
       boolean isFirstFieldMultiline) {}
 
   private enum Delimiter {
@@ -78,6 +86,7 @@ public final class LiteralQuoteDetector {
   private int inputDelimiterStyles = BEFORE_TEXT;
   private long recordCount;
   private long quotedRecordCount;
+  private long candidateRecordCount;
 
   private int lineCount;
   private int rowCount;
@@ -89,6 +98,8 @@ public final class LiteralQuoteDetector {
   private boolean isFirstFieldMultiline;
   private boolean hasInchMark;
   private boolean isAligned;
+  private boolean hasAddressNumber;
+  private char previousCharacter;
   private long firstLineLayout;
 
   /** The digits that directly precede the next character. */
@@ -159,6 +170,7 @@ public final class LiteralQuoteDetector {
   public void startField() {
     addDelimiterStyle(BEFORE_TEXT);
     digitCount = 0;
+    previousCharacter = delimiter;
     previousDelimiter = lineFieldCount == 0 ? Delimiter.NONE : Delimiter.UNQUOTED;
     startLineField();
   }
@@ -173,6 +185,11 @@ public final class LiteralQuoteDetector {
     hasInchMark |=
         character == '"' && lineCount > 0 && digitCount > 0 && digitCount <= MAX_SIZE_DIGIT_COUNT;
     digitCount = Character.isDigit(character) ? digitCount + 1 : 0;
+    hasAddressNumber |=
+        lineCount == 0
+            ? digitCount > 0 && previousCharacter == '"' && lineFieldCount > 1
+            : digitCount >= MIN_POSTAL_CODE_DIGIT_COUNT;
+    previousCharacter = character;
     if (character == '\n' || character == '\r') {
       hasQuotedSeparator = true;
       endLine();
@@ -218,6 +235,7 @@ public final class LiteralQuoteDetector {
     }
     quotedRecordCount += hasQuotedSeparator ? 1 : 0;
     if (rowCount >= 2 && 2 * rowCount > lineCount) {
+      candidateRecordCount++;
       firstLineByCandidate.putIfAbsent(
           new Candidate(
               quotedFirstFieldTypes,
@@ -225,6 +243,7 @@ public final class LiteralQuoteDetector {
               rowCount,
               hasInchMark,
               isAligned,
+              hasAddressNumber || rowCount < lineCount,
               isFirstFieldMultiline),
           line);
     }
@@ -235,6 +254,7 @@ public final class LiteralQuoteDetector {
     unquotedDelimiterStyles = 0;
     hasQuotedSeparator = false;
     hasInchMark = false;
+    hasAddressNumber = false;
     lineFieldCount = 0;
     isLineBlank = false;
   }
@@ -250,6 +270,11 @@ public final class LiteralQuoteDetector {
         .filter(entry -> isAmbiguous(entry.getKey()))
         .mapToLong(Map.Entry::getValue)
         .min();
+  }
+
+  /** Returns the line of the first record that could be several rows in another input. */
+  public OptionalLong findCandidateLine() {
+    return firstLineByCandidate.values().stream().mapToLong(Long::longValue).min();
   }
 
   private boolean isAmbiguous(Candidate candidate) {
@@ -273,10 +298,18 @@ public final class LiteralQuoteDetector {
         !candidate.hasInchMark()
             && !candidate.isAligned()
             && (delimiter == ',' || quotedRecordCount > 1);
+    // A space after one delimiter is no evidence by itself, because rows can be padded irregularly.
+    boolean hasQuotingEvidence =
+        candidate.hasCellShape()
+            || candidate.isFirstFieldMultiline()
+            || quotedRecordCount > candidateRecordCount
+            || quotedRecordCount >= MIN_QUOTED_RECORD_COUNT;
     boolean isConfirmed =
         hasOtherFirstFields
             ? recordCount >= MIN_RECORD_COUNT || quotedRecordCount > 1
-            : hasOtherDelimiters && (recordCount >= MIN_RECORD_COUNT || resemblesProse);
+            : hasOtherDelimiters
+                && hasQuotingEvidence
+                && (recordCount >= MIN_RECORD_COUNT || resemblesProse);
     return requiredCount > 1 || !isConfirmed;
   }
 

@@ -21,7 +21,8 @@ import java.util.Optional;
  *     from before the commit
  * @param columnChanges for a dry run or a maximum change share, the columns in which a file changes
  *     a stored cell
- * @param notices describes the few inserted rows that are near duplicates of stored rows
+ * @param notices describes the few inserted rows that are near duplicates of stored rows, and those
+ *     that had no value for a placeholder
  */
 public record LoadResult(
     TableDescriptor table,

@@ -51,6 +51,15 @@ final class NearDuplicateCheck {
    */
   private static final double MIN_UNIQUE_SHARE = 0.95;
 
+  /** Chance explains why fewer expected differences of repeating cells are missing. */
+  private static final int MIN_EXPECTED_DIFFERENCE_COUNT = 8;
+
+  /**
+   * A feed that repeats rows can also update some. This bounds their differences, relative to
+   * chance.
+   */
+  private static final double MAX_DIFFERENCE_RATIO = 0.25;
+
   private static final int MAX_COMPARED_COLUMN_COUNT = 3;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(60);
 
@@ -90,7 +99,7 @@ final class NearDuplicateCheck {
       return List.of();
     }
     List<Match> matches = findMatches(request.clearMaxStride());
-    List<Match> nearDuplicates = selectNearDuplicates(matches, request.getColumnsCount());
+    List<Match> nearDuplicates = selectNearDuplicates(matches, request);
     if (nearDuplicates.isEmpty()) {
       return List.of();
     }
@@ -114,16 +123,26 @@ final class NearDuplicateCheck {
   private NearDuplicateRequest.Builder createRequest() {
     NearDuplicateRequest.Builder request = NearDuplicateRequest.newBuilder().setId(plan.getId());
     sample.forEach(row -> request.addAllKeyCells(row.getKeyList()));
-    IntStream.range(0, sample.getFirst().getCellHashesCount())
-        .filter(
-            cell -> !plan.hasIfNewerColumn() || plan.getColumns(cell) != plan.getIfNewerColumn())
-        .mapToObj(cell ->
-            NearDuplicateRequest.ComparedColumn.newBuilder()
-                .setColumn(plan.getColumns(cell))
-                .addAllCellHashes(Lists.transform(sample, row -> row.getCellHashes(cell))))
+    List<NearDuplicateRequest.ComparedColumn> columns =
+        IntStream.range(0, sample.getFirst().getCellHashesCount())
+            .filter(cell ->
+                !plan.hasIfNewerColumn() || plan.getColumns(cell) != plan.getIfNewerColumn())
+            .mapToObj(cell ->
+                NearDuplicateRequest.ComparedColumn.newBuilder()
+                    .setColumn(plan.getColumns(cell))
+                    .addAllCellHashes(Lists.transform(sample, row -> row.getCellHashes(cell)))
+                    .build())
+            .toList();
+    columns.stream()
         .filter(column -> isMostlyUnique(column.getCellHashesList()))
         .limit(MAX_COMPARED_COLUMN_COUNT)
         .forEach(request::addColumns);
+    if (request.getColumnsCount() == 0) {
+      columns.stream()
+          .filter(column -> column.getCellHashesList().stream().distinct().count() > 1)
+          .limit(MAX_COMPARED_COLUMN_COUNT)
+          .forEach(request::addRepeatingColumns);
+    }
     return request;
   }
 
@@ -159,7 +178,8 @@ final class NearDuplicateCheck {
   /**
    * Returns the matches that show a near duplicate: those of padding first, then in input order.
    */
-  private List<Match> selectNearDuplicates(List<Match> matches, int comparedColumnCount) {
+  private List<Match> selectNearDuplicates(
+      List<Match> matches, NearDuplicateRequest.Builder request) {
     List<Match> cellMatches = new ArrayList<>();
     Table<Integer, Integer, Match> cellMatchesByColumnAndSample = TreeBasedTable.create();
     for (Match match : matches) {
@@ -185,17 +205,48 @@ final class NearDuplicateCheck {
         .asMap()
         .values()
         .stream()
-        .filter(rowMatches -> 2 * rowMatches.size() > comparedColumnCount)
+        .filter(rowMatches -> 2 * rowMatches.size() > request.getColumnsCount())
         .forEach(selected::addAll);
     if (selected.stream().map(this::listChangedKeyCells).distinct().count() < MIN_EVIDENCE_COUNT) {
       selected.clear();
     }
-    matches.stream().filter(match -> !match.hasColumn()).forEach(selected::add);
+    matches.stream()
+        .filter(match -> !match.hasColumn() && !match.getIsAffix())
+        .forEach(selected::add);
+    selected.addAll(selectAffixMatches(matches, request));
     selected.sort(
         Comparator.comparing((Match match) -> !match.getIsPadding())
             .thenComparingLong(match -> getRow(match).getSourceTag())
             .thenComparing(Match::hasColumn));
     return selected;
+  }
+
+  /**
+   * Repeating cells are often equal by chance, as between the rows 7 and EU-7 of two regions. They
+   * are evidence only if such pairs differ far less often than two arbitrary sampled rows do.
+   */
+  private List<Match> selectAffixMatches(
+      List<Match> matches, NearDuplicateRequest.Builder request) {
+    List<Match> pairs = matches.stream().filter(Match::getIsAffix).toList();
+    List<Match> equalPairs = pairs.stream().filter(pair -> pair.getStoredKeyCount() > 0).toList();
+    Multiset<List<Long>> rows = HashMultiset.create();
+    for (int index = 0; index < sample.size(); index++) {
+      int row = index;
+      rows.add(
+          List.copyOf(
+              Lists.transform(
+                  request.getRepeatingColumnsList(), column -> column.getCellHashes(row))));
+    }
+    double equalShare =
+        rows.entrySet().stream()
+            .mapToDouble(entry -> Math.pow((double) entry.getCount() / rows.size(), 2))
+            .sum();
+    double expectedDifferenceCount = (1 - equalShare) * countRows(pairs);
+    return expectedDifferenceCount >= MIN_EXPECTED_DIFFERENCE_COUNT
+            && countRows(pairs) - countRows(equalPairs)
+                <= MAX_DIFFERENCE_RATIO * expectedDifferenceCount
+        ? equalPairs
+        : List.of();
   }
 
   private List<String> listChangedKeyCells(Match match) {

@@ -186,6 +186,11 @@ public final class PartSender {
       try {
         mapper.mapRow(buffer, offsets, lengths);
         cellBytes = partitioner.checkRow(buffer, mapper.getOffsets(), mapper.getLengths());
+      } catch (RowMapper.LostValueException failure) {
+        throw new FdRepairException(
+            failure.getCode(),
+            source.describePosition(split, position) + ": " + failure.getMessage(),
+            failure);
       } catch (FdRepairException failure) {
         addBadRow(
             position,

@@ -3,14 +3,18 @@ package dev.fdrepair.client.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fdrepair.client.load.proto.FeedSettings;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadPlan;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the cells with which a change feed says that a value is unchanged. Immutable. */
@@ -30,6 +34,27 @@ final class Placeholders {
       addPlaceholder(POSTGRESQL);
     }
     settings.getUnchangedValuesList().forEach(this::addPlaceholder);
+  }
+
+  /**
+   * Whether {@code name} stands for a value that the source has. A text that the user chooses, such
+   * as an empty one, may as well stand for no value.
+   */
+  static boolean hidesValue(String name) {
+    return name.equals(DEBEZIUM) || name.equals(POSTGRESQL);
+  }
+
+  /** Returns a notice if a new row has a placeholder, which becomes NULL. */
+  static Optional<String> describeIncompleteInserts(
+      LoadPlan plan, Collection<FinishShardResponse> shards) {
+    long rowCount = shards.stream().mapToLong(FinishShardResponse::getIncompleteInsertCount).sum();
+    return rowCount == 0 || plan.getSettings().getUnchangedValuesCount() == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%d of the inserted rows get NULL for an --unchanged-value placeholder%s, because they have no stored value to keep"
+                .formatted(
+                    rowCount,
+                    plan.getHasPartialFiles() ? " or for a column that their file lacks" : ""));
   }
 
   /** Returns the text by which {@code --unchanged-value} names the cell, or null for any other. */

@@ -9,18 +9,28 @@ import dev.fdrepair.core.FdRepairException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 
 /**
  * Converts a source's rows to the cells of a load: it orders them, drops the ignored ones, and
  * interprets placeholders and delete conditions. Not thread-safe.
  */
 final class RowMapper {
+  /** Debezium's column of operations, which a load may ignore. */
+  private static final Set<String> OPERATION_COLUMN_NAMES = Set.of("op", "__op");
+
+  private static final Set<String> INSERT_OPERATIONS = Set.of("c", "create", "i", "insert");
+  private static final int MAX_CACHED_TEXT_COUNT = 16;
+
   private final List<String> sourceNames;
   private final int[] cellsBySourceIndex;
   private final Placeholders placeholders;
   private final List<String> unchangedValues;
   private final List<Condition> deleteConditions = new ArrayList<>();
+  private final BitSet operationSourceIndexes = new BitSet();
   private final boolean hasActionCell;
   private final int columnCount;
   private final int ifNewerCell;
@@ -31,7 +41,28 @@ final class RowMapper {
   private final int[] offsets;
   private final int[] lengths;
 
-  private record Condition(int sourceIndex, String value) {}
+  /** {@code otherTexts} caches some cells that are no spelling of {@code value}. */
+  private record Condition(int sourceIndex, String value, Set<String> otherTexts) {
+    boolean isNearMatch(String text) {
+      if (otherTexts.contains(text)) {
+        return false;
+      }
+      boolean isNearMatch = FlagSpellings.canBeEqual(text, value);
+      if (!isNearMatch && otherTexts.size() < MAX_CACHED_TEXT_COUNT) {
+        otherTexts.add(text);
+      }
+      return isNearMatch;
+    }
+  }
+
+  /** No bad row, because the load would still delete the former key, which has the only copy. */
+  static final class LostValueException extends FdRepairException {
+    private static final long serialVersionUID = 1;
+
+    LostValueException(String message) {
+      super(ErrorCode.INVALID_INPUT, message);
+    }
+  }
 
   RowMapper(LoadPlan plan, RowSource source) {
     sourceNames = source.getColumnNames();
@@ -46,7 +77,16 @@ final class RowMapper {
           planIndexes.indexOf(
               ColumnNames.resolveColumn(planNames, condition.getColumn(), "--delete-if"));
       if (sourceIndex >= 0) {
-        deleteConditions.add(new Condition(sourceIndex, condition.getValue()));
+        deleteConditions.add(new Condition(sourceIndex, condition.getValue(), new HashSet<>()));
+        if (condition.getValue().matches("(?i)d|delete")) {
+          operationSourceIndexes.set(sourceIndex);
+        }
+      }
+    }
+    for (int index = 0; index < sourceNames.size(); index++) {
+      if (OPERATION_COLUMN_NAMES.contains(sourceNames.get(index).toLowerCase(Locale.ROOT))
+          && cellsBySourceIndex[index] < 0) {
+        operationSourceIndexes.set(index);
       }
     }
     columnCount = plan.getColumnsCount();
@@ -81,6 +121,9 @@ final class RowMapper {
       String placeholder = placeholders.findName(buffer, offsets[cell], lengths[cell]);
       if (placeholder != null) {
         checkUnchangedValue(placeholder, index);
+        if (Placeholders.hidesValue(placeholder)) {
+          checkNoInsert(buffer, sourceOffsets, sourceLengths, index);
+        }
         lengths[cell] = RowSink.KEPT_LENGTH;
       }
     }
@@ -104,6 +147,28 @@ final class RowMapper {
     }
   }
 
+  /**
+   * A source sends the change of a key as a deletion and an insert, and still omits unchanged
+   * values.
+   */
+  private void checkNoInsert(
+      byte[] buffer, int[] sourceOffsets, int[] sourceLengths, int placeholderIndex) {
+    for (int index = operationSourceIndexes.nextSetBit(0);
+        index >= 0;
+        index = operationSourceIndexes.nextSetBit(index + 1)) {
+      String operation =
+          sourceLengths[index] > 0
+              ? new String(buffer, sourceOffsets[index], sourceLengths[index], UTF_8)
+              : "";
+      if (INSERT_OPERATIONS.contains(operation.toLowerCase(Locale.ROOT))) {
+        throw new LostValueException(
+            ("the cell \"%s\" is the placeholder for an unchanged value, but \"%s\" is '%s', so the row is new and has"
+                    + " no value to keep; if its key has changed, copy the cell of the former key into this line")
+                .formatted(sourceNames.get(placeholderIndex), sourceNames.get(index), operation));
+      }
+    }
+  }
+
   /** A row that almost matches would otherwise overwrite the row that it is meant to delete. */
   private boolean isDeleting(byte[] buffer, int[] sourceOffsets, int[] sourceLengths) {
     String nearMatch = null;
@@ -114,7 +179,7 @@ final class RowMapper {
         if (text.equals(condition.value())) {
           return true;
         }
-        if (text.strip().equalsIgnoreCase(condition.value().strip())) {
+        if (condition.isNearMatch(text)) {
           nearMatch =
               "the cell \"%s\" is '%s', but --delete-if names '%s'; if this row is a deletion too, add that --delete-if"
                   .formatted(sourceNames.get(index), text, condition.value());

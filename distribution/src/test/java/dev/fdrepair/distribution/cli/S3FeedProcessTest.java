@@ -74,6 +74,45 @@ class S3FeedProcessTest {
         .contains("Delta table");
   }
 
+  @Test
+  void refusesAPartitionOfADeltaTableAtTheRoot() throws IOException, InterruptedException {
+    putObject("_delta_log/0.json", "{}");
+    putObject("year=2026/a.csv", "id\n1\n");
+
+    assertThat(runCommand(2, "load root BUCKET/year=2026 --key id").stderr())
+        .contains("Delta table");
+  }
+
+  @Test
+  void refusesAnExportThatLacksAPart() throws IOException, InterruptedException {
+    putObject("whole.csv", "id,city\n1,Boston\n");
+    runCommand(0, "load whole BUCKET/whole.csv --key id");
+    runCommand(0, "export whole --output BUCKET/exports/3");
+    try (ObjectStore store = ObjectStore.open(SeaweedServer.BUCKET_URI, S3.getOptions())) {
+      store.deleteObject(store.listKeys("exports/3").getLast());
+    }
+
+    assertThat(runCommand(2, "load partial BUCKET/exports/3 --key id").stderr())
+        .contains("lacks 1 of the");
+  }
+
+  /** The ETag of an object that was uploaded in parts is no checksum of its content. */
+  @Test
+  void nodesApplyPartitionsInOrderIncludingAMultipartObject()
+      throws IOException, InterruptedException {
+    putObject(
+        "hours/hour=9/a.csv",
+        "id,city\n1,Troy\n2,Troy\n" + " ".repeat(999).concat("\n").repeat(9000));
+    putObject("hours/hour=9-late/a.csv", "id,city\n1,Hull\n2,Hull\n");
+    putObject("hours/hour=10/a.csv", "id,city\n2,Ware\n");
+
+    runCommand(0, "load hours BUCKET/hours --key id --on-duplicate last --on-nodes");
+    runCommand(0, "load hour BUCKET/hours/hour=9/a.csv --key id");
+
+    assertThat(CLUSTER.readOutput("export hours"))
+        .containsExactlyInAnyOrder("1,Hull,9-late", "2,Ware,10");
+  }
+
   private static void putObject(String key, String text) throws IOException {
     try (ObjectStore store = ObjectStore.open(SeaweedServer.BUCKET_URI, S3.getOptions())) {
       store.putObject(key, new ByteArrayInputStream(text.getBytes(UTF_8)));

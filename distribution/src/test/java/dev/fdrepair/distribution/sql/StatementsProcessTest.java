@@ -249,6 +249,22 @@ class StatementsProcessTest {
         .isEqualTo(isAccepted ? List.of("Boston,MA") : List.of());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "text"})
+  void copyKeepsARowThatEqualsTheHeader(String format) throws Exception {
+    String table = "glossary_" + format;
+    String options = " (FORMAT " + format + ", HEADER)";
+    sql.execute("CREATE TABLE " + table + " (term text PRIMARY KEY, note text)");
+    sql.copyIn("COPY " + table + " FROM STDIN CSV HEADER", "\"term\",note\na,b\nterm,note\n");
+    String data = sql.copyOut("COPY " + table + " TO STDOUT" + options);
+    sql.execute("DELETE FROM " + table + " WHERE true");
+
+    assertThat(sql.copyIn("COPY " + table + " FROM STDIN" + options, data)).isEqualTo(2);
+
+    assertThat(sql.selectRows("SELECT * FROM " + table))
+        .containsExactlyInAnyOrder("a,b", "term,note");
+  }
+
   @Test
   void copyIntoAnEmptyTableAssignsOtherLabelsByPosition() throws Exception {
     sql.execute("CREATE TABLE labels (id text PRIMARY KEY, a text, b text)");

@@ -15,19 +15,31 @@ import org.jspecify.annotations.Nullable;
  * @param nullValue the field that is NULL, with its quotes if it has any
  * @param bareEscape what a cell has for an escape character that escapes nothing: {@code escape} or
  *     {@link #BARE_ESCAPE_MARK}
+ * @param escapesOnlyInQuotes whether {@code escape} is literal in an unquoted field that is read
  */
 public record CsvDialect(
-    char delimiter, char quote, char escape, String nullValue, char bareEscape) {
+    char delimiter,
+    char quote,
+    char escape,
+    String nullValue,
+    char bareEscape,
+    boolean escapesOnlyInQuotes) {
   /** A Unicode noncharacter. */
   static final char BARE_ESCAPE_MARK = '\uFFFE';
 
-  CsvDialect(char delimiter, char quote, char escape, String nullValue) {
-    this(delimiter, quote, escape, nullValue, escape);
+  CsvDialect(
+      char delimiter, char quote, char escape, String nullValue, boolean escapesOnlyInQuotes) {
+    this(delimiter, quote, escape, nullValue, escape, escapesOnlyInQuotes);
   }
 
   public CsvDialect withEscapeMark(boolean isEnabled) {
     return new CsvDialect(
-        delimiter, quote, escape, nullValue, isEnabled ? BARE_ESCAPE_MARK : escape);
+        delimiter,
+        quote,
+        escape,
+        nullValue,
+        isEnabled ? BARE_ESCAPE_MARK : escape,
+        escapesOnlyInQuotes);
   }
 
   public boolean hasEscape() {

@@ -81,6 +81,9 @@ final class CsvEscapeReader extends Reader {
       if (readCount < 0) {
         isAtEnd = true;
         flushLookahead();
+        if (escapedLines != null && needsQuotes && previousCharacter == '\n') {
+          escapedLines.getScopeEvidence().recordEscapedEnd();
+        }
         appendPendingEscape(dialect.escape());
         endField();
         startRecord();
@@ -98,7 +101,7 @@ final class CsvEscapeReader extends Reader {
   }
 
   private void acceptCharacter(char character) throws IOException {
-    if (lookahead.length() == 1 && character == dialect.escape()) {
+    if (lookahead.length() == 1 && character == dialect.escape() && isInEscapeScope()) {
       lookahead.append(character);
     } else if (lookahead.length() == 2 && character == '\n') {
       lookahead.setLength(0);
@@ -123,7 +126,14 @@ final class CsvEscapeReader extends Reader {
     lookahead.setLength(0);
   }
 
+  private boolean isInEscapeScope() {
+    return state == State.QUOTED || !dialect.escapesOnlyInQuotes();
+  }
+
   private void translateCharacter(char character) throws IOException {
+    if (followsEscape && !isInEscapeScope() && dialect.isSpecial(character)) {
+      appendPendingEscape(dialect.escape());
+    }
     if (escapedLines != null) {
       countFields(character, escapedLines);
     }
@@ -161,6 +171,11 @@ final class CsvEscapeReader extends Reader {
     }
     if (followsEscape || character != dialect.escape()) {
       previousCharacter = character;
+    }
+    if (followsEscape && state != State.QUOTED) {
+      findings.recordUnquotedEscape(character, recordLine);
+    } else if (state == State.FIELD_START && character == dialect.quote()) {
+      findings.getScopeEvidence().recordQuotedField();
     }
     LiteralQuoteDetector detector = findings.getDetector();
     if (followsEscape && dialect.isSpecial(character)) {

@@ -12,8 +12,11 @@ import dev.fdrepair.formats.io.TableFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Stream;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 public final class CsvFile implements TableFile {
@@ -21,6 +24,9 @@ public final class CsvFile implements TableFile {
   static final String QUOTE_HINT =
       "; if quotes are ordinary characters in this file, pass --quote none";
   static final String ESCAPE_HINT = ", and if a backslash escapes them, --escape '\\'";
+  private static final String ESCAPE_SCOPE_HINT =
+      "; if escapes apply only between quotes, as in Spark's files, pass --escape-scope quoted,"
+          + " and if they apply everywhere, as in MySQL's, --escape-scope all";
 
   static final int MAX_FIELD_LENGTH = 16 << 20;
 
@@ -32,6 +38,8 @@ public final class CsvFile implements TableFile {
   private final List<String> columnNames;
   private final LongAccumulator firstSkippedHeaderLine =
       new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator firstJoinedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator firstUnescapedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   public CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -122,6 +130,15 @@ public final class CsvFile implements TableFile {
     quoteDetector
         .findAmbiguousLine()
         .ifPresent(line -> checkQuotingIsDeclared(range.precedingLineCount() + line));
+    if (!isQuotingDeclared()) {
+      quoteDetector
+          .findCandidateLine()
+          .ifPresent(line -> firstJoinedLine.accumulate(range.precedingLineCount() + line));
+    }
+    EscapedLines escapedLines = handler.getEscapedLines();
+    if (escapedLines != null && needsEscapeScope()) {
+      checkEscapeScope(escapedLines.getScopeEvidence(), range.precedingLineCount());
+    }
   }
 
   @Override
@@ -159,15 +176,53 @@ public final class CsvFile implements TableFile {
 
   @Override
   public List<String> getRowNotices() {
-    long line = firstSkippedHeaderLine.get();
+    return Stream.of(
+            describeFirstLine(
+                firstSkippedHeaderLine, "skipped this and any later repetition of the header"),
+            describeFirstLine(
+                firstJoinedLine,
+                "a quoted field is read as one cell, although its lines have the field count of a row"
+                    + QUOTE_HINT
+                    + ", and to confirm this reading, --quote '\"'"),
+            describeFirstLine(
+                firstUnescapedLine,
+                "an escape character in an unquoted field is not read as literal"
+                    + ESCAPE_SCOPE_HINT))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<String> describeFirstLine(LongAccumulator firstLine, String notice) {
+    long line = firstLine.get();
     return line == Long.MAX_VALUE
-        ? List.of()
-        : List.of(
-            input.describeLine(line) + ": skipped this and any later repetition of the header");
+        ? Optional.empty()
+        : Optional.of(input.describeLine(line) + ": " + notice);
+  }
+
+  private boolean isQuotingDeclared() {
+    return header.hasQuotingMark() || input.options().hasOption(CsvOptions.QUOTE);
+  }
+
+  private boolean needsEscapeScope() {
+    return format.dialect().quote() != CsvOptions.NO_QUOTE
+        && !input.options().hasOption(CsvOptions.ESCAPE_SCOPE);
+  }
+
+  private void checkEscapeScope(EscapeScopeEvidence evidence, long precedingLineCount) {
+    OptionalLong line = evidence.findAmbiguousLine(header.fields().size());
+    if (line.isEmpty()) {
+      return;
+    }
+    if (evidence.suggestsQuotedScope()) {
+      throw FileErrors.createError(
+          input.describeLine(precedingLineCount + line.getAsLong()),
+          "an escape character in an unquoted field can be literal or not" + ESCAPE_SCOPE_HINT);
+    }
+    firstUnescapedLine.accumulate(precedingLineCount + line.getAsLong());
   }
 
   private void checkQuotingIsDeclared(long ambiguousLine) {
-    if (!header.hasQuotingMark() && !input.options().hasOption(CsvOptions.QUOTE)) {
+    if (!isQuotingDeclared()) {
       throw FileErrors.createError(
           input.describeLine(ambiguousLine),
           "a quoted field spans several lines that are also complete rows"
@@ -183,7 +238,8 @@ public final class CsvFile implements TableFile {
   private boolean skipHeader(CsvRowHandler row) {
     HeaderFields.Match match = row.getHeaderMatch();
     if (match == HeaderFields.Match.NONE
-        || (header.hasQuotingMark() && row.getQuotedFieldCount() < header.quotedFieldCount())) {
+        || (header.hasQuotingMark() && row.getQuotedFieldCount() < header.quotedFieldCount())
+        || (header.quotedFieldCount() == 0 && row.hasDataMark())) {
       return false;
     }
     String cause;
@@ -215,6 +271,11 @@ public final class CsvFile implements TableFile {
     } else {
       row.getRow().emitRow(sink, row.getLine());
       return;
+    }
+    EscapedLines escapedLines = row.getEscapedLines();
+    if (escapedLines != null && needsEscapeScope()) {
+      escapedLines.getScopeEvidence().recordBadRow();
+      cause += escapedLines.getScopeEvidence().hasEscapedSeparator() ? ESCAPE_SCOPE_HINT : "";
     }
     badRows.addBadRow(row.getLine(), cause + header.getLayoutHint(), row.copyCells());
   }

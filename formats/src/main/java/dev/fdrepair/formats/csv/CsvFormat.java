@@ -69,7 +69,12 @@ public record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat heade
 
   public CsvFormat withDelimiter(char delimiter) {
     return new CsvFormat(
-        new CsvDialect(delimiter, dialect.quote(), dialect.escape(), dialect.nullValue()),
+        new CsvDialect(
+            delimiter,
+            dialect.quote(),
+            dialect.escape(),
+            dialect.nullValue(),
+            dialect.escapesOnlyInQuotes()),
         encoding,
         header,
         isGzip);

@@ -24,6 +24,7 @@ public record CsvOptions(Map<String, String> arguments) {
   public static final String SKIP_LINES = "skip-lines";
   public static final String QUOTE = "quote";
   public static final String ESCAPE = "escape";
+  public static final String ESCAPE_SCOPE = "escape-scope";
   public static final String NULL_VALUE = "null-value";
   public static final String COLUMNS = "columns";
 
@@ -43,6 +44,12 @@ public record CsvOptions(Map<String, String> arguments) {
 
   /** The quote of a file without quoting: a Unicode noncharacter. */
   public static final char NO_QUOTE = '\uFFFF';
+
+  /** The fields in which the escape character applies. */
+  public enum EscapeScope {
+    QUOTED,
+    ALL
+  }
 
   public CsvOptions {
     arguments = Map.copyOf(arguments);
@@ -76,7 +83,8 @@ public record CsvOptions(Map<String, String> arguments) {
             delimiter,
             getCharacter(QUOTE).orElse('"'),
             getCharacter(ESCAPE).or(() -> getCharacter(QUOTE)).orElse('"'),
-            arguments.getOrDefault(NULL_VALUE, ""))
+            arguments.getOrDefault(NULL_VALUE, ""),
+            EscapeScope.QUOTED.name().equals(arguments.get(ESCAPE_SCOPE)))
         .withEscapeMark(hasOption(MARK_BARE_ESCAPES));
   }
 

@@ -7,6 +7,7 @@ import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.formats.io.TextFiles;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +42,8 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
   private final HeaderFields header;
   private final List<Value> extraCells = new ArrayList<>();
   private int quotedFieldCount;
+  private boolean isLastFieldQuoted;
+  private boolean hasByteOrderMark;
   private long rowLength;
   private boolean hasLargeRowPermit;
   private boolean isBlank;
@@ -58,7 +61,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
         dialect.getNullText().replace(dialect.escape(), dialect.bareEscape()).toCharArray();
     this.isNullQuoted = dialect.isNullQuoted();
     this.quoteDetector = dialect.hasEscape() ? null : quoteDetector;
-    this.escapedLines = dialect.hasEscape() ? new EscapedLines(quoteDetector) : null;
+    this.escapedLines = dialect.hasEscape() ? new EscapedLines(quoteDetector, dialect) : null;
     this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
     this.header = header;
@@ -96,6 +99,14 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
 
   int getQuotedFieldCount() {
     return quotedFieldCount;
+  }
+
+  /**
+   * Whether only the last of several fields is quoted, as COPY TO does in a row that equals its
+   * header.
+   */
+  boolean hasDataMark() {
+    return isLastFieldQuoted && quotedFieldCount == 1 && getFieldCount() > 1 && !hasByteOrderMark;
   }
 
   /** Whether a field after the last column is not empty. */
@@ -141,6 +152,10 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
       header.addField(index, CharBuffer.wrap(buffer, offset, length));
     }
     quotedFieldCount += isQuoted ? 1 : 0;
+    isLastFieldQuoted = isQuoted;
+    if (index == 0) {
+      hasByteOrderMark = length > 0 && buffer[offset] == TextFiles.BYTE_ORDER_MARK;
+    }
     if (isBlank) {
       isBlank =
           !isQuoted

@@ -158,7 +158,7 @@ final class CsvSplitter {
           countLine(current, offset + index);
         } else if (!isLiteral && current == quote) {
           scanQuote(previous, offset + index);
-        } else if (!isLiteral) {
+        } else if (!isLiteral && (isInQuotes || !dialect.escapesOnlyInQuotes())) {
           escapedOffset = offset + index + 1;
         }
         if (current == '\n' && !isInQuotes && !isLiteral && offset + index + 1 >= minEnd) {

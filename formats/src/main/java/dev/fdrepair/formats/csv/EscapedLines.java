@@ -10,6 +10,7 @@ import java.util.Queue;
  */
 final class EscapedLines {
   private final LiteralQuoteDetector detector;
+  private final EscapeScopeEvidence scopeEvidence;
   private final Queue<Long> addedLines = new ArrayDeque<>();
   private long addedLineCount;
 
@@ -18,8 +19,21 @@ final class EscapedLines {
 
   private long recordAddedLineCount;
 
-  EscapedLines(LiteralQuoteDetector detector) {
+  EscapedLines(LiteralQuoteDetector detector, CsvDialect dialect) {
     this.detector = detector;
+    scopeEvidence = new EscapeScopeEvidence(dialect);
+  }
+
+  EscapeScopeEvidence getScopeEvidence() {
+    return scopeEvidence;
+  }
+
+  /**
+   * Records an unquoted escape before {@code character}, in the record on the parser's line {@code
+   * firstLine}.
+   */
+  void recordUnquotedEscape(char character, long firstLine) {
+    scopeEvidence.recordEscape(character, firstLine - earlierAddedLineCount);
   }
 
   LiteralQuoteDetector getDetector() {

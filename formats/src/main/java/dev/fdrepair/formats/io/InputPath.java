@@ -65,7 +65,7 @@ public record InputPath(
           path, "expected a regular file, because input is read more than once");
     }
     TableLayouts.checkWithParents(path);
-    return listDirectory(path, noticeListener).stream()
+    return FileOrder.sortFiles(listDirectory(path, noticeListener), Path::toString).stream()
         .map(file -> readVersion(file, path.relativize(file), false))
         .toList();
   }

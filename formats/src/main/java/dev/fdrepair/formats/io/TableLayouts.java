@@ -23,13 +23,28 @@ public final class TableLayouts {
     try {
       for (Path current = directory.toRealPath(); current != null; current = current.getParent()) {
         checkDirectory(current);
-        if (!FileTypes.getFileName(current).matches("data|[^=]+=.*")) {
+        if (!canBeWithinTable(current)) {
           return;
         }
       }
     } catch (IOException failure) {
       throw FileErrors.createAccessError(directory, failure);
     }
+  }
+
+  /** Whether the parent of {@code directory} can be such a table, or a partition of one. */
+  public static boolean canBeWithinTable(Path directory) {
+    return FileTypes.getFileName(directory).matches("data|[^=]+=.*");
+  }
+
+  /** Returns how the paths of the metadata start, relative to a table's directory. */
+  public static List<String> listMetadataPrefixes() {
+    return LAYOUTS.stream()
+        .map(layout ->
+            layout.metadataDirectory().isEmpty()
+                ? layout.filePattern().replace("*", "")
+                : layout.metadataDirectory() + "/")
+        .toList();
   }
 
   /** Throws INVALID_INPUT if {@code directory} has the metadata of such a table. */

@@ -93,7 +93,8 @@ final class FileAssigner {
     if (missingParts.isPresent()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
-          missingParts.get() + "; copy them to a node, or load only some parts without --on-nodes");
+          missingParts.get()
+              + "; repeat the export or copy them to a node, or to load only these parts, name their files without --on-nodes");
     }
     for (int index = 0; index < listings.size(); index++) {
       if (listings.get(index).getFilesCount() == 0

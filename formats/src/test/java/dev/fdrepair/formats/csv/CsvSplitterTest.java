@@ -42,7 +42,8 @@ class CsvSplitterTest {
     var options =
         CsvOptions.DEFAULT
             .withOption(CsvOptions.SKIP_LINES, 1)
-            .withOption(CsvOptions.ESCAPE, escape);
+            .withOption(CsvOptions.ESCAPE, escape)
+            .withOption(CsvOptions.ESCAPE_SCOPE, CsvOptions.EscapeScope.ALL);
     var whole = new CsvFile(path, options, Integer.MAX_VALUE);
     var split = new CsvFile(path, options, splitBytes);
 

@@ -74,6 +74,7 @@ final class LoadMessages {
         FinishShardResponse.newBuilder()
             .setRowCount(rowCount)
             .setCounts(encodeCounts(effect, rowCount))
+            .setIncompleteInsertCount(effect.incompleteInsertCount())
             .addAllKeyFormats(effect.keyFormats());
     for (LoadEffect.CellCount count : effect.cellCounts()) {
       response
@@ -95,15 +96,12 @@ final class LoadMessages {
 
   /** Scans {@code store}, so it belongs in a task. */
   static NearDuplicateResponse findNearDuplicates(NearDuplicateRequest request, StagingBase base) {
-    Map<Integer, List<Long>> hashesByColumn = new TreeMap<>();
-    request
-        .getColumnsList()
-        .forEach(column -> hashesByColumn.put(column.getColumn(), column.getCellHashesList()));
     var scan =
         new NearDuplicateScan(
             Lists.partition(
                 request.getKeyCellsList(), base.store().getFiles().getSchema().keyColumns().size()),
-            hashesByColumn);
+            indexHashes(request.getColumnsList()),
+            indexHashes(request.getRepeatingColumnsList()));
     NearDuplicateResponse.Builder response = NearDuplicateResponse.newBuilder().setDone(true);
     long operationId = request.getId().getOperationId();
     for (NearDuplicateScan.Match match :
@@ -116,12 +114,20 @@ final class LoadMessages {
               .setSample(match.sample())
               .setStoredRowCount(match.storedRowCount())
               .addAllStoredKey(encodeKey(match.storedKey()))
-              .setIsPadding(match.isPadding());
-      if (match.column() != NearDuplicateScan.KEY_COLUMN) {
+              .setIsPadding(match.isPadding())
+              .setIsAffix(match.column() == NearDuplicateScan.AFFIX_COLUMN);
+      if (match.column() >= 0) {
         message.setColumn(match.column());
       }
     }
     return response.build();
+  }
+
+  private static Map<Integer, List<Long>> indexHashes(
+      List<NearDuplicateRequest.ComparedColumn> columns) {
+    Map<Integer, List<Long>> hashesByColumn = new TreeMap<>();
+    columns.forEach(column -> hashesByColumn.put(column.getColumn(), column.getCellHashesList()));
+    return hashesByColumn;
   }
 
   private static List<String> encodeKey(List<Value> key) {

@@ -10,6 +10,8 @@ import dev.fdrepair.sql.relation.PlainRowEncoder;
 import dev.fdrepair.sql.type.SpecialBytes;
 import dev.fdrepair.sql.type.TextDecoding;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,13 @@ public final class CopyEncoder implements PlainRowEncoder {
   /** A cell of this length may need quotes to differ from NULL. */
   private final int ambiguousLength;
 
-  public CopyEncoder(CopyFormat format) {
+  private final List<@Nullable Value> header;
+
+  /** The header's line, if a row that equals it would be skipped as a repetition, or else empty. */
+  private final byte[] repeatableHeader;
+
+  public CopyEncoder(CopyFormat format, List<@Nullable Value> header) {
+    this.header = header;
     this.format = format;
     this.nullBytes = format.nullText().getBytes(UTF_8);
     String specialCharacters =
@@ -45,13 +53,32 @@ public final class CopyEncoder implements PlainRowEncoder {
     nonPlainBytes =
         new SpecialBytes(
             '\r' + 1, format.delimiter(), '\\', format.isCsv() ? format.getQuote() : '\\');
+    ByteBuf line = Unpooled.buffer();
+    if (format.hasHeader() && header.size() > 1) {
+      encodeHeader(line);
+    }
+    repeatableHeader = ByteBufUtil.getBytes(line);
   }
 
+  public void encodeHeader(ByteBuf output) {
+    encodeCells(header, /* marksRow= */ false, output);
+  }
+
+  /**
+   * A row that equals the header gets a needless quote or escape, which PostgreSQL ignores, and by
+   * which COPY FROM tells it from the header of an appended file.
+   */
   public void encodeRow(List<@Nullable Value> row, ByteBuf output) {
+    encodeCells(row, repeatableHeader.length > 0 && row.equals(header), output);
+  }
+
+  private void encodeCells(List<@Nullable Value> row, boolean marksRow, ByteBuf output) {
     for (int column = 0; column < row.size(); column++) {
       Value cell = row.get(column);
       if (cell == null) {
         output.writeBytes(nullBytes);
+      } else if (marksRow && column == row.size() - 1) {
+        writeMarked(cell.getBytes(), output);
       } else if (isVerbatim(cell.getBytes())) {
         output.writeBytes(cell.getBytes());
       } else if (format.isCsv()) {
@@ -73,6 +100,7 @@ public final class CopyEncoder implements PlainRowEncoder {
     byte[] bytes = output.getBytes();
     int columnCount = cells.getColumnCount();
     int start = EncodedBatch.HEADER_BYTES;
+    int rowStart = start;
     int column = 0;
     for (int remaining = cells.getCellCount(); remaining > 0; remaining--) {
       int length = cells.copyCell(column, bytes, start);
@@ -86,7 +114,12 @@ public final class CopyEncoder implements PlainRowEncoder {
       start += length + 1;
       if (++column == columnCount) {
         bytes[start - 1] = '\n';
+        if (start - rowStart == repeatableHeader.length
+            && Arrays.equals(bytes, rowStart, start, repeatableHeader, 0, start - rowStart)) {
+          output.markSpecialRow();
+        }
         start = output.endRow(start);
+        rowStart = start;
         column = 0;
       }
     }
@@ -108,6 +141,16 @@ public final class CopyEncoder implements PlainRowEncoder {
       }
     }
     return !format.isCsv() || !(Arrays.equals(cell, nullBytes) || Arrays.equals(cell, END_MARKER));
+  }
+
+  private void writeMarked(byte[] cell, ByteBuf output) {
+    if (format.isCsv()) {
+      writeQuoted(cell, output);
+    } else {
+      for (byte value : cell) {
+        output.writeBytes("\\%03o".formatted(Byte.toUnsignedInt(value)).getBytes(UTF_8));
+      }
+    }
   }
 
   private void writeQuoted(byte[] cell, ByteBuf output) {

@@ -39,6 +39,20 @@ abstract sealed class CopyRecords extends AbstractIterator<List<@Nullable Value>
 
   abstract List<@Nullable Value> splitLine(String line, CopyFormat format);
 
+  /**
+   * Whether the latest record declares itself a row even if its cells are the column names. See
+   * {@link CopyEncoder#encodeRow}.
+   */
+  abstract boolean isDeclaredRow();
+
+  /**
+   * Returns the first record that could be several rows in another input, unless the quoting is
+   * declared.
+   */
+  OptionalLong findCandidateRecord() {
+    return OptionalLong.empty();
+  }
+
   /** Returns the first record that could be several rows. Call it after the last record. */
   OptionalLong findAmbiguousRecord() {
     return OptionalLong.empty();

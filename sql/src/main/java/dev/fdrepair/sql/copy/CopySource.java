@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,12 @@ public record CopySource(
     Spool spool, CopyFormat format, Columns columns, List<Integer> targetColumns, CopyHeader header)
     implements RowSource {
   /** Returns the number of rows, or throws SqlException for the first malformed one. */
-  public long validateRows() {
-    return readRows((cells, _) -> {
-      var _ = columns.extractKey(targetColumns, cells);
-    });
+  public long validateRows(Consumer<String> noticeListener) {
+    return readRows(
+        (cells, _) -> {
+          var _ = columns.extractKey(targetColumns, cells);
+        },
+        noticeListener);
   }
 
   @Override
@@ -46,10 +49,12 @@ public record CopySource(
   @Override
   public void readSplit(int split, RowSink sink) {
     var row = new RowBuilder(targetColumns.size());
-    readRows((cells, line) -> {
-      cells.forEach(row::addCell);
-      row.emitRow(sink, line);
-    });
+    readRows(
+        (cells, line) -> {
+          cells.forEach(row::addCell);
+          row.emitRow(sink, line);
+        },
+        _ -> {});
   }
 
   @Override
@@ -58,9 +63,11 @@ public record CopySource(
   }
 
   @CanIgnoreReturnValue
-  private long readRows(ObjLongConsumer<List<@Nullable Value>> consumer) {
+  private long readRows(
+      ObjLongConsumer<List<@Nullable Value>> consumer, Consumer<String> noticeListener) {
     long line = 1;
     long rowCount = 0;
+    boolean hasSkippedHeader = false;
     List<@Nullable Value> firstHeader = null;
     try {
       CopyRecords records = parseRecords();
@@ -73,9 +80,16 @@ public record CopySource(
         if (line == 1 && format.hasHeader()) {
           firstHeader = cells;
           checkHeader(cells);
-        } else if ((cells.size() > 1 && cells.equals(firstHeader)) || header.isHeader(cells)) {
+        } else if (((cells.size() > 1 && cells.equals(firstHeader)) || header.isHeader(cells))
+            && !(format.hasHeader() && records.isDeclaredRow())) {
           // Concatenated files repeat their headers.
           checkHeader(cells);
+          if (!hasSkippedHeader) {
+            noticeListener.accept(
+                describePosition(0, line)
+                    + ": skipped this and any later repetition of the header; if it is a row, INSERT it");
+          }
+          hasSkippedHeader = true;
         } else {
           checkFieldCount(cells.size());
           consumer.accept(cells, line);
@@ -87,6 +101,12 @@ public record CopySource(
       CopyRecords.checkFormat(
           ambiguousLine.isEmpty(),
           "a quoted field spans several lines that are also complete rows; if quotes are ordinary characters in this data, add the option QUOTE E'\\b', and otherwise QUOTE '\"'");
+      records
+          .findCandidateRecord()
+          .ifPresent(record ->
+              noticeListener.accept(
+                  describePosition(0, record)
+                      + ": a quoted field is read as one cell, although its lines have the field count of a row; if quotes are ordinary characters in this data, add the option QUOTE E'\\b', and to confirm this reading, QUOTE '\"'"));
       return rowCount;
     } catch (IOException | UncheckedIOException | SqlException failure) {
       SqlException cause = translateFailure(Throwables.getRootCause(failure));

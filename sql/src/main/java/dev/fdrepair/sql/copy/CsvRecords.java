@@ -24,6 +24,10 @@ final class CsvRecords extends CopyRecords {
   private final LiteralQuoteDetector detector;
   private boolean isQuotingDeclared;
   private long recordCount;
+  private boolean hasMarkedHeader;
+  private int headerQuotedFieldCount;
+  private int quotedFieldCount;
+  private boolean isLastFieldQuoted;
 
   CsvRecords(Reader reader, CopyFormat format, int fieldCount) {
     super(reader, format, format.getQuote(), fieldCount);
@@ -37,6 +41,18 @@ final class CsvRecords extends CopyRecords {
   @Override
   OptionalLong findAmbiguousRecord() {
     return isQuotingDeclared ? OptionalLong.empty() : detector.findAmbiguousLine();
+  }
+
+  @Override
+  OptionalLong findCandidateRecord() {
+    return isQuotingDeclared ? OptionalLong.empty() : detector.findCandidateLine();
+  }
+
+  /** An export marks its header. COPY TO has sent the header by then, so it marks the row. */
+  @Override
+  boolean isDeclaredRow() {
+    return (hasMarkedHeader && quotedFieldCount < headerQuotedFieldCount)
+        || (isLastFieldQuoted && quotedFieldCount == headerQuotedFieldCount + 1);
   }
 
   @Override
@@ -57,10 +73,13 @@ final class CsvRecords extends CopyRecords {
     boolean hasQuotes = false;
     boolean isHeader = ++recordCount == 1 && format.hasHeader();
     Set<Integer> quotedIndexes = isHeader ? new HashSet<>() : Set.of();
+    quotedFieldCount = 0;
     detector.startField();
     for (int index = 0; index <= line.length(); index++) {
       if (index == line.length() || (!isInQuotes && line.charAt(index) == format.delimiter())) {
         String text = field.toString();
+        quotedFieldCount += hasQuotes ? 1 : 0;
+        isLastFieldQuoted = hasQuotes;
         if (isHeader && hasQuotes) {
           quotedIndexes.add(cells.size());
         }
@@ -83,7 +102,11 @@ final class CsvRecords extends CopyRecords {
       }
     }
     detector.endRecord(recordCount);
-    isQuotingDeclared |= isHeader && hasQuotingMark(cells, quotedIndexes, format);
+    if (isHeader) {
+      headerQuotedFieldCount = quotedFieldCount;
+      hasMarkedHeader = hasQuotingMark(cells, quotedIndexes, format);
+      isQuotingDeclared |= hasMarkedHeader;
+    }
     return cells;
   }
 

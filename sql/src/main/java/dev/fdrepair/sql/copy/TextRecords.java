@@ -6,12 +6,22 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses COPY's text format. */
 final class TextRecords extends CopyRecords {
+  private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\[0-7]{3}");
+
+  private String lastField = "";
+
   TextRecords(Reader reader, CopyFormat format, int fieldCount) {
     super(reader, format, '\\', fieldCount);
+  }
+
+  @Override
+  boolean isDeclaredRow() {
+    return OCTAL_ESCAPE.matcher(lastField).lookingAt();
   }
 
   @Override
@@ -28,6 +38,7 @@ final class TextRecords extends CopyRecords {
     for (int index = 0; index <= line.length(); index++) {
       if (index == line.length() || line.charAt(index) == format.delimiter()) {
         String field = line.substring(start, index);
+        lastField = field;
         addCell(
             cells,
             field.equals(format.nullText())

@@ -45,7 +45,7 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
           chunks.forEachRemaining(source.spool()::appendChunk);
           long loadBytes = Math.min(MAX_LOAD_BYTES, (1 << 20) + 3 * source.spool().getSize());
           session.getMemory().getMessageAccount().resizeTo(loadBytes);
-          long rowCount = source.validateRows();
+          long rowCount = source.validateRows(notice -> session.addNotices(List.of(notice)));
           LoadRequest request = LoadRequest.of(table.getName(), List.of(), List.of());
           session
               .getTransaction()

@@ -143,14 +143,12 @@ record PortalRunner(
 
   private void sendCopyData(Result.CopyOut copy) {
     List<Field> fields = copy.rows().fields();
-    var encoder = new CopyEncoder(copy.format());
+    var encoder =
+        new CopyEncoder(
+            copy.format(), SqlType.formatRow(fields.stream().map(Field::name).toArray()));
     beginCopy(Response.COPY_OUT, fields.size());
     if (copy.format().hasHeader()) {
-      output.writeMessage(
-          Response.COPY_DATA,
-          body ->
-              encoder.encodeRow(
-                  SqlType.formatRow(fields.stream().map(Field::name).toArray()), body));
+      output.writeMessage(Response.COPY_DATA, encoder::encodeHeader);
     }
     long rowCount =
         sendRows(

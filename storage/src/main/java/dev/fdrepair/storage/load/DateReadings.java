@@ -182,15 +182,19 @@ final class DateReadings {
     if (fields.isEmpty() || fields.stream().anyMatch(field -> readField(field) < 0)) {
       return Set.of();
     }
+    Set<LocalDateTime> dates = new HashSet<>();
     String first = fields.removeFirst();
     if (isNumber(first) && first.length() == 5 && fields.isEmpty()) {
       return Set.of(SPREADSHEET_EPOCH.plusDays(readField(first)).atStartOfDay());
     }
-    fields.addAll(
-        0,
-        isNumber(first) && (first.length() == 6 || first.length() == 8)
-            ? splitCompactDate(first)
-            : List.of(first));
+    for (List<String> firstFields : splitCompactDate(first)) {
+      dates.addAll(
+          readFields(Stream.concat(firstFields.stream(), fields.stream()).toList(), tokens));
+    }
+    return dates;
+  }
+
+  private static Set<LocalDateTime> readFields(List<String> fields, List<String> tokens) {
     Set<LocalDateTime> dates = new HashSet<>();
     for (int[] order : fields.size() > 2 ? DAY_ORDERS : MONTH_ORDERS) {
       if (order.length <= fields.size()) {
@@ -203,10 +207,16 @@ final class DateReadings {
     return dates;
   }
 
-  private static List<String> splitCompactDate(String digits) {
-    return Stream.of(digits.substring(0, 4), digits.substring(4, 6), digits.substring(6))
-        .filter(field -> !field.isEmpty())
-        .toList();
+  /** Returns each division of {@code field} into the fields of a date without separators. */
+  private static List<List<String>> splitCompactDate(String field) {
+    if (!isNumber(field) || (field.length() != 6 && field.length() != 8)) {
+      return List.of(List.of(field));
+    }
+    return List.of(
+        Stream.of(field.substring(0, 4), field.substring(4, 6), field.substring(6))
+            .filter(digits -> !digits.isEmpty())
+            .toList(),
+        List.of(field.substring(0, 2), field.substring(2, 4), field.substring(4)));
   }
 
   private static Optional<LocalDate> readDate(List<String> fields, int[] order) {

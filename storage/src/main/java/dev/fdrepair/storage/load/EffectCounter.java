@@ -39,6 +39,7 @@ final class EffectCounter {
   private long updatedCount;
   private long deletedCount;
   private long overwrittenEditCount;
+  private long incompleteInsertCount;
 
   private static final class CellCounter {
     long writtenCount;
@@ -89,6 +90,7 @@ final class EffectCounter {
         if (actions.hasCombinedRows()) {
           countInsertedChains(loaded, actions, insertedRows, snapshot.getTombstones(), commitTime);
         }
+        countIncompleteInserts(actions, insertedRows);
         if (comparesCells) {
           countInsertedCells(actions, insertedRows);
         }
@@ -100,6 +102,7 @@ final class EffectCounter {
         deletedCount,
         keyCount - insertedCount - updatedCount - deletedCount,
         overwrittenEditCount,
+        incompleteInsertCount,
         cellCounters.cellSet().stream()
             .map(cell ->
                 new LoadEffect.CellCount(
@@ -182,11 +185,21 @@ final class EffectCounter {
       if (actions.hasEventChain(row)) {
         var source = new RowLocation(loaded, row);
         Tombstone tombstone = tombstones.findTombstone(loaded.segment().getKey(row));
-        countChainCells(
-            load.replayEvents(actions, source, commitTime, null, tombstone), source, null);
+        EventReplay replay = load.replayEvents(actions, source, commitTime, null, tombstone);
+        countChainCells(replay, source, null);
+        if (replay.getWrittenColumns().cardinality() < load.columns().cardinality()) {
+          incompleteInsertCount++;
+        }
         rows.clear(row);
       }
     }
+  }
+
+  private void countIncompleteInserts(RowActions actions, BitSet insertedRows) {
+    var incompleteRows = new BitSet();
+    load.columns().stream().forEach(column -> incompleteRows.or(actions.getKeptRows(column)));
+    incompleteRows.and(insertedRows);
+    incompleteInsertCount += incompleteRows.cardinality();
   }
 
   private void countChainCells(

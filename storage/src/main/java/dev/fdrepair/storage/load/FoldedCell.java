@@ -44,6 +44,8 @@ final class FoldedCell {
   private static final Pattern LITERAL =
       Pattern.compile("[a-z][\\w.]*+(?:\\(?['\"]([^'\"]++)['\"](?:.*\\))?|\\(([^()]++)\\))");
 
+  private static final Pattern UNIX_TIME = Pattern.compile("[1-3]\\d{9}(\\d{3}){0,3}(\\.\\d+)?");
+
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher ZERO = CharMatcher.is('0');
   private static final CharMatcher SEPARATOR = CharMatcher.anyOf(".,");
@@ -217,6 +219,7 @@ final class FoldedCell {
       return number.compareTo(stored.number) == 0
           || (stored.commaNumber != null && number.compareTo(stored.commaNumber) == 0)
           || (commaNumber != null && commaNumber.compareTo(stored.number) == 0)
+          || isUnixTimeInOtherUnit(stored)
           || findRounding().flatMap(stored::findRoundedForm).filter(forms::contains).isPresent();
     }
     if (!removeDigits().equals(stored.removeDigits())) {
@@ -230,6 +233,42 @@ final class FoldedCell {
         || (dates.size() == 1 && dates.equals(stored.dates))
         || (!Collections.disjoint(dates, stored.dates)
             && listLastDigits().equals(stored.listLastDigits()));
+  }
+
+  /** Takes a cell that is a number, as this one is. */
+  private boolean isUnixTimeInOtherUnit(FoldedCell stored) {
+    return UNIX_TIME.matcher(text).matches()
+        && UNIX_TIME.matcher(stored.text).matches()
+        && ZERO.trimTrailingFrom(text.replace(".", ""))
+            .equals(ZERO.trimTrailingFrom(stored.text.replace(".", "")))
+        && !Collections.disjoint(dates, stored.dates);
+  }
+
+  /**
+   * Whether {@code cell} has the digits of a Unix time of this century, in seconds or a smaller
+   * unit.
+   */
+  static boolean canBeUnixTime(String cell) {
+    return UNIX_TIME.matcher(cell).matches();
+  }
+
+  /**
+   * Whether one cell is an integer, and the other is that integer between letters or punctuation.
+   */
+  boolean differsInAffix(FoldedCell stored) {
+    return isInteger() != stored.isInteger()
+        && isNumber() != stored.isNumber()
+        && digitGroups.size() == 1
+        && digitGroups.equals(stored.digitGroups);
+  }
+
+  boolean isInteger() {
+    return !text.isEmpty() && DIGIT.matchesAllOf(text);
+  }
+
+  /** Returns the digits without leading zeros, if the cell has one group of them. */
+  Optional<String> findOnlyDigitGroup() {
+    return digitGroups.size() == 1 ? Optional.of(digitGroups.getFirst()) : Optional.empty();
   }
 
   /**

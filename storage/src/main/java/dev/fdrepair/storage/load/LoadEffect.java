@@ -9,6 +9,7 @@ import java.util.List;
  * @param updatedCount includes the rows whose cells already have the loaded values
  * @param skippedCount the rows that are not newer, and the deletions and updates without a row
  * @param overwrittenEditCount the changed cells whose value was a client's edit
+ * @param incompleteInsertCount the inserted rows for which the load has no value of some column
  * @param cellCounts empty unless the cells have been compared
  * @param sample a uniform sample of the inserted rows
  * @param keyFormats see {@link NearDuplicateScan#listKeyFormats}
@@ -19,6 +20,7 @@ public record LoadEffect(
     long deletedCount,
     long skippedCount,
     long overwrittenEditCount,
+    long incompleteInsertCount,
     List<CellCount> cellCounts,
     List<InsertedRow> sample,
     List<String> keyFormats) {
@@ -39,6 +41,7 @@ public record LoadEffect(
         deletedCount,
         skippedCount,
         overwrittenEditCount,
+        incompleteInsertCount,
         cellCounts,
         rows,
         formats);

@@ -42,12 +42,19 @@ public final class NearDuplicateScan {
   /** The column of a {@link Match} of the folded keys. */
   public static final int KEY_COLUMN = -1;
 
+  /**
+   * The column of a {@link Match} of keys such as 7 and POL-7. It is a near duplicate only if the
+   * rows have the same cells in the repeating columns.
+   */
+  public static final int AFFIX_COLUMN = -2;
+
   /** A stride never reduces a shard's scan below this, which takes a few milliseconds. */
   private static final int MIN_SCANNED_ROW_COUNT = 1 << 15;
 
   /** Each column can double the number of combinations. */
   private static final int MAX_FORMATTED_COLUMN_COUNT = 6;
 
+  private static final int UNIX_TIME_SAMPLE_SIZE = 32;
   private static final int CHUNK_ROW_COUNT = 4096;
   private static final int MAX_KEY_BYTES = 4096;
 
@@ -56,6 +63,7 @@ public final class NearDuplicateScan {
 
   private final List<SampledKeyColumn> keyColumns;
   private final Map<Integer, Long2IntMap> samplesByHashByColumn = new TreeMap<>();
+  private final Map<Integer, List<Long>> hashesByRepeatingColumn;
   private final Table<Integer, Integer, Match> matchesBySampleAndColumn = TreeBasedTable.create();
   private final BitSet samplesWithKeyMatch = new BitSet();
   private boolean isScreening;
@@ -73,11 +81,19 @@ public final class NearDuplicateScan {
    * Prepares the search for the sampled rows with {@code keys}, of which there is at least one.
    *
    * @param hashesByColumn for each column to compare, the {@link #hashCell} of each sampled row
+   * @param hashesByRepeatingColumn the same for columns whose values identify no row
    */
-  public NearDuplicateScan(List<List<String>> keys, Map<Integer, List<Long>> hashesByColumn) {
+  public NearDuplicateScan(
+      List<List<String>> keys,
+      Map<Integer, List<Long>> hashesByColumn,
+      Map<Integer, List<Long>> hashesByRepeatingColumn) {
+    this.hashesByRepeatingColumn = hashesByRepeatingColumn;
     keyColumns =
         IntStream.range(0, keys.getFirst().size())
-            .mapToObj(index -> new SampledKeyColumn(Lists.transform(keys, key -> key.get(index))))
+            .mapToObj(index ->
+                new SampledKeyColumn(
+                    Lists.transform(keys, key -> key.get(index)),
+                    !hashesByRepeatingColumn.isEmpty()))
             .toList();
     hashesByColumn.forEach((column, hashes) -> {
       var samplesByHash = new Long2IntOpenHashMap(hashes.size(), Hash.VERY_FAST_LOAD_FACTOR);
@@ -112,6 +128,7 @@ public final class NearDuplicateScan {
         });
       }
     }
+    excludeUnixTimes(columns, loaded);
     for (TableSegment segment : segments) {
       if (columns.stream().anyMatch(KeyFormats::isMixed)) {
         break;
@@ -121,6 +138,24 @@ public final class NearDuplicateScan {
       }
     }
     return KeyFormats.listCombinations(columns);
+  }
+
+  /**
+   * Integers of different lengths can be one time in two units. Some rows of each segment show
+   * that.
+   */
+  private static void excludeUnixTimes(List<KeyFormats> columns, SegmentList loaded) {
+    for (TableSegment segment : loaded.segments()) {
+      int stride = Math.max(1, segment.getRowCount() / UNIX_TIME_SAMPLE_SIZE);
+      for (int row = 0; row < segment.getRowCount(); row += stride) {
+        List<Value> key = segment.segment().getKey(row).values();
+        for (int index = 0; index < key.size(); index++) {
+          if (FoldedCell.canBeUnixTime(key.get(index).toString())) {
+            columns.get(index).requireEqualLengths();
+          }
+        }
+      }
+    }
   }
 
   static long hashCell(byte[] bytes, int offset, int length) {
@@ -228,11 +263,12 @@ public final class NearDuplicateScan {
       remainingRows = candidateRows.toIntArray();
     }
     for (int row : remainingRows) {
-      compareKey(segment.segment().getKey(row), loadedRows);
+      compareKey(segment, row, loadedRows);
     }
   }
 
-  private void compareKey(PrimaryKey key, SegmentList loadedRows) {
+  private void compareKey(TableSegment segment, int row, SegmentList loadedRows) {
+    PrimaryKey key = segment.segment().getKey(row);
     List<FoldedCell> cells = foldKey(key);
     BitSet samples = keyColumns.getFirst().findCandidates(cells.getFirst());
     for (int index = 1; index < cells.size(); index++) {
@@ -245,8 +281,28 @@ public final class NearDuplicateScan {
         samplesWithKeyMatch.set(sample);
         matchesBySampleAndColumn.put(
             sample, KEY_COLUMN, new Match(sample, KEY_COLUMN, 1, key.values(), isPadding));
+      } else if (!hashesByRepeatingColumn.isEmpty()
+          && allCellsMatch(
+              sample,
+              cells,
+              (inserted, stored) -> inserted.canEqual(stored) || inserted.differsInAffix(stored))
+          && loadedRows.findRow(key) == null) {
+        List<Value> storedKey = hasRepeatingCells(sample, segment, row) ? key.values() : List.of();
+        if (!storedKey.isEmpty() || !matchesBySampleAndColumn.contains(sample, AFFIX_COLUMN)) {
+          matchesBySampleAndColumn.put(
+              sample, AFFIX_COLUMN, new Match(sample, AFFIX_COLUMN, 1, storedKey, false));
+        }
       }
     }
+  }
+
+  private boolean hasRepeatingCells(int sample, TableSegment segment, int row) {
+    return hashesByRepeatingColumn.entrySet().stream()
+        .allMatch(column -> {
+          Value cell = segment.getValue(row, column.getKey());
+          long hash = cell == null ? NO_HASH : hashCell(cell.getBytes(), 0, cell.getLength());
+          return hash == column.getValue().get(sample);
+        });
   }
 
   private void compareCells(TableSegment segment, int column, int[] rows, SegmentList loadedRows) {

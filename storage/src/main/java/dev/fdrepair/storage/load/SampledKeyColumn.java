@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +29,12 @@ final class SampledKeyColumn {
 
   private final List<FoldedCell> cells;
   private final Map<String, BitSet> samplesByForm = new HashMap<>();
+  private final Map<String, BitSet> samplesByDigitGroup = new HashMap<>();
+
+  /** The {@link #hashDigits} of the cells that are integers, and of the others with one number. */
+  private final LongSet integerHashes = new LongOpenHashSet();
+
+  private final LongSet affixedHashes = new LongOpenHashSet();
   private final LongSet characterHashes = new LongOpenHashSet();
   private final Set<MathContext> roundings = new HashSet<>();
   private final boolean hasDate;
@@ -38,7 +45,10 @@ final class SampledKeyColumn {
   /** Whether the cells may be numbers in a base above 10. */
   private final boolean areLettersDigits;
 
-  SampledKeyColumn(List<String> texts) {
+  /**
+   * With {@code comparesAffixes}, a cell that {@link FoldedCell#differsInAffix} is a candidate too.
+   */
+  SampledKeyColumn(List<String> texts, boolean comparesAffixes) {
     cells = texts.stream().map(FoldedCell::new).toList();
     for (int sample = 0; sample < cells.size(); sample++) {
       FoldedCell cell = cells.get(sample);
@@ -48,6 +58,12 @@ final class SampledKeyColumn {
       characterHashes.add(cell.hashSignificantCharacters());
       characterHashes.add(cell.getContent().hashSignificantCharacters());
       cell.findRounding().ifPresent(roundings::add);
+      Optional<String> digits = cell.findOnlyDigitGroup();
+      if (comparesAffixes && digits.isPresent()) {
+        samplesByDigitGroup.computeIfAbsent(digits.get(), _ -> new BitSet()).set(sample);
+        byte[] bytes = digits.get().getBytes(UTF_8);
+        (cell.isInteger() ? integerHashes : affixedHashes).add(hashDigits(bytes, 0, bytes.length));
+      }
     }
     counterPrefix = findCounterPrefix(texts);
     areLettersDigits = texts.stream().anyMatch(LETTER_AFTER_DIGIT.asPredicate());
@@ -116,10 +132,23 @@ final class SampledKeyColumn {
       }
       isInteger &= isDigit(bytes[index]);
     }
+    LongSet digitHashes = isInteger ? affixedHashes : integerHashes;
     return !roundings.isEmpty()
+        || (!digitHashes.isEmpty() && digitHashes.contains(hashDigits(bytes, offset, length)))
         || (length > 0 && FoldedCell.canEndLiteral(bytes[offset + length - 1]))
         || (isInteger ? hasTextDate : hasDate || (hasDateInWords && isDigit(bytes[offset])))
         || characterHashes.contains(FoldedCell.hashSignificantCharacters(bytes, offset, length));
+  }
+
+  /** Leading zeros and all other characters leave the hash unchanged. */
+  private static long hashDigits(byte[] bytes, int offset, int length) {
+    long hash = 0;
+    for (int index = offset; index < offset + length; index++) {
+      if (isDigit(bytes[index])) {
+        hash = 10 * hash + bytes[index] - '0';
+      }
+    }
+    return hash;
   }
 
   private static boolean isDigit(byte character) {
@@ -134,6 +163,7 @@ final class SampledKeyColumn {
             roundings.stream().flatMap(rounding -> stored.findRoundedForm(rounding).stream()))
         .flatMap(form -> Stream.ofNullable(samplesByForm.get(form)))
         .forEach(samples::or);
+    stored.findOnlyDigitGroup().map(samplesByDigitGroup::get).ifPresent(samples::or);
     return samples;
   }
 }

@@ -37,6 +37,7 @@ public final class KeyFormats {
   private byte @Nullable [] prefix;
 
   private boolean isEmpty = true;
+  private boolean requiresEqualLengths;
 
   /** Returns the formats of all cells of {@code column}. */
   public static KeyFormats readColumn(ColumnVector column) {
@@ -96,6 +97,11 @@ public final class KeyFormats {
     }
   }
 
+  /** Excludes the format of a counter from {@link #listCombinations}. */
+  public void requireEqualLengths() {
+    requiresEqualLengths = true;
+  }
+
   /** Whether a cell has been added, and no format is left. */
   public boolean isMixed() {
     return !isEmpty && mask == null && prefix == null;
@@ -113,7 +119,7 @@ public final class KeyFormats {
     if (mask != null && FIXED_MASK.matcher(new String(mask, ISO_8859_1)).matches()) {
       names.add(new String(mask, ISO_8859_1));
     }
-    if (prefix != null) {
+    if (prefix != null && !requiresEqualLengths) {
       names.add(new String(prefix, ISO_8859_1) + "1");
     }
     return names;

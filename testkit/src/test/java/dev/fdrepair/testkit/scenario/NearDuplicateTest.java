@@ -18,6 +18,7 @@ import dev.fdrepair.testkit.history.ListRowSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -75,6 +76,12 @@ class NearDuplicateTest {
             "2026-01-31>31JAN2026",
             "2026-01-31>January 31st, 2026",
             "2026-01-31>20260131",
+            "2026-01-31>31012026",
+            "01312026>2026-01-31",
+            "2026-01-31>310126",
+            "1767225600>1767225600000",
+            "1767225607000>1767225607",
+            "1767225607.25>1767225607250000",
             "2026-01-31>46053",
             "46053>2026-01-31",
             "2026-01-01 00:49:00>46023.03403",
@@ -154,6 +161,9 @@ class NearDuplicateTest {
             "2025-04>2025-Q4",
             "202510>EU-2025",
             "46053>20260131",
+            "1767225600>1767225601000",
+            "1767225600>17672256000",
+            "01022026>02012026",
             "2024-01-01>1704153600000",
             "2024-01-01>1704067201",
             "1970-01-01>7",
@@ -211,6 +221,23 @@ class NearDuplicateTest {
     loadFormattedRows(header, keyColumnCount, feedFormat);
 
     assertThat(countRows(TABLE)).isEqualTo(600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%d, POL-%d", "POL-%05d, %d", "%d, %d/A"})
+  void refusesKeysWithAnAffixOnlyIfTheirRepeatingCellsAreEqual(
+      String storedFormat, String feedFormat) {
+    BiFunction<String, Integer, List<List<String>>> generator =
+        (keyFormat, period) ->
+            IntStream.range(1, 300)
+                .mapToObj(
+                    number -> List.of(keyFormat.formatted(number), "tier " + number / period % 3))
+                .toList();
+    LoadRequest request = createTable(generator.apply(storedFormat, 1));
+
+    assertThatThrownBy(() -> loadRows(request, generator.apply(feedFormat, 1)))
+        .hasMessageContaining("299 of 299");
+    assertThat(loadRows(request, generator.apply(feedFormat, 7)).notices()).isEmpty();
   }
 
   @Test

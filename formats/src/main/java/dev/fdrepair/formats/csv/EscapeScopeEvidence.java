@@ -1,0 +1,84 @@
+package dev.fdrepair.formats.csv;
+
+import java.util.OptionalLong;
+
+/**
+ * What a range of a file shows about its writer's escapes outside quotes. MySQL writes them there
+ * too, whereas Spark writes an unquoted cell as it is. Not thread-safe.
+ */
+final class EscapeScopeEvidence {
+  /** The characters that follow an escape character in the dumps of MySQL and PostgreSQL. */
+  private static final String DUMP_SEQUENCES = "0bfnrtvNZ";
+
+  private final CsvDialect dialect;
+  private OptionalLong firstDoubledEscapeLine = OptionalLong.empty();
+  private OptionalLong firstEscapedLineBreakLine = OptionalLong.empty();
+  private boolean hasEscapedQuote;
+  private boolean hasEscapedDelimiter;
+  private boolean endsWithEscapedLineBreak;
+  private boolean hasBadRow;
+  private boolean hasQuotedField;
+  private boolean hasLiteralEscape;
+
+  EscapeScopeEvidence(CsvDialect dialect) {
+    this.dialect = dialect;
+  }
+
+  /**
+   * Records an unquoted escape character before {@code character}, in the record at {@code line}.
+   */
+  void recordEscape(char character, long line) {
+    if (character == dialect.escape()) {
+      firstDoubledEscapeLine = OptionalLong.of(firstDoubledEscapeLine.orElse(line));
+    } else if (character == '\n' || character == '\r') {
+      firstEscapedLineBreakLine = OptionalLong.of(firstEscapedLineBreakLine.orElse(line));
+    } else if (character == dialect.quote()) {
+      hasEscapedQuote = true;
+    } else if (character == dialect.delimiter()) {
+      hasEscapedDelimiter = true;
+    } else {
+      hasLiteralEscape |= DUMP_SEQUENCES.indexOf(character) < 0;
+    }
+  }
+
+  void recordQuotedField() {
+    hasQuotedField = true;
+  }
+
+  /**
+   * Records that the last record ends with an escaped line break, and has no line end of its own.
+   */
+  void recordEscapedEnd() {
+    endsWithEscapedLineBreak = true;
+  }
+
+  void recordBadRow() {
+    hasBadRow = true;
+  }
+
+  boolean hasEscapedSeparator() {
+    return hasEscapedDelimiter || firstEscapedLineBreakLine.isPresent();
+  }
+
+  /**
+   * Returns a record that would differ if escapes applied only between quotes, unless that reading
+   * is invalid: Spark quotes a cell with a quote, and an escaped separator changes a field count.
+   */
+  OptionalLong findAmbiguousLine(int fieldCount) {
+    boolean canEndLines = fieldCount == 1 || endsWithEscapedLineBreak;
+    boolean needsEscapedSeparator =
+        !hasBadRow
+            && (hasEscapedDelimiter || (firstEscapedLineBreakLine.isPresent() && !canEndLines));
+    if (hasEscapedQuote || needsEscapedSeparator) {
+      return OptionalLong.empty();
+    }
+    return firstDoubledEscapeLine.isEmpty() && canEndLines
+        ? firstEscapedLineBreakLine
+        : firstDoubledEscapeLine;
+  }
+
+  /** Whether the range has something that a dump with escapes in unquoted fields lacks. */
+  boolean suggestsQuotedScope() {
+    return hasQuotedField || hasLiteralEscape || endsWithEscapedLineBreak;
+  }
+}

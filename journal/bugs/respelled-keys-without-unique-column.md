@@ -1,0 +1,15 @@
+# Three respellings of keys doubled a table
+
+**Found by** independent tests of 0.3.0.
+
+**Symptom.** Feeds with milliseconds for seconds, `31012026` for `2026-01-31`, and `POL-1001` for `1001` inserted all 300 rows again, without a notice.
+
+**Cause.** Two integers were always different keys, and counters were not even scanned. Eight digits were only year, month and day. Another notation needed a unique column as evidence.
+
+**Fix.** Two Unix times are equal if they differ only in their unit, and keys that can be such times have one format only if they have one length. Six and eight digits are read in every order of the fields.
+Without a unique column, an integer and the same integer with an affix are paired, and up to three other columns are compared. A fixed share of equal pairs would refuse a new region `EU-1001` whenever a column has few values,
+so the pairs must differ at most a quarter as often as two arbitrary sampled rows, which must predict at least 8 differences.
+
+**Cost.** A load of keys with 10 or 13 digits into a table with integers of other lengths is now scanned. A respelled feed that also changes most rows, or whose other columns are constant, still looks like new rows.
+
+**Test.** `NearDuplicateTest.refusesKeysThatFoldAlike` and `refusesKeysWithAnAffixOnlyIfTheirRepeatingCellsAreEqual`.

@@ -1,0 +1,100 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.LoadResult;
+import dev.fdrepair.client.load.proto.OnDuplicate;
+import dev.fdrepair.testkit.history.ListRowSource;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the events of a change feed whose literal reading would erase a stored cell. */
+class AmbiguousEventTest {
+  private static final String PLACEHOLDER = "__debezium_unavailable_value";
+  private static final LoadRequest REQUEST =
+      LoadRequest.of(TABLE, List.of("id"), List.of()).withOnDuplicate(OnDuplicate.LAST);
+
+  @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, 1);
+
+  @BeforeEach
+  void createTable() {
+    fixture.loadRows(List.of("id", "note"), List.of(List.of("A", "stored")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1|1.0",
+        "1|1,00",
+        "1.0|1",
+        "1|01",
+        "1|True",
+        "true|t",
+        "true|1.0",
+        "0|false",
+        "d|D"
+      })
+  void otherSpellingOfTheDeleteFlagIsABadRow(String condition, String flag) {
+    assertThatThrownBy(() ->
+            loadEvents(
+                REQUEST.withDeleteCondition("op", condition), List.of(List.of("A", "", flag))))
+        .hasMessageContaining("is '" + flag + "', but --delete-if names");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.0", "1, 10", "1, false", "true, 0", "T, Y"})
+  void otherValueOfTheDeleteFlagIsAnUpdate(String condition, String flag) {
+    LoadResult result =
+        loadEvents(
+            REQUEST.withDeleteCondition("op", condition), List.of(List.of("A", "new", flag)));
+
+    assertThat(result.rowCount()).isOne();
+  }
+
+  @Test
+  void changedKeyWithAPlaceholderFailsTheLoadAlthoughItMayRejectRows() {
+    LoadRequest request = REQUEST.withDeleteCondition("op", "d").withUnchangedValue(PLACEHOLDER);
+    List<List<String>> events = List.of(List.of("A", "", "d"), List.of("B", PLACEHOLDER, "c"));
+
+    assertThatThrownBy(() -> loadEvents(request, events))
+        .hasMessageContainingAll("row 2", "\"note\"", "no value to keep");
+    assertThat(loadEvents(request, List.of(List.of("A", PLACEHOLDER, "u"))).rowCount()).isOne();
+  }
+
+  @Test
+  void insertedRowWithAnUnchangedCellIsReported() {
+    LoadRequest request = REQUEST.withDeleteCondition("op", "d").withUnchangedValue(PLACEHOLDER);
+    List<List<String>> completeEvents =
+        List.of(
+            List.of("A", PLACEHOLDER, "u"),
+            List.of("B", "new", "c"),
+            List.of("B", PLACEHOLDER, "u"));
+    List<List<String>> incompleteEvents =
+        List.of(
+            List.of("C", PLACEHOLDER, "u"),
+            List.of("D", PLACEHOLDER, "u"),
+            List.of("D", PLACEHOLDER, "u"));
+
+    assertThat(loadEvents(request, completeEvents).notices()).isEmpty();
+    assertThat(loadEvents(request, incompleteEvents).notices())
+        .singleElement()
+        .asString()
+        .startsWith("2 of the inserted rows get NULL");
+  }
+
+  private LoadResult loadEvents(LoadRequest request, List<List<String>> events) {
+    return fixture
+        .client
+        .getLoader()
+        .withRejects(request.settings().getUnchangedValuesCount() > 0 ? events.size() : 0, _ -> {})
+        .loadRows(request, new ListRowSource(List.of("id", "note", "op"), events), _ -> {});
+  }
+}
