@@ -66,7 +66,15 @@ record RecordChanges(RuleIndex rules, ErrorModel errors) {
     }
     return support.editCount() > 0
         ? support.time()
-        : support.loads().insertTime() == 0 ? support.loads().time() : Recency.NONE;
+        : hasReloadedCell(support) ? support.loads().time() : Recency.NONE;
+  }
+
+  /**
+   * Under a preference, no row counts as loaded. A write that is later than every insert then shows
+   * a change.
+   */
+  private static boolean hasReloadedCell(Support support) {
+    return support.loadedRowCount() > 0 || support.loads().time() > support.loads().insertTime();
   }
 
   private boolean isWellFormedChange(Violation violation, Violation.Side side) {
