@@ -50,6 +50,17 @@ public record LaterPasses(Pass pass, List<Pass> passes) {
             && other.getStatistics().getRewrites() > 0);
   }
 
+  /**
+   * Returns the number of the latest dry run after this one, which a reject in this one would
+   * outdate.
+   */
+  public Optional<Integer> findNewerDryRun() {
+    return findPass(other ->
+        pass.getState() == Pass.State.DRY_RUN
+            && other.getState() == Pass.State.DRY_RUN
+            && !other.getOptions().hasTrialRules());
+  }
+
   private static boolean isCommitted(Pass other, PassKind kind) {
     return other.getState() == Pass.State.COMMITTED && PassKind.of(other) == kind;
   }

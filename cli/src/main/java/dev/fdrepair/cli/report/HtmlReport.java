@@ -14,6 +14,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.LaterPasses;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.CommitCounts;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
@@ -145,6 +146,12 @@ public final class HtmlReport {
   static List<Total> createTotals(Pass pass) {
     PassStatistics statistics = pass.getStatistics();
     CommitCounts counts = CommitCounts.of(pass);
+    if (PassKind.of(pass) != PassKind.REPAIR) {
+      // Only a repair counts the table's rows and makes decisions.
+      return List.of(
+          Total.of("cells rewritten", counts.rewrites()),
+          Total.of("superseded", counts.rewritesSuperseded()));
+    }
     return List.of(
         Total.of("rows", statistics.getRows()),
         Total.of("cells rewritten", counts.rewrites()),

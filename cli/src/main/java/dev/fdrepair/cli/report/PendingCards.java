@@ -7,12 +7,18 @@ import dev.fdrepair.cli.result.CellView;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.Provenance;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +34,8 @@ record PendingCards(List<Item> items, boolean hasSnapshot) {
   private static final int MAX_TASK_COUNT = 32;
 
   /** {@code form} is null for a role that may not review. */
-  record Item(DecisionCard card, String originHeading, @Nullable ReviewForm form) {}
+  record Item(
+      DecisionCard card, String originHeading, boolean hasChangedRows, @Nullable ReviewForm form) {}
 
   /** {@code pageFields} is null for a role that may not review. */
   static PendingCards readCards(
@@ -76,11 +83,28 @@ record PendingCards(List<Item> items, boolean hasSnapshot) {
                       return new Item(
                           card,
                           log.table().getSchema().getColumnName(column) + " came from",
+                          hasChangedRows(log, views, card, column),
                           pageFields == null
                               ? null
                               : ReviewForm.createForm(log, decision, card, pageFields));
                     }),
                 views.hasSnapshot()));
+  }
+
+  /** Whether a row of {@code card} now has another value in {@code column} than the pass left. */
+  private static boolean hasChangedRows(
+      PassLog log, PassViews views, DecisionCard card, int column) {
+    List<Key> keys = Lists.transform(card.rows(), DecisionCard.RowView::key);
+    Map<Key, Row> currentRows = log.table().getAll(keys);
+    TableView expected =
+        log.pass().getState() == Pass.State.DRY_RUN ? views.before() : views.after();
+    return expected.getAll(keys).entrySet().stream()
+        .anyMatch(entry -> {
+          Row current = currentRows.get(entry.getKey());
+          return current == null
+              || !Objects.equals(
+                  current.values().get(column), entry.getValue().values().get(column));
+        });
   }
 
   /** The tasks wait for other nodes, so there are more of them than cores. */

@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The page on which a person works through the pending decisions of a pass. Thread-safe. */
 public final class ReviewPage implements WebPage {
@@ -229,6 +230,13 @@ public final class ReviewPage implements WebPage {
         .getLaterPasses()
         .findSuccessor()
         .map(ReviewForm::describeSuccessor)
+        .or(() ->
+            queue
+                .getLaterPasses()
+                .findNewerDryRun()
+                .map(number ->
+                    "Dry run %d is newer. After a reject here, that one can no longer be applied."
+                        .formatted(number)))
         .ifPresent(notices::add);
     if (!request.role().includes(Role.ADMIN)) {
       notices.add(
@@ -334,7 +342,15 @@ public final class ReviewPage implements WebPage {
                     pass,
                     Objects.requireNonNullElse(
                         Ints.tryParse(request.parameters().getOrDefault("offset", "")), 0)));
-    return renderTemplate(status, Map.of("error", message, "backLink", back));
+    return renderTemplate(
+        status,
+        Map.of(
+            "error",
+            message,
+            "backLink",
+            back,
+            "typedValue",
+            Stream.ofNullable(request.parameters().get("value")).toList()));
   }
 
   private Response renderTemplate(int status, Map<String, Object> model) {

@@ -11,6 +11,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.ReviewState;
 import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.rpc.NodeAddress;
@@ -159,6 +160,20 @@ class ReviewPageProcessTest {
         browser.quit();
       }
       assertThat(listCities(table, zip)).containsOnly("one\ntwo");
+    }
+  }
+
+  @Test
+  void cardSaysThatItsRowsHaveChanged() throws Exception {
+    try (FdRepairClient client = connectAdmin()) {
+      Table table = createRepairedTable(client, "changed");
+      assertThat(sendRequest(createRequest(Role.READER, "changed")).body())
+          .doesNotContain("have changed");
+
+      table.put(Key.of("1"), Map.of("city", "Salem"));
+
+      assertThat(sendRequest(createRequest(Role.READER, "changed")).body())
+          .containsOnlyOnce("have changed since the pass");
     }
   }
 
