@@ -12,6 +12,9 @@ older catalog [stopped intact shards](../bugs/recovery-removes-committed-column.
 | A creation | The controller | It adopts the table, whose name the shards store, if its last operation follows the survivor's log |
 | A purge | A shard | The controller repeats it |
 
+A first version aborted a creation that the survivor had only seen begin, and the shards then dropped a table that they had committed. Seed 100058 of `RecoveryScenario`
+found that. The catalog now forgets such an operation, as if it had missed all of it.
+
 Refusing the RECOVER, as for a missed split, was the simpler option. It would have told the operator to drop a table of which most shards are intact. Dropping all unknown tables
 would have done the same without asking. Until `cluster upgrade finalize`, the catalog cannot adopt anything, so the RECOVER aborts and the table stays unrecovered.
 
@@ -24,5 +27,6 @@ Stopping it is the safe reaction. Instead, the entries whose content a lagging s
 
 - **Partial transactions are not named.** A commit record is deleted once all shards have applied it, and the survivor has never seen the transaction, so no one knows it.
   Naming them needs a record of every commit for as long as any replica may be down, which is unbounded in a cluster of three. The command says that they may be partial.
-- A missed split still empties the shard or, if the controller has missed it, refuses the table.
+- A shard that has missed a split still starts empty, because its rows now belong to other shards, and the parent of its own has deleted them. A controller that has missed one
+  still refuses the table. Adopting the larger count is unsafe as it stands: the abort of the split discards what an intact, prepared shard has staged, which would then be emptied too.
 - A purge that both the controller and the row's shard have missed is known nowhere.

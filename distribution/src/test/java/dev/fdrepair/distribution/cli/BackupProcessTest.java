@@ -92,6 +92,8 @@ class BackupProcessTest {
 
     assertThat(ORIGINAL.runCommand(2, "backups --verify --input DIR/damaged").stdout())
         .contains(segment + " fails its checksum");
+    assertThat(ORIGINAL.runCommand(2, "backups --verify --input DIR/mistyped").stdout())
+        .contains("No backups");
   }
 
   @Test

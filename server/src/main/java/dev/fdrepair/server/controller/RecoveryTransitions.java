@@ -40,11 +40,29 @@ final class RecoveryTransitions {
     if (!Timelines.includesHistory(next.getShardMap(), newestMap)) {
       next.setShardMap(newestMap);
     }
-    if (new Catalog(next.build()).getClusterVersion().tracksCommittedColumns()
-        && !next.getPromotions().hasLostAfterPosition()) {
-      next.getPromotionsBuilder().setLostAfterPosition(lastKnownPosition);
+    Catalog result = requireRecovery(new Catalog(next.build()), MAX_MISSED_COMMANDS);
+    return result.state().hasPromotions() ? recordLoss(result, catalog, lastKnownPosition) : result;
+  }
+
+  /**
+   * The shards may have committed a creation that is undecided in {@code survivor}, and its abort
+   * would drop the table. So the catalog forgets it, and treats it like one that it has missed
+   * entirely.
+   */
+  private static Catalog recordLoss(Catalog recovering, Catalog survivor, long lastKnownPosition) {
+    CatalogState.Builder state = recovering.state().toBuilder();
+    long lostAfterPosition =
+        state.getPromotions().hasLostAfterPosition()
+            ? state.getPromotions().getLostAfterPosition()
+            : lastKnownPosition;
+    for (OperationRecord operation : survivor.listOpenOperations()) {
+      if (!operation.hasDecision() && operation.getTable().getVersion() == 0) {
+        state.removeOperations(operation.getId());
+        lostAfterPosition = Math.min(lostAfterPosition, operation.getId() - 1);
+      }
     }
-    return requireRecovery(new Catalog(next.build()), MAX_MISSED_COMMANDS);
+    state.getPromotionsBuilder().setLostAfterPosition(lostAfterPosition);
+    return new Catalog(state.build());
   }
 
   /** Aborts the undecided operations, because a survivor may lack what they have staged. */

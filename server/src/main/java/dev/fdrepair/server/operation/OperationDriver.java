@@ -109,6 +109,10 @@ final class OperationDriver {
   }
 
   void runToClose() {
+    // A promoted controller forgets an undecided creation, possibly after this driver has started.
+    if (!dependencies.controller().getLocalCatalog().state().containsOperations(operationId)) {
+      return;
+    }
     if (!getOperation().hasDecision()) {
       decideOperation();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.recovery.RecoveryClient;
@@ -12,9 +13,12 @@ import dev.fdrepair.client.recovery.RecoveryPlan;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
@@ -99,6 +103,32 @@ class MissedChangeRecoveryTest {
   }
 
   @Test
+  void controllerAdoptsATableWhoseFirstLoadItSawOnlyBegin() {
+    Schema schema = Schema.of(List.of("id"), List.of("id"), List.of());
+    try (LoadOperation load = fixture.admin.beginFirstLoad("orders", schema)) {
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+
+      recoverController(() -> {
+        var _ = load.commit();
+      });
+    }
+
+    assertThat(fixture.admin.findTable("orders")).isPresent();
+  }
+
+  /** The key of such a purge is on no survivor. */
+  @Test
+  void purgeThatTheControllerHasMissedStaysInEffect() {
+    List<Key> keys = IntStream.range(0, 12).mapToObj(row -> Key.of(Integer.toString(row))).toList();
+
+    recoverController(() -> keys.forEach(key -> fixture.admin.purgeRow(TABLE, key.values())));
+
+    long rowCount = fixture.client.openTable(TABLE).count(Filter.ALL);
+    ExpectedFailure.expectFailure(
+        "rows", () -> assertThat(rowCount).as("rows").isEqualTo(ROW_COUNT - keys.size()));
+  }
+
+  @Test
   void shardThatHasMissedADropAcceptsNoWrite() {
     Table table = fixture.client.openTable(TABLE);
 
@@ -137,30 +167,28 @@ class MissedChangeRecoveryTest {
     SimulatedProcess process = fixture.cluster.startClientProcess();
     Table reader =
         fixture.cluster.connectClient(process).openTable(TABLE).withTimeout(Duration.ofMillis(300));
+    Runnable lookups =
+        () -> {
+          for (int row = 0; ; row++) {
+            try {
+              var _ = findRows(reader, "new" + row % ROW_COUNT);
+            } catch (FdRepairException _) {
+              // Some shards have no leader until the recovery.
+            }
+            process.getScheduler().sleep(Duration.ofMillis(20));
+          }
+        };
 
     recoverShards(() -> {
       writeCities(table, "new");
-      process
-          .getScheduler()
-          .startDetachedTask(
-              "lookups",
-              () -> {
-                for (int row = 0; ; row++) {
-                  var _ = reader.countAsync(Filter.equalTo("city", "new" + row % ROW_COUNT));
-                  process.getScheduler().sleep(Duration.ofMillis(20));
-                }
-              });
-      fixture.simulation.runFor(Duration.ofSeconds(5));
+      IntStream.range(0, 4)
+          .forEach(_ -> process.getScheduler().startDetachedTask("lookups", lookups));
+      fixture.simulation.runFor(Duration.ofSeconds(3));
     });
 
     assertThat(table.scan(Scan.ALL).toList())
         .anyMatch(row -> row.getText("city").startsWith("old"))
-        .allMatch(row ->
-            table
-                    .scan(Scan.ALL.withFilter(Filter.equalTo("city", row.getText("city"))))
-                    .toList()
-                    .size()
-                == 1);
+        .allMatch(row -> findRows(table, row.getText("city")).size() == 1);
   }
 
   @Test
@@ -242,6 +270,10 @@ class MissedChangeRecoveryTest {
     ExpectedFailure.expectFailure(
         "changed rows",
         () -> assertThat(changedCount).as("changed rows").isIn(0L, (long) ROW_COUNT));
+  }
+
+  private static List<Row> findRows(Table table, String city) {
+    return table.scan(Scan.ALL.withFilter(Filter.equalTo("city", city))).toList();
   }
 
   private static void writeCities(Table table, String prefix) {
