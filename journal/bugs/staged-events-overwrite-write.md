@@ -10,7 +10,7 @@ effect. `--update-only` inserted a key that the load had deleted. `--on-duplicat
 neither ties nor `--update-only`. Under `first` it reversed the order, and so took a discarded later deletion for an earlier one.
 
 **Fix.** The rows stay [event chains](../design/event-chains.md) until the commit, where `EventReplay` applies them one by one. `first` discards its losers, unless they are of
-another file and write no common column. Before `finalize` the chain is still collapsed at the staging, by the same class, so only the concurrent write and the tie remain wrong there.
+another file and write no common column. Before `finalize` the chain is still collapsed at the staging, by the same class, because 0.3.0 must apply it alike. The concurrent write and the tie remain wrong until then, and the row limit is only checked against twice its value.
 
 **Cost.** A new field in the list of a load. The design entry has the times.
 

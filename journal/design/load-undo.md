@@ -70,6 +70,9 @@ The rows that have outvoted a group can be deleted before the undo, by a client,
 | **Record a recently loaded row when a client deletes it** | For the rest. A load's deletions were recorded already. A row counts only if a repair lies between the load and the delete |
 | **Leave the removed votes in the undo's patch** | For the rows of undone loads: one entry per rewrite that lost votes but stayed. The next undo adds them to its own, in any order of loads |
 
+The first version took a deleted row's recorded cells for the loaded ones. A row that a pass had corrected then voted for the correction, and the undo reverted other rows' repairs.
+A random run showed it as a dry run whose counts differed from those of its undo. The logs now supply the values from before the passes.
+
 ## Limits
 
 - A class that only a chain of several rules connects to the load's row is not followed.

@@ -3,9 +3,12 @@ package dev.fdrepair.storage.undo;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.storage.change.ChangeCodec;
 import dev.fdrepair.storage.change.RowChange;
 import dev.fdrepair.storage.change.proto.StoredRowChange;
+import dev.fdrepair.storage.log.LogEntry;
+import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.BitSet;
@@ -83,29 +86,58 @@ public final class SupportCounter {
     }
     MergedRow row = load.findLoadedRow(change.key());
     if (row == null) {
-      StoredRowChange deletion = findDeletion(change.key());
-      if (deletion == null) {
-        return;
-      }
-      ChangeCodec.decodeCells(deletion)
-          .forEach(cell ->
-              loadedValues.putIfAbsent(cell.column(), Optional.ofNullable(cell.oldValue())));
+      addDeletedRow(change.key(), dependencies, loadedValues);
+      return;
     }
     IntFunction<@Nullable Value> loadedCells =
         column ->
             loadedValues
                 .computeIfAbsent(
                     column,
-                    _ ->
-                        Optional.ofNullable(
-                            row == null ? null : findValueAt(row, column, load.getCommit().time())))
+                    _ -> Optional.ofNullable(findValueAt(row, column, load.getCommit().time())))
                 .orElse(null);
-    // The groups of a pass are those after its own rewrites of the determinants.
-    IntFunction<@Nullable Value> determinantCells =
-        column ->
-            row != null && isRewritten(row, column)
-                ? row.getValue(column)
-                : loadedCells.apply(column);
+    addVotes(
+        dependencies,
+        column -> isRewritten(row, column) ? row.getValue(column) : loadedCells.apply(column),
+        loadedCells);
+  }
+
+  /** The record has no history, so the logs tell which of the row's values are those of passes. */
+  private void addDeletedRow(
+      List<Value> key, List<Dependency> dependencies, Map<Integer, Optional<Value>> loadedValues) {
+    StoredRowChange deletion = findDeletion(key);
+    if (deletion == null) {
+      return;
+    }
+    Map<Integer, Optional<Value>> rewrittenValues = new HashMap<>();
+    for (UndoneLoad.LaterLog later : load.getLaterLogs()) {
+      for (LogEntry entry : later.log().findEntries(key)) {
+        CellRewrite rewrite = entry.rewrite();
+        if (!entry.superseded()
+            && rewrite.isLogged()
+            && (rewrite.reason().isRepair() || rewrite.reason() == RewriteReason.RESOLVE)) {
+          loadedValues.putIfAbsent(rewrite.column(), Optional.ofNullable(rewrite.oldValue()));
+          rewrittenValues.put(rewrite.column(), Optional.ofNullable(rewrite.newValue()));
+        }
+      }
+    }
+    ChangeCodec.decodeCells(deletion)
+        .forEach(
+            cell -> loadedValues.putIfAbsent(cell.column(), Optional.ofNullable(cell.oldValue())));
+    loadedValues.forEach(rewrittenValues::putIfAbsent);
+    addVotes(
+        dependencies,
+        column -> rewrittenValues.getOrDefault(column, Optional.empty()).orElse(null),
+        column -> loadedValues.getOrDefault(column, Optional.empty()).orElse(null));
+  }
+
+  /**
+   * The groups of a pass are those after its own rewrites, so they differ from the loaded cells.
+   */
+  private void addVotes(
+      List<Dependency> dependencies,
+      IntFunction<@Nullable Value> determinantCells,
+      IntFunction<@Nullable Value> loadedCells) {
     for (Dependency dependency : dependencies) {
       counts.add(
           dependency.hashGroupValue(determinantCells, loadedCells.apply(dependency.dependent())),

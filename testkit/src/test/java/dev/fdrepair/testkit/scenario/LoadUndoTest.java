@@ -255,6 +255,23 @@ class LoadUndoTest {
     assertThat(readRows()).contains("1,a,A", "2,a,A");
   }
 
+  @Test
+  void deletedRowsHaveNotSpreadTheValueThatAPassGaveThem() {
+    createTable("1,a,A", "2,a,A", "3,a,A", "4,a,typo", "b1,b,B", "b2,b,B", "b3,b,B");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("5,a,wrong,c", "6,a,other,c");
+    repairTable();
+    loadFeed("5,,,d", "6,,,d");
+    for (int pass = 0; pass < 6; pass++) {
+      loadFeed("typo" + pass + ",b,typo" + pass + ",c");
+      repairTable();
+    }
+
+    undoLoad(load);
+
+    assertThat(readRows()).contains("4,a,A");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void revertsWhatSeveralLoadsHaveSpreadTogether(boolean undoesLatestFirst) {
