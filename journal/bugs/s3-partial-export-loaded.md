@@ -13,3 +13,4 @@ Counting per directory was rejected, because the parts of one export can be in o
 **Cost.** The directory of one machine's parts must now be passed as its files. A partial export of 0.3.0 has no count, and stays unrecognized.
 
 **Test.** `DirectoryInputTest.refusesAnExportThatLacksAPartUnlessItsFilesAreNamed`, `S3FeedProcessTest.refusesAnExportThatLacksAPart`.
+`FeedProcessTest.restoresAnExportOfTheNodesOnlyWithAllOfItsParts` expected the notice, and now expects the refusal.

@@ -153,7 +153,7 @@ class FeedProcessTest {
         .contains("lacks 1 of the");
     CLUSTER.runJson("load " + table + " DIR/parts DIR/rest --key id --on-nodes");
     assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Bonn", "2,Ulm");
-    assertThat(CLUSTER.runCommand(0, "load " + table + " DIR/parts").stderr())
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/parts").stderr())
         .contains("lacks 1 of the");
   }
 
