@@ -36,7 +36,7 @@ final class DatePattern {
 
   private static final Pattern ELEMENT =
       Pattern.compile(
-          "(?!Month)(?:%s|(?i:%s))|\"(?<quoted>[^\"]*)\"|(?<other>.)"
+          "(?!Month|(?i:SSSS))(?:%s|(?i:%s))|\"(?<quoted>[^\"]*)\"|(?<other>.)"
               .formatted(String.join("|", NAME_FIELDS.keySet()), String.join("|", FIELDS.keySet())),
           Pattern.DOTALL);
 

@@ -53,7 +53,10 @@ public final class PureFunctions {
           "parse_value",
           "try_parse_value",
           "try_parse_numeric",
-          "compare_number");
+          "compare_number",
+          "variance_of_sums",
+          "variance_of_list",
+          "regexp_pattern");
 
   private PureFunctions() {}
 
@@ -100,6 +103,14 @@ public final class PureFunctions {
       case "try_parse_numeric" ->
           CellValues.tryParseNumeric(first, RoundingMode.valueOf(arguments.get(1)));
       case "compare_number" -> CellValues.compareNumber(first, arguments.get(1));
+      case "variance_of_sums", "variance_of_list" -> {
+        BigDecimal result =
+            name.equals("variance_of_sums")
+                ? Variance.computeFromSums(first, arguments.get(1))
+                : Variance.computeFromList(first, arguments.get(1));
+        yield result == null ? null : formatDecimal(result);
+      }
+      case "regexp_pattern" -> RegexpText.translatePattern(first);
       // The engine's own error() is volatile, and so is refused in a window's ORDER BY.
       case "raise" -> throw new SqlException(SqlState.valueOf(first), "%s", arguments.get(1));
       case "repeat" -> GrowingText.repeat(first, Integer.parseInt(arguments.get(1)));
@@ -176,7 +187,7 @@ public final class PureFunctions {
   }
 
   /** Like PostgreSQL, keeps at least 16 significant digits, in whole groups of four. */
-  private static BigDecimal divideDecimals(BigDecimal dividend, BigDecimal divisor) {
+  static BigDecimal divideDecimals(BigDecimal dividend, BigDecimal divisor) {
     if (divisor.signum() == 0) {
       throw SqlException.ofDivisionByZero();
     }

@@ -24,6 +24,9 @@ record FromParser(TokenReader reader, QueryParser queries) {
     String schema = reader.peekToken(1).matches(".") ? reader.readName() : null;
     reader.skip(".");
     String name = schema == null ? reader.readIdentifier() : reader.readName();
+    if (schema == null) {
+      queries.recordTableReference(name);
+    }
     return new QueryTree.TableReference(schema, name, parseAlias(name));
   }
 

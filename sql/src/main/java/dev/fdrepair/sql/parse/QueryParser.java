@@ -2,6 +2,8 @@ package dev.fdrepair.sql.parse;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.syntax.QueryTree;
 import dev.fdrepair.sql.type.Datum;
@@ -19,6 +21,13 @@ final class QueryParser {
   private final TokenReader reader;
   private final ExpressionParser expressions;
 
+  /** The unqualified names in FROM so far. */
+  private final Multiset<String> tableReferences = HashMultiset.create();
+
+  /** {@code referenceCount} is that of its name up to the end of its query. */
+  private record Definition(
+      QueryTree.Alias alias, QueryTree query, boolean isRecursive, int referenceCount) {}
+
   QueryParser(TokenReader reader) {
     this.reader = reader;
     this.expressions = new ExpressionParser(reader, this);
@@ -26,6 +35,10 @@ final class QueryParser {
 
   ExpressionParser getExpressions() {
     return expressions;
+  }
+
+  void recordTableReference(String name) {
+    tableReferences.add(name);
   }
 
   /** Whether a query, and no expression or join, begins {@code offset} tokens ahead. */
@@ -56,10 +69,10 @@ final class QueryParser {
   }
 
   QueryTree parseQuery() {
-    List<QueryTree.CommonTable> commonTables = List.of();
+    List<Definition> definitions = List.of();
     if (reader.skip("with")) {
       boolean isRecursive = reader.skip("recursive");
-      commonTables = reader.readElements(() -> parseCommonTable(isRecursive));
+      definitions = reader.readElements(() -> parseCommonTable(isRecursive));
     }
     QueryTree.Body body =
         parseSetOperations(
@@ -72,7 +85,7 @@ final class QueryParser {
       reader.skipAnyOf("row", "rows");
     }
     return new QueryTree(
-        commonTables,
+        definitions.stream().map(this::toCommonTable).toList(),
         body,
         order,
         limit == null ? requireNonNullElse(parseLimit(), Expression.NULL) : limit,
@@ -99,15 +112,26 @@ final class QueryParser {
     return reader.skip("where") ? expressions.parseExpression() : Expression.TRUE;
   }
 
-  private QueryTree.CommonTable parseCommonTable(boolean isRecursive) {
+  private Definition parseCommonTable(boolean allowsRecursion) {
     var alias =
         new QueryTree.Alias(
             reader.readIdentifier(), reader.isAt("(") ? reader.readNameList() : List.of());
     reader.expect("as");
     reader.skip("not");
     reader.skip("materialized");
+    int earlierCount = tableReferences.count(alias.name());
+    QueryTree query = reader.readParenthesized(this::parseQuery);
+    int referenceCount = tableReferences.count(alias.name());
+    return new Definition(
+        alias, query, allowsRecursion && referenceCount > earlierCount, referenceCount);
+  }
+
+  private QueryTree.CommonTable toCommonTable(Definition definition) {
     return new QueryTree.CommonTable(
-        alias, reader.readParenthesized(this::parseQuery), isRecursive);
+        definition.alias(),
+        definition.query(),
+        definition.isRecursive(),
+        tableReferences.count(definition.alias().name()) - definition.referenceCount() > 1);
   }
 
   private QueryTree.Body parseSetOperations(

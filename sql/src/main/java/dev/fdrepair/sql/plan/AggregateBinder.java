@@ -2,6 +2,7 @@ package dev.fdrepair.sql.plan;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
+import dev.fdrepair.sql.engine.Variance;
 import dev.fdrepair.sql.syntax.Expression;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
@@ -31,6 +32,15 @@ final class AggregateBinder {
           "var_pop",
           "percentile_cont",
           "percentile_disc");
+
+  /** The engine's own function rounds the rank differently, as for 0.07 of 100 rows. */
+  private static final String DISCRETE_PERCENTILE =
+      """
+      list_extract(list_sort(list($0)$filter, '$direction', 'NULLS LAST'), CASE \
+      WHEN $1 BETWEEN 0 AND 1 THEN greatest(1, CAST(ceil($1 * count($0)$filter) AS BIGINT)) \
+      ELSE CAST(fdrepair_call('raise', 'NUMERIC_VALUE_OUT_OF_RANGE', \
+      'percentile value ' || $1 || ' is not between 0 and 1') AS BIGINT) END)\
+      """;
 
   private final ExpressionBinder expressions;
   private final Planner planner;
@@ -99,13 +109,40 @@ final class AggregateBinder {
       case "percentile_cont", "percentile_disc" -> bindPercentile(name.equals("percentile_cont"));
       default -> {
         checkArguments(value.type().isNumber());
-        Term result =
-            applyFunction(name, SqlType.DOUBLE, "", List.of(casts.cast(value, SqlType.DOUBLE)));
         yield Casts.isImplicit(value.type(), SqlType.NUMERIC)
-            ? casts.cast(result, SqlType.NUMERIC)
-            : result;
+            ? bindExactVariance(value)
+            : applyFunction(name, SqlType.DOUBLE, "", List.of(casts.cast(value, SqlType.DOUBLE)));
       }
     };
+  }
+
+  /** A double cannot tell large numbers with small differences apart, so Java gets exact sums. */
+  private Term bindExactVariance(Term value) {
+    Term name = new Term.Constant(call.name(), SqlType.TEXT);
+    if (modifiers.isDistinct()) {
+      Term texts =
+          applyFunction(
+              "string_agg",
+              SqlType.TEXT,
+              "",
+              List.of(Casts.toEngineText(value), new Term.Constant(",", SqlType.TEXT)));
+      return Casts.callJava("variance_of_list", Operator.Kind.SCALAR, SqlType.NUMERIC, name, texts);
+    }
+    List<String> sums =
+        Variance.listSummands("$0", value.type().isInteger()).stream()
+            .map(summand -> "sum(" + summand + ")$clauses")
+            .toList();
+    List<Term> operands = Lists.newArrayList(value);
+    String clauses = bindFilter(operands) + bindWindow(operands);
+    Term texts =
+        createCall(
+            ("concat_ws(',', count($0)$clauses, " + String.join(", ", sums) + ")")
+                .replace("$clauses", clauses),
+            modifiers.window() == null ? Operator.Kind.AGGREGATE : Operator.Kind.MULTI_ROW,
+            "",
+            SqlType.TEXT,
+            operands);
+    return Casts.callJava("variance_of_sums", Operator.Kind.SCALAR, SqlType.NUMERIC, name, texts);
   }
 
   private Term applyCount(Term value) {
@@ -136,14 +173,16 @@ final class AggregateBinder {
         isContinuous
             ? casts.coerce(value, SqlType.DOUBLE, "the sample of percentile_cont")
             : casts.resolveUnknown(value);
-    String template =
-        "%s($1) WITHIN GROUP (ORDER BY $0%s)"
-            .formatted(call.name(), key.isDescending() ? " DESC" : "");
     List<Term> operands =
         Lists.newArrayList(
             sample, casts.coerce(arguments.getFirst(), SqlType.DOUBLE, "a percentile"));
-    return createCall(
-        template + bindFilter(operands), Operator.Kind.AGGREGATE, "", sample.type(), operands);
+    String template =
+        (isContinuous
+                ? "percentile_cont($1) WITHIN GROUP (ORDER BY $0 $direction)$filter"
+                : DISCRETE_PERCENTILE)
+            .replace("$direction", key.isDescending() ? "DESC" : "ASC")
+            .replace("$filter", bindFilter(operands));
+    return createCall(template, Operator.Kind.AGGREGATE, "", sample.type(), operands);
   }
 
   private Term bindWindowFunction(String name) {
@@ -201,18 +240,9 @@ final class AggregateBinder {
             + (isSorted ? " ORDER BY $0 NULLS LAST" : bindOrder(modifiers.order(), operands))
             + ")"
             + bindFilter(operands);
-    Expression.Window window = modifiers.window();
-    if (window != null) {
-      String partition =
-          String.join(", ", Operator.listPlaceholders(operands.size(), window.partition().size()));
-      operands.addAll(expressions.bindAll(window.partition()));
-      template +=
-          " OVER (%s%s %s)"
-              .formatted(
-                  partition.isEmpty() ? "" : "PARTITION BY " + partition,
-                  bindOrder(window.order(), operands),
-                  window.frame());
-      return createCall(template, Operator.Kind.MULTI_ROW, "", type, operands);
+    if (modifiers.window() != null) {
+      return createCall(
+          template + bindWindow(operands), Operator.Kind.MULTI_ROW, "", type, operands);
     }
     Operator.Kind kind =
         mergeTemplate.isEmpty() ? Operator.Kind.AGGREGATE : Operator.Kind.MERGEABLE_AGGREGATE;
@@ -235,6 +265,21 @@ final class AggregateBinder {
     }
     return new Operator(EngineSql.formatCast(template, type), ", ", kind, mergeTemplate)
         .apply(type, operands);
+  }
+
+  private String bindWindow(List<Term> operands) {
+    Expression.Window window = modifiers.window();
+    if (window == null) {
+      return "";
+    }
+    String partition =
+        String.join(", ", Operator.listPlaceholders(operands.size(), window.partition().size()));
+    operands.addAll(expressions.bindAll(window.partition()));
+    return " OVER (%s%s %s)"
+        .formatted(
+            partition.isEmpty() ? "" : "PARTITION BY " + partition,
+            bindOrder(window.order(), operands),
+            window.frame());
   }
 
   private String bindFilter(List<Term> operands) {

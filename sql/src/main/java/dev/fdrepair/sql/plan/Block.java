@@ -83,6 +83,20 @@ record Block(
         offset);
   }
 
+  Block withNames(List<String> newNames) {
+    return new Block(
+        from,
+        conjuncts,
+        grouping,
+        newNames,
+        outputs,
+        isDistinct,
+        distinctKeys,
+        order,
+        limit,
+        offset);
+  }
+
   Block withoutOrder() {
     return new Block(
         from,

@@ -8,7 +8,9 @@ import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ final class ExpressionBinder {
   private final Casts casts;
   private final Comparisons comparisons;
 
+  /** The subjects of the enclosing simple CASEs, which the parser has put into each comparison. */
+  private final IdentityHashMap<Expression, Term> sharedTerms = new IdentityHashMap<>(0);
+
   ExpressionBinder(Planner planner, Scope scope) {
     this.planner = planner;
     this.scope = scope;
@@ -30,7 +35,10 @@ final class ExpressionBinder {
   Term bind(Expression expression) {
     planner.countStep();
     long earlierWeight = planner.getExpansion().getWeight();
-    Term term = bindForm(expression);
+    Term term = sharedTerms.get(expression);
+    if (term == null) {
+      term = bindForm(expression);
+    }
     planner.getExpansion().addTerm(term, earlierWeight, expression instanceof Expression.Literal);
     return term;
   }
@@ -41,10 +49,7 @@ final class ExpressionBinder {
       case Expression.Parameter(int index) -> planner.bindParameter(index);
       case Expression.Name name -> scope.resolveColumn(name).useTerm();
       case Expression.Cast cast -> bindCast(cast);
-      case Expression.Call call ->
-          AggregateBinder.accepts(call)
-              ? new AggregateBinder(this, planner, call).bindCall()
-              : bindCall(call.name(), bindAll(call.arguments()));
+      case Expression.Call call -> bindCall(call);
       case Expression.Quantified quantified -> bindQuantified(quantified, comparisons);
       case Expression.Subquery subquery ->
           new SubqueryBinder(planner, scope, subquery.query()).bindValue(subquery.kind());
@@ -91,7 +96,9 @@ final class ExpressionBinder {
     }
     List<Expression> members = arguments.subList(1, arguments.size());
     return name.equals("in") && members.stream().allMatch(ExpressionBinder::isClientValue)
-        ? lookups.bindMembership(bind(arguments.getFirst()), bindAll(members))
+        ? bindOnce(
+            bind(arguments.getFirst()),
+            subject -> lookups.bindMembership(subject, bindAll(members)))
         : bindCondition(expression, clause);
   }
 
@@ -126,6 +133,66 @@ final class ExpressionBinder {
     return casts.cast(bind(cast.operand()), cast.type(), cast.modifiers());
   }
 
+  private Term bindCall(Expression.Call call) {
+    if (AggregateBinder.accepts(call)) {
+      Term term = new AggregateBinder(this, planner, call).bindCall();
+      if (term.contains(Term::isWindow)
+          || call.name().endsWith("_agg")
+          || term.type() == SqlType.DOUBLE) {
+        scope.getRepeatability().recordOrderDependentPart();
+      }
+      return term;
+    }
+    Term term = bindWithSharedSubject(call);
+    if (call.arguments().isEmpty() && term.hasKind(Operator.Kind.VOLATILE)) {
+      scope.getRepeatability().recordVolatilePart();
+    }
+    return term;
+  }
+
+  /** Gives all comparisons of a simple CASE one value of its subject. */
+  private Term bindWithSharedSubject(Expression.Call call) {
+    Expression subject = findCaseSubject(call);
+    if (subject == null) {
+      return bindCall(call.name(), bindAll(call.arguments()));
+    }
+    return bindOnce(
+        bind(subject),
+        value -> {
+          sharedTerms.put(subject, value);
+          Term term = bindCall(call.name(), bindAll(call.arguments()));
+          sharedTerms.remove(subject);
+          return term;
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only the parser's copies are the same object.
+  private static @Nullable Expression findCaseSubject(Expression.Call call) {
+    return call.name().equals("case")
+            && call.arguments().size() > 3
+            && call.arguments().getFirst() instanceof Expression.Call first
+            && call.arguments().get(2) instanceof Expression.Call second
+            && first.arguments().size() == 2
+            && second.arguments().size() == 2
+            && first.arguments().getFirst() == second.arguments().getFirst()
+        ? first.arguments().getFirst()
+        : null;
+  }
+
+  /** Lets {@code body} use {@code value} several times, although that may contain random(). */
+  private Term bindOnce(Term value, UnaryOperator<Term> body) {
+    if (!value.contains(part -> part.hasKind(Operator.Kind.VOLATILE))) {
+      return body.apply(value);
+    }
+    String name = planner.createSource().getAlias();
+    Term result =
+        body.apply(
+            Operator.of(name, Operator.Kind.VOLATILE).apply(value.type()).withScale(value.scale()));
+    return Operator.of("list_transform([$0], lambda " + name + ": $1)[1]", Operator.Kind.VOLATILE)
+        .apply(result.type(), value, result)
+        .withScale(result.scale());
+  }
+
   /** A quoted name can be that of any form, so each form checks its number of arguments. */
   private Term bindCall(String name, List<Term> arguments) {
     if (name.equals("array")) {
@@ -147,7 +214,10 @@ final class ExpressionBinder {
               name.equals("and") ? Operator.AND : Operator.OR,
               arguments.stream().map(term -> toCondition(term, Ascii.toUpperCase(name))).toList());
       case "in" ->
-          comparisons.bindMembership(arguments.getFirst(), arguments.subList(1, arguments.size()));
+          bindOnce(
+              arguments.getFirst(),
+              subject ->
+                  comparisons.bindMembership(subject, arguments.subList(1, arguments.size())));
       case "case" -> arguments.size() % 2 == 1 ? bindCase(arguments) : null;
       case "coalesce", "greatest", "least" ->
           Operator.of(name + "($*)")
@@ -191,8 +261,11 @@ final class ExpressionBinder {
             left.type() == SqlType.UNKNOWN
                 ? casts.unifyTypes(List.of(left, right)).getFirst()
                 : left;
-        yield Operator.of("CASE WHEN $1 THEN NULL ELSE $0 END")
-            .apply(value.type(), value, comparisons.bindComparison("=", value, right));
+        yield bindOnce(
+            value,
+            subject ->
+                Operator.of("CASE WHEN $1 THEN NULL ELSE $0 END")
+                    .apply(value.type(), subject, comparisons.bindComparison("=", subject, right)));
       }
       case "~~", "~~*" -> bindLike(left, right, name.endsWith("*"));
       case "!~~", "!~~*" -> Comparisons.negate(bindLike(left, right, name.endsWith("*")));
@@ -308,15 +381,19 @@ final class ExpressionBinder {
       List<Term> elements =
           texts.stream().<Term>map(element -> new Term.Constant(element, elementType)).toList();
       if (operator.equals(quantified.isAll() ? "<>" : "=")) {
-        Term membership = equalities.bindMembership(left, elements);
+        Term membership = bindOnce(left, subject -> equalities.bindMembership(subject, elements));
         return quantified.isAll() ? Comparisons.negate(membership) : membership;
       }
-      return bindCall(
-          quantified.isAll() ? "and" : "or",
-          Stream.concat(
-                  Stream.of(quantified.isAll() ? Term.Constant.TRUE : Term.Constant.FALSE),
-                  elements.stream().map(element -> bindCall(operator, List.of(left, element))))
-              .toList());
+      return bindOnce(
+          left,
+          subject ->
+              bindCall(
+                  quantified.isAll() ? "and" : "or",
+                  Stream.concat(
+                          Stream.of(quantified.isAll() ? Term.Constant.TRUE : Term.Constant.FALSE),
+                          elements.stream()
+                              .map(element -> bindCall(operator, List.of(subject, element))))
+                      .toList()));
     }
     checkComparison(operator);
     SqlType common = Casts.findCommonType(List.of(left, new Term.Constant(null, elementType)));

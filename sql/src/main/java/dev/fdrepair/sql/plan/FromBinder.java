@@ -34,10 +34,7 @@ record FromBinder(Planner planner) {
     if (!mayMerge
         || !block.isProjection()
         || block.hasRange()
-        || block.outputs().stream()
-            .anyMatch(output ->
-                output.contains(term ->
-                    term.hasKind(Operator.Kind.VOLATILE) || term instanceof Term.Subquery))) {
+        || !block.outputs().stream().allMatch(output -> isMergeable(output, block.from()))) {
       return wrapBlock(block, alias);
     }
     FromClause from = block.from();
@@ -48,6 +45,14 @@ record FromBinder(Planner planner) {
         from.joinConditions(),
         block.conjuncts(),
         nameColumns(alias, block.names(), block.outputs()));
+  }
+
+  /** An aggregate of only an outer query's columns would belong to that query. */
+  private static boolean isMergeable(Term output, FromClause from) {
+    return !output.contains(term ->
+        term.hasKind(Operator.Kind.VOLATILE)
+            || term instanceof Term.Subquery
+            || (term instanceof Term.Column column && !from.sources().contains(column.source())));
   }
 
   FromClause wrapBlock(Block block, QueryTree.Alias alias) {
@@ -127,23 +132,51 @@ record FromBinder(Planner planner) {
         throw Functions.createUndefinedError(call.name(), bounds);
       }
       value = bounds.getFirst();
-      rows =
-          "SELECT %s AS c0 FROM %s series(n)"
-              .formatted(
-                  EngineSql.formatCast("n", value.type()),
-                  Operator.of("generate_series($*)").apply(value.type(), bounds).toSql());
+      rows = formatSeries(bounds, function.hasOrdinality());
     } else {
       value = expressions.bind(call);
-      rows = "SELECT " + value.toSql() + " AS c0";
+      rows =
+          function.hasOrdinality()
+              ? formatNumberedElements(value)
+              : "SELECT " + value.toSql() + " AS c0";
     }
     String name = function.alias().name();
     return function.hasOrdinality()
         ? wrapSql(
-            "(SELECT c0, row_number() OVER () AS c1 FROM (" + rows + "))",
+            "(" + rows + ")",
             function.alias(),
             List.of(name, "ordinality"),
             List.of(value, new Term.Constant(null, SqlType.BIGINT)))
         : wrapSql("(" + rows + ")", function.alias(), List.of(name), List.of(value));
+  }
+
+  /**
+   * Computes each number from the value, because the engine reorders the rows of a lateral item.
+   */
+  private static String formatSeries(List<Term> bounds, boolean hasOrdinality) {
+    SqlType type = bounds.getFirst().type();
+    String template =
+        hasOrdinality
+            ? """
+            SELECT %s AS c0, CAST((CAST(n AS HUGEINT) - start) // step + 1 AS BIGINT) AS c1 \
+            FROM (SELECT $0 AS start, $1 AS stop, $2 AS step) bounds, generate_series(start, stop, step) series(n) ORDER BY c1\
+            """
+            : "SELECT %s AS c0 FROM generate_series($0, $1, $2) series(n)";
+    return Operator.of(template.replace("%s", EngineSql.formatCast("n", type)))
+        .apply(
+            type,
+            bounds.getFirst(),
+            bounds.get(1),
+            bounds.size() == 3 ? bounds.getLast() : new Term.Constant("1", type))
+        .toSql();
+  }
+
+  /** Unnests the positions beside the elements, for the same reason. */
+  private static String formatNumberedElements(Term value) {
+    return "SELECT %s AS c0, unnest(generate_series(1, len(elements))) AS c1 FROM (SELECT %s AS elements)"
+        .formatted(
+            EngineSql.formatCast("unnest(elements)", value.type()),
+            Functions.formatResultList(value));
   }
 
   /**

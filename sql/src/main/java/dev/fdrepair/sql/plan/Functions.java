@@ -8,6 +8,7 @@ import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Lists;
 import dev.fdrepair.sql.engine.EngineSql;
+import dev.fdrepair.sql.engine.PureFunctions;
 import dev.fdrepair.sql.type.DefinitionFile;
 import dev.fdrepair.sql.type.SqlException;
 import dev.fdrepair.sql.type.SqlState;
@@ -44,6 +45,10 @@ final class Functions {
   private static final Set<String> INTEGRAL_FIELDS =
       Set.of("year", "quarter", "month", "week", "day", "dow", "isodow", "doy", "hour", "minute");
 
+  /** The second argument of these is a regular expression, if their body has one. */
+  private static final Set<String> REGEXP_FUNCTIONS =
+      Set.of("~", "~*", "!~", "!~*", "substring", "regexp_replace");
+
   private Functions() {}
 
   /**
@@ -64,6 +69,10 @@ final class Functions {
               ? planner.getCasts().resolveUnknown(argument)
               : planner.getCasts().cast(argument, type));
     }
+    if (overload.body().contains("regexp_") && REGEXP_FUNCTIONS.contains(name)) {
+      operands.set(1, translatePattern(operands.get(1)));
+    }
+    DateRanges.guardOperands(name, operands);
     SqlType type =
         switch (overload.result()) {
           case ANY_ELEMENT -> operands.getFirst().type().getElementType();
@@ -92,6 +101,18 @@ final class Functions {
     return call;
   }
 
+  /** Returns the SQL of the list of all values that the function {@code call} yields, in order. */
+  static String formatResultList(Term call) {
+    call.operands().forEach(operand -> QueryBinder.checkRowLevel(operand, "a function in FROM"));
+    String sql = call.toSql();
+    if (!call.hasKind(Operator.Kind.MULTI_ROW) || call.isWindow()) {
+      QueryBinder.checkRowLevel(call, "a function in FROM");
+      return "[" + sql + "]";
+    }
+    // The body unnest(list) is the operand of a cast.
+    return sql.substring("CAST(unnest".length(), sql.lastIndexOf(" AS "));
+  }
+
   static SqlException createUndefinedError(String name, List<Term> arguments) {
     return new SqlException(
         SqlState.UNDEFINED_FUNCTION,
@@ -101,6 +122,17 @@ final class Functions {
         arguments.stream().anyMatch(argument -> argument.type() == SqlType.TEXT)
             ? "; every column is text, so add a cast such as ::numeric"
             : "");
+  }
+
+  private static Term translatePattern(Term pattern) {
+    if (pattern instanceof Term.Constant constant) {
+      String text = constant.text();
+      return text == null
+          ? pattern
+          : new Term.Constant(
+              PureFunctions.callFunction("regexp_pattern", List.of(text)), SqlType.TEXT);
+    }
+    return Casts.callJava("regexp_pattern", Operator.Kind.SCALAR, SqlType.TEXT, pattern);
   }
 
   private static Term applyBody(

@@ -39,8 +39,10 @@ record QueryBinder(Planner planner) {
   Block bindQuery(QueryTree query, Scope outerScope) {
     planner.enterQuery();
     Scope scope = outerScope;
+    List<CommonTableBinder> commonTables = new ArrayList<>(0);
     for (QueryTree.CommonTable table : query.commonTables()) {
       var binder = new CommonTableBinder(planner, table, scope);
+      commonTables.add(binder);
       scope = scope.createChild();
       scope.addCommonTable(table.alias().name(), binder);
     }
@@ -65,7 +67,27 @@ record QueryBinder(Planner planner) {
                 evaluateRowCount(query.limit(), "LIMIT", Block.NO_LIMIT),
                 evaluateRowCount(query.offset(), "OFFSET", 0));
     planner.leaveQuery();
-    return block;
+    if (block.hasRange() || !block.distinctKeys().isEmpty()) {
+      scope.getRepeatability().recordOrderDependentPart();
+    }
+    List<String> definitions =
+        commonTables.stream().flatMap(table -> table.formatDefinition().stream()).toList();
+    if (definitions.isEmpty()) {
+      return block;
+    }
+    block = block.mapResultTerms(planner.getCasts()::resolveUnknown);
+    return selectAll(
+        "(WITH %s %s)".formatted(String.join(", ", definitions), planner.translate(block)), block);
+  }
+
+  /**
+   * Returns the rows of the subquery {@code sql}, whose columns are like those of {@code model}.
+   */
+  Block selectAll(String sql, Block model) {
+    FromClause from =
+        new FromBinder(planner).wrapSql(sql, NO_ALIAS, model.names(), model.outputs());
+    return Block.ofProjection(from, List.of(), Lists.transform(from.columns(), Scope.Entry::term))
+        .withNames(model.names());
   }
 
   Block castOutputs(Block block, List<SqlType> types) {

@@ -17,6 +17,7 @@ final class Scope {
   private final @Nullable Scope parent;
   private final List<Entry> entries;
   private final Map<String, CommonTable> commonTables = new HashMap<>(0);
+  private final Repeatability repeatability;
   private boolean isCorrelated;
 
   /**
@@ -35,7 +36,7 @@ final class Scope {
     }
   }
 
-  /** An item of WITH, which is bound again for each reference. */
+  /** An item of WITH. */
   interface CommonTable {
     FromClause bindReference(QueryTree.Alias alias, Scope referringScope, boolean isOnlyItem);
   }
@@ -43,6 +44,7 @@ final class Scope {
   Scope(@Nullable Scope parent, List<Entry> entries) {
     this.parent = parent;
     this.entries = entries;
+    this.repeatability = parent == null ? new Repeatability() : parent.repeatability;
   }
 
   static Scope createRoot() {
@@ -58,8 +60,17 @@ final class Scope {
     return isCorrelated;
   }
 
+  Repeatability getRepeatability() {
+    return repeatability;
+  }
+
   void markCorrelated() {
-    for (Scope scope = this; scope != null; scope = scope.parent) {
+    markCorrelatedBelow(null);
+  }
+
+  /** Notes that this scope uses something that exists only inside the query of {@code ancestor}. */
+  void markCorrelatedBelow(@Nullable Scope ancestor) {
+    for (Scope scope = this; scope != null && !scope.equals(ancestor); scope = scope.parent) {
       scope.isCorrelated = true;
     }
   }

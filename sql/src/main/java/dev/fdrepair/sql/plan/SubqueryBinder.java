@@ -65,7 +65,9 @@ final class SubqueryBinder {
   Term bindQuantified(String operator, boolean isAll, Term left) {
     var comparisons = new Comparisons(planner.getCasts());
     Term output = getOnlyOutput();
-    if (runsFirst && hasLiteral(output.type()) && operator.equals(isAll ? "<>" : "=")) {
+    // The engine evaluates the subject of a list once for each member.
+    boolean isStable = !left.contains(term -> term.hasKind(Operator.Kind.VOLATILE));
+    if (runsFirst && isStable && hasLiteral(output.type()) && operator.equals(isAll ? "<>" : "=")) {
       List<Term> values = fetchValues(MAX_INLINED_VALUES);
       if (values.size() <= MAX_INLINED_VALUES
           && values.stream().mapToLong(value -> ((Term.Constant) value).datum().getLength()).sum()

@@ -19,8 +19,13 @@ public record QueryTree(
     return of(new Select(false, List.of(), items, from, where, List.of(), null));
   }
 
-  /** An item of WITH. */
-  public record CommonTable(Alias alias, QueryTree query, boolean isRecursive) {}
+  /**
+   * An item of WITH.
+   *
+   * @param isRecursive whether RECURSIVE applies to it, and its query names it
+   * @param isShared whether the text that follows it names it more than once
+   */
+  public record CommonTable(Alias alias, QueryTree query, boolean isRecursive, boolean isShared) {}
 
   /** {@code columnNames} rename the first columns. */
   public record Alias(String name, List<String> columnNames) {}

@@ -107,6 +107,10 @@ class SemanticsTest {
           INVALID_TEXT_REPRESENTATION | 1_500                  | v::float8
           INVALID_TEXT_REPRESENTATION | 1.5                    | string_to_array(v, ',')::int[]
           INVALID_TEXT_REPRESENTATION | 1-1-1-1-1              | v::uuid
+          FEATURE_NOT_SUPPORTED       | 2026-01-31             | to_char(v::date, 'SSSS')
+          FEATURE_NOT_SUPPORTED       | infinity               | v::date - date '2026-01-31'
+          FEATURE_NOT_SUPPORTED       | 0044-03-15 BC          | extract(year FROM v::timestamptz)
+          DATATYPE_MISMATCH           | a | (WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n * 1.5 FROM r WHERE n < 3) SELECT max(n) FROM r)
           AMBIGUOUS_COLUMN            | a | EXISTS (SELECT 1 FROM (SELECT 'b' AS "V") s WHERE "V" = v)
           """)
   void refusesWhatItWouldHaveToGuess(SqlState expectedState, String cell, String value) {
@@ -121,6 +125,25 @@ class SemanticsTest {
       quoteCharacter = '`',
       textBlock =
           """
+          SELECT count(*) FROM t, unnest(string_to_array(repeat('x,', v::int % 5) || 'y', ',')) WITH ORDINALITY u(e, n) WHERE e = 'y' AND n = v::int % 5 + 1 @ 500
+          SELECT count(*) FROM t, generate_series(v::int, 0, -2) WITH ORDINALITY u(e, n) WHERE e = v::int AND n = 1 @ 500
+          WITH s AS (SELECT id FROM t ORDER BY random() LIMIT 100) SELECT count(*) FROM s a JOIN s b USING (id) @ 100
+          WITH s AS (SELECT random() r) SELECT count(DISTINCT (SELECT r FROM s WHERE t.v IS NOT NULL)) FROM t @ 1
+          SELECT count(CASE floor(random() * 2)::int WHEN 0 THEN 'a' WHEN 1 THEN v END) FROM t @ 500
+          SELECT count(*) FROM t WHERE floor(random() * 2)::int IN (0, 1) @ 500
+          SELECT count(*) FROM t WHERE nullif(floor(random() * 2), 0) = 0 @ 0
+          WITH RECURSIVE r AS (SELECT 1 AS n UNION ALL SELECT 2.5) SELECT sum(n) FROM r @ 3.5
+          SELECT (SELECT sum(n) FROM (SELECT o.v::int AS n FROM t) s) FROM t o WHERE id IN (1, 2) ORDER BY 1 @ 500;1000
+          SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY n) FROM generate_series(1, 100) n @ 8
+          SELECT variance(100000000000000000 + n) FROM generate_series(1, 4) n @ 1.6666666666666667
+          SELECT stddev_pop(-100000000000000000.5 + n * 0.000000000002) FROM generate_series(1, 2) n @ 0.000000000001
+          SELECT var_pop(DISTINCT 100000000000000000 + v::int % 2) FROM t @ 0.25
+          SELECT timestamptz '2026-03-09 03:30' - interval '1 day 2 hours' @ 2026-03-08 00:30:00-05
+          SELECT regexp_replace('a-' || chr(233) || '_1', '\\W', '', 'g') = 'a' || chr(233) || '_1' @ t
+          SELECT regexp_replace('a-_' || chr(233), '[\\W_]', '', 'g') = 'a' || chr(233) @ t
+          SELECT ascii(upper(chr(223))) @ 223
+          SELECT to_char(date 'infinity', 'YYYY') @ null
+          SELECT make_date(-44, 3, 15) @ 0044-03-15 BC
           SELECT -v::int AS "V" FROM t ORDER BY v LIMIT 1 @ 0
           SELECT string_to_array(nullif(v, v), ',') || string_to_array(nullif(v, v), ',') FROM t LIMIT 1 @ null
           """)
