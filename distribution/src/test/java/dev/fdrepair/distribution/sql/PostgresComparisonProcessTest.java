@@ -11,6 +11,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGStatement;
 
 /**
  * Runs the same queries on a cluster and on PostgreSQL. {@code -Dsql.queries=N -Dsql.seed=S} select
@@ -48,7 +50,7 @@ class PostgresComparisonProcessTest {
     String claims = QUERIES.generateClaims(600);
     for (SqlClient sql : List.of(postgres, fdrepair)) {
       sql.execute(
-          "CREATE TABLE claims (id text PRIMARY KEY, name text, state text, day text, amount text, units text)");
+          "CREATE TABLE claims (id text PRIMARY KEY, name text, state text, day text, amount text, units text, \"Tags\" text, until text, dirty text)");
       sql.execute("CREATE TABLE states (state text PRIMARY KEY, region text, rate text)");
       sql.copyIn("COPY claims FROM STDIN CSV", claims);
       sql.copyIn("COPY states FROM STDIN CSV", "MA,east,3\nNH,east,1\nTX,south,5\nWY,,2\n");
@@ -59,7 +61,8 @@ class PostgresComparisonProcessTest {
   @ParameterizedTest
   @MethodSource("listQueries")
   void queryHasTheSameResultOrErrorCode(String query) {
-    assertThat(describeOutcome(fdrepair, query)).isEqualTo(describeOutcome(postgres, query));
+    assertThat(describeOutcome(fdrepair, query, false))
+        .isEqualTo(describeOutcome(postgres, query, false));
   }
 
   @Test
@@ -69,13 +72,15 @@ class PostgresComparisonProcessTest {
     int errorCount = 0;
     for (int index = 0; index < queryCount; index++) {
       String query = QUERIES.generateQuery();
-      List<String> expected = describeOutcome(postgres, query);
+      boolean isBinary = index % 2 == 1;
+      List<String> expected =
+          describeOutcome(postgres, RandomQueries.replaceDirtyCells(query), isBinary);
       // Whether an invalid value is evaluated depends on the plan.
       if (expected.getFirst().startsWith("error")) {
         errorCount++;
         continue;
       }
-      List<String> actual = describeOutcome(fdrepair, query);
+      List<String> actual = describeOutcome(fdrepair, query, isBinary);
       if (!actual.equals(expected)) {
         differences.add(
             "%n%s%n  expected %s%n  got %s"
@@ -99,15 +104,33 @@ class PostgresComparisonProcessTest {
     }
   }
 
+  @Test
+  void upsertStoresOneTimeInAllRows() throws SQLException {
+    fdrepair.execute("CREATE TABLE synced (id text PRIMARY KEY, synced_at text)");
+    fdrepair.execute("INSERT INTO synced VALUES ('1', NULL), ('2', NULL)");
+    fdrepair.execute(
+        "INSERT INTO synced VALUES ('1', now()), ('2', now()), ('3', now()) ON CONFLICT (id) DO UPDATE SET synced_at = now()");
+
+    assertThat(fdrepair.selectRows("SELECT count(DISTINCT synced_at) FROM synced"))
+        .containsExactly("1");
+  }
+
   private static List<String> listQueries() {
     return DefinitionFile.readDefinitions(PostgresComparisonProcessTest.class, "queries.sql");
   }
 
+  private static ResultSet executeQuery(Statement statement, String query, boolean isBinary)
+      throws SQLException {
+    // A negative threshold makes pgjdbc request binary results at once.
+    statement.unwrap(PGStatement.class).setPrepareThreshold(isBinary ? -1 : 0);
+    return statement.executeQuery(query);
+  }
+
   /** Returns the columns and then the rows, which are sorted unless the query orders them. */
-  private static List<String> describeOutcome(SqlClient sql, String query) {
+  private static List<String> describeOutcome(SqlClient sql, String query, boolean isBinary) {
     List<String> lines = new ArrayList<>();
     try (var statement = sql.connection().createStatement();
-        ResultSet rows = statement.executeQuery(query)) {
+        ResultSet rows = executeQuery(statement, query, isBinary)) {
       var columns = rows.getMetaData();
       var header = new StringJoiner(", ");
       for (int column = 1; column <= columns.getColumnCount(); column++) {

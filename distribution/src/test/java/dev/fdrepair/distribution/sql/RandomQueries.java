@@ -15,6 +15,56 @@ final class RandomQueries {
       List.of(
           "Smith", "Smyth", "O'Neil", " Lee ", "50%", "a\\b", "li", "\u65e5\u672c", "x,\"y\"", "");
 
+  private static final List<String> TAGS = List.of("a,b", "MA", "", "li,,MA", "b");
+  private static final List<String> EXTREME_TIMES =
+      List.of(
+          "infinity",
+          "-Infinity",
+          "0001-01-01",
+          "9999-12-31 23:59:59.999999",
+          "20266-01-31",
+          "0044-03-15 10:00:00 BC",
+          "1800-01-01T00:00:00Z",
+          "2026-03-08 02:30:00",
+          "2026-11-01 01:30:00",
+          "2026-07-31 23:30:00 PST",
+          "2026-01-31T23:30:00+05:30");
+  private static final List<String> DIRTY_CELLS =
+      List.of(
+          "7",
+          "007",
+          "2.50",
+          " 7",
+          "1_500",
+          "1e30",
+          "-1e-30",
+          "3.0000000000000000000001",
+          "NaN",
+          "N/A",
+          "",
+          "12/11/26",
+          "2026-03-01",
+          "2026-02-01T10:00:00",
+          "2026-02-01 10:00:00 PM",
+          "infinity",
+          "t",
+          "FALSE",
+          "Yes",
+          "0");
+
+  /**
+   * PostgreSQL compares no text with another type. These are the documented values of the column
+   * dirty in such a comparison, by the comment that marks it.
+   */
+  private static final Map<String, String> DIRTY_VALUES =
+      Map.of(
+          "/*number*/c.dirty",
+          "CASE WHEN c.dirty ~ '^[-+]?[0-9.]+(e-?[0-9]+)?$' THEN c.dirty::numeric END",
+          "/*time*/c.dirty",
+          "CASE WHEN c.dirty ~ '^([0-9]{4}-..-..(T..:..:..)?|infinity)$' THEN c.dirty::timestamp END",
+          "/*boolean*/c.dirty",
+          "CASE WHEN c.dirty ~* '^(t|false|yes|0)$' THEN c.dirty::boolean END");
+
   /** A {letter} in a template is an expression of the type with that letter. */
   private static final Map<Character, List<String>> LEAVES =
       Map.of(
@@ -47,6 +97,13 @@ final class RandomQueries {
                   "2.5",
                   "100.25",
                   "c.amount::numeric(10, 1)"),
+          'x', List.of("c.until::timestamp", "c.until::date::timestamp", "timestamp '0001-01-01'"),
+          'z', List.of("c.until::timestamptz", "c.day::timestamptz", "timestamptz '-infinity'"),
+          'l',
+              List.of(
+                  "string_to_array(c.\"Tags\", ',')",
+                  "string_to_array(\"Tags\", ',')",
+                  "NULL::text[]"),
           'd', List.of("c.day::date", "c.day::date", "date '2026-03-01'"),
           'b',
               List.of(
@@ -59,6 +116,11 @@ final class RandomQueries {
                   "c.day BETWEEN '2026-02' AND '2026-05'",
                   "c.id IN ('0007', '0008', '0200')",
                   "c.name = ANY (ARRAY['li', 'Smith'])",
+                  "/*number*/c.dirty > 3",
+                  "/*number*/c.dirty NOT IN (7, 2.5)",
+                  "/*time*/c.dirty < date '2026-03-01'",
+                  "/*boolean*/c.dirty <> true",
+                  "C.Name <> \"Tags\"",
                   "c.amount IS NOT NULL"));
 
   private static final Map<Character, List<String>> OPERATORS =
@@ -88,7 +150,22 @@ final class RandomQueries {
                   "regexp_replace({t}, '[aeiou]', '_', 'g')",
                   "round({n}, 1)::text",
                   "md5({t})",
+                  "{x}::text",
+                  "{z}::text",
+                  "{l}::text",
+                  "({l})[2]",
+                  "array_to_string({l}, '/')",
                   "ltrim({t}, '0')"),
+          'x',
+              List.of(
+                  "({x} + interval '1 month')",
+                  "date_trunc('month', {x})",
+                  "least({x}, {x})",
+                  "({z} AT TIME ZONE 'UTC')"),
+          'z',
+              List.of(
+                  "({z} - interval '1 day 2 hours')", "coalesce({z}, {z})", "greatest({z}, {z})"),
+          'l', List.of("({l} || {l})", "coalesce({l}, {l})", "ARRAY[{t}, {t}]"),
           'i',
               List.of(
                   "({i} + {i})",
@@ -143,6 +220,16 @@ final class RandomQueries {
                   "({n} <= {n})",
                   "({n} > {i})",
                   "({d} < {d})",
+                  "({x} < {x})",
+                  "({z} >= {z})",
+                  "(/*number*/c.dirty <= {n})",
+                  "({i} = /*number*/c.dirty)",
+                  "(/*time*/c.dirty > {x})",
+                  "(/*boolean*/c.dirty = ({b}))",
+                  "({t} = ANY ({l}))",
+                  "({t} <> ALL ({l}))",
+                  "({l} && {l})",
+                  "({l} @> {l})",
                   "({t} LIKE 'Sm_th%')",
                   "({t} ILIKE '%m%')",
                   "({t} NOT LIKE '%\\%')",
@@ -172,6 +259,10 @@ final class RandomQueries {
           "min({t})",
           "max({n})",
           "max({d})",
+          "min({z})",
+          "max({x})",
+          "stddev({i})",
+          "percentile_disc(0.28) WITHIN GROUP (ORDER BY {t})",
           "sum(DISTINCT {i})",
           "count(*) FILTER (WHERE {b})",
           "bool_or({b})",
@@ -206,7 +297,7 @@ final class RandomQueries {
     random = new Random(seed);
   }
 
-  /** Returns the CSV of id, name, state, day, amount and units. */
+  /** Returns the CSV of id, name, state, day, amount, units, "Tags", until and dirty. */
   String generateClaims(int rowCount) {
     var csv = new StringBuilder();
     for (int row = 0; row < rowCount; row++) {
@@ -218,7 +309,10 @@ final class RandomQueries {
               LocalDate.of(2026, 1, 1).plusDays(random.nextInt(200)).toString(),
               BigDecimal.valueOf(random.nextInt(-5_000, 100_000), random.nextInt(3))
                   .toPlainString(),
-              Integer.toString(random.nextInt(-3, 12)))) {
+              Integer.toString(random.nextInt(-3, 12)),
+              choose(TAGS),
+              choose(EXTREME_TIMES),
+              choose(DIRTY_CELLS))) {
         csv.append(random.nextInt(10) == 0 ? "," : ",\"" + cell.replace("\"", "\"\"") + "\"");
       }
       csv.append('\n');
@@ -228,6 +322,14 @@ final class RandomQueries {
 
   String generateQuery() {
     return expand(choose(QUERIES), 3);
+  }
+
+  /** Returns the query that PostgreSQL runs in place of {@code query}. */
+  static String replaceDirtyCells(String query) {
+    for (Map.Entry<String, String> value : DIRTY_VALUES.entrySet()) {
+      query = query.replace(value.getKey(), value.getValue());
+    }
+    return query;
   }
 
   private String expand(String template, int depth) {
@@ -243,7 +345,8 @@ final class RandomQueries {
       // A bare integer would be a position in ORDER BY.
       case 'v' ->
           expand(
-              choose(List.of("{t}", "{t}", "({i} + 0)", "({n} + 0)", "{d}", "({b})")), depth - 1);
+              choose(List.of("{t}", "{t}", "({i} + 0)", "({n} + 0)", "{d}", "({b})", "{x}", "{z}")),
+              depth - 1);
       default ->
           depth == 0 || random.nextInt(3) == 0
               ? "(" + choose(LEAVES.get(type)) + ")"

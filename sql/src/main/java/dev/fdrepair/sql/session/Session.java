@@ -1,5 +1,6 @@
 package dev.fdrepair.sql.session;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
@@ -25,6 +26,8 @@ import dev.fdrepair.sql.type.SqlState;
 import dev.fdrepair.sql.type.SqlType;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -95,6 +98,9 @@ public final class Session implements AutoCloseable {
   /** Lists the reads of the running statement. */
   private Supplier<List<Relation>> readLister = List::of;
 
+  /** The value of now() for all planners of the running statement. */
+  private Supplier<Instant> statementTime = Instant::now;
+
   private @Nullable StatementCut statementCut;
   private int processId;
 
@@ -129,12 +135,12 @@ public final class Session implements AutoCloseable {
   }
 
   public Planner createPlanner(List<Datum> arguments) {
-    return new Planner(new StatementContext(this), arguments, false);
+    return new Planner(new StatementContext(this, statementTime), arguments, false);
   }
 
   /** Returns a planner that reads no row. */
   public Planner createDescriber(List<Datum> arguments) {
-    return new Planner(new StatementContext(this), arguments, true);
+    return new Planner(new StatementContext(this, statementTime), arguments, true);
   }
 
   public FdRepairClient getClient() {
@@ -531,6 +537,7 @@ public final class Session implements AutoCloseable {
     if (transaction.estimateHeapBytes() > 0 && !statement.isAllowedInFailedTransaction()) {
       memory.admitTransactionGrowth();
     }
+    statementTime = Suppliers.memoize(() -> Instant.now().truncatedTo(ChronoUnit.MICROS));
     Result result = retryIfTableIsStale(() -> attemptStatement(statement, arguments, check));
     statementTables.forEach(transaction::addUsedTable);
     return result;

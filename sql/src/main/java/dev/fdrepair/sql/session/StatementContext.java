@@ -24,7 +24,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -37,11 +36,11 @@ final class StatementContext implements PlanContext {
   private final Supplier<Catalog> catalog;
   private final Supplier<Instant> startTime;
 
-  StatementContext(Session session) {
+  StatementContext(Session session, Supplier<Instant> startTime) {
     this.session = session;
     this.memory = session.getMemory().getMessageAccount();
     this.catalog = Suppliers.memoize(() -> new Catalog(session.getClient()));
-    this.startTime = Suppliers.memoize(() -> Instant.now().truncatedTo(ChronoUnit.MICROS));
+    this.startTime = startTime;
   }
 
   @Override
