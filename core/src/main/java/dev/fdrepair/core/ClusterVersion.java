@@ -143,6 +143,11 @@ public enum ClusterVersion {
     return isAtLeast(V8);
   }
 
+  /** Whether every node's SQL engine has the functions that parse cells and compute variances. */
+  public boolean hasEngineParsers() {
+    return isAtLeast(V9);
+  }
+
   /** Whether the token of a parallel read's split has the position of its shard's latest write. */
   public boolean hasWritePositionsInSplits() {
     return isAtLeast(V9);

@@ -60,7 +60,7 @@ public final class FragmentReader extends AbstractIterator<List<@Nullable Value>
       MemoryAccount memory) {
     this.client = executor.client();
     this.fixedNodeId =
-        !Release.getActiveVersion().hasWritePositionsInSplits()
+        !Release.getActiveVersion().hasEngineParsers()
                 && PureFunctions.needsEngineParsers(fragment.getSql())
             ? executor.nodeId()
             : null;
