@@ -28,3 +28,13 @@ Since staging no longer reads the stored rows to combine events, a load with `--
 
 ## Cost
 
+`StorageBenchmark` with 1 million rows, before (`d4cb01b6`) and after the chains and the [recorded writes](load-undo.md#undoing-several-loads), in three alternating runs on a
+heavily loaded machine. Each figure is the CPU time per upsert, as the mean of a run's three rounds of 30 feeds. These feeds have no duplicates, so they measure the path of an ordinary key.
+
+| Build | One merge and compaction for all feeds, µs | Load and compact each feed, µs | Record of changes, MB |
+|---|---|---|--:|
+| Before | 30.6, 31.1, 30.4 | 55.5, 62.8, 64.3 | 16.2 |
+| After | 31.9, 30.8, 32.8 | 60.3, 54.8, 62.0 | 17.3 |
+
+The medians of the merge differ by 4%, and the worst pair by 8%. The record grows by 7%. The time to copy a chain was not measured.
+`bench --nightly` passed its checks with 600,000 rows on three nodes, in one run.
