@@ -140,6 +140,15 @@ class StatementOutcomeProcessTest {
   }
 
   @Test
+  void skippedChangeOfADroppedTableIsAConflict() throws SQLException {
+    sql.connection().setAutoCommit(false);
+    sql.execute("DELETE FROM jobs WHERE id IN ('1', '3')");
+    other.execute("DROP TABLE jobs");
+
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
   void cursorAfterSplitsPrecedesTheChangesThatTheyLack() throws Exception {
     sql.connection().setAutoCommit(false);
     sql.execute("SELECT fdrepair.split_table('jobs')");

@@ -5,6 +5,8 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.sql.type.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,8 @@ final class SkippedChanges {
             throw new WriteConflictException();
           }
         }
+      } catch (FdRepairException failure) {
+        throw SqlException.translateMissingTable(failure, table.getName());
       }
     }
   }

@@ -66,7 +66,9 @@ record JdbcTeamClient(JdbcConnectionPool pool, String tableName) {
     return pool.executeRequest(connection ->
         isInTransaction
             ? runTransaction(
-                connection, "SELECT count(*) FROM " + tableName, _ -> selectRows(connection, query))
+                connection,
+                "SELECT count(*) FROM " + tableName,
+                _ -> selectUnprepared(connection, query))
             : selectRows(connection, query));
   }
 
@@ -111,9 +113,23 @@ record JdbcTeamClient(JdbcConnectionPool pool, String tableName) {
     }
   }
 
+  /**
+   * As in PostgreSQL, a prepared statement would fail its transaction if it has gained a column.
+   */
+  private static Rows selectUnprepared(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return decodeRows(statement.executeQuery(sql), sql);
+    }
+  }
+
   private static Rows selectRows(Connection connection, String sql) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql);
-        ResultSet result = statement.executeQuery()) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return decodeRows(statement.executeQuery(), sql);
+    }
+  }
+
+  private static Rows decodeRows(ResultSet result, String sql) throws SQLException {
+    try (result) {
       int columnCount = result.getMetaData().getColumnCount();
       List<TeamRow> rows = new ArrayList<>();
       while (result.next()) {
