@@ -10,7 +10,7 @@ waited for a pass, or the store had answered the completion of an upload with th
 **Fix.** The record travels in parts of 1 MiB, which the running job collects in the catalog. A replicated file was rejected, because the catalog's
 transitions do no I/O. The [joint cut](../design/joint-backup-cut.md) has every table. A restore no longer demands a reference table that its backup lacks, because
 the rows matter more than the next pass, which fails with the table's name. A completion needs an ETag, and is repeated otherwise. If the
-upload has already ended, the object's size decides.
+upload has already ended, a random token in the object's metadata decides. The first version compared the size, which an earlier object can have too.
 
 **Cost.** A record of over 4 MiB can be restored only after `cluster upgrade finalize`.
 

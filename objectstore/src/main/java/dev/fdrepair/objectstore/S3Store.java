@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ final class S3Store implements ObjectStore {
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(15);
 
   private static final int MAX_COMPLETION_ATTEMPTS = 3;
+  private static final String TOKEN_NAME = "upload-token";
 
   private final String bucket;
 
@@ -112,13 +115,16 @@ final class S3Store implements ObjectStore {
                       createBody(part, length)));
       return;
     }
+    Map<String, String> token = Map.of(TOKEN_NAME, UUID.randomUUID().toString());
     String uploadId =
         callStore(
                 key,
-                () -> client.createMultipartUpload(request -> request.bucket(bucket).key(name)))
+                () ->
+                    client.createMultipartUpload(
+                        request -> request.bucket(bucket).key(name).metadata(token)))
             .uploadId();
     try {
-      uploadParts(key, uploadId, part, content);
+      confirmUpload(key, uploadId, uploadParts(key, uploadId, part, content), token);
     } catch (IOException | RuntimeException failure) {
       try {
         client.abortMultipartUpload(request -> request.bucket(bucket).key(name).uploadId(uploadId));
@@ -193,18 +199,17 @@ final class S3Store implements ObjectStore {
   }
 
   /** {@code buffer} has the first part, and is reused for the others. */
-  private void uploadParts(String key, String uploadId, byte[] buffer, InputStream content)
-      throws IOException {
+  private List<CompletedPart> uploadParts(
+      String key, String uploadId, byte[] buffer, InputStream content) throws IOException {
     String name = resolveKey(key);
     List<CompletedPart> parts = new ArrayList<>();
-    long byteCount = 0;
     for (int length = buffer.length;
         length > 0;
         length = content.readNBytes(buffer, 0, PART_BYTES)) {
       int partNumber = parts.size() + 1;
       RequestBody body = createBody(buffer, length);
       String md5 = computeMd5(buffer, length);
-      byteCount += length;
+
       String tag =
           callStore(
                   key,
@@ -221,13 +226,25 @@ final class S3Store implements ObjectStore {
               .eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
     }
+    return parts;
+  }
+
+  /**
+   * An attempt whose response was lost may have ended the upload, which the object's token shows.
+   */
+  private void confirmUpload(
+      String key, String uploadId, List<CompletedPart> parts, Map<String, String> token)
+      throws IOException {
     try {
       completeUpload(key, uploadId, parts);
     } catch (NoSuchFileException unknownUpload) {
-      // An attempt whose response was lost may have ended the upload.
-      if (!findReadableSize(key).equals(OptionalLong.of(byteCount))) {
+      if (findMetadata(key)
+          .filter(object -> object.metadata().entrySet().containsAll(token.entrySet()))
+          .isEmpty()) {
         throw new IOException(
-            describeKey(key) + ": the store has discarded the upload", unknownUpload);
+            describeKey(key)
+                + ": the store has ended the upload without confirming it, so the object may be missing or an earlier one",
+            unknownUpload);
       }
     }
   }

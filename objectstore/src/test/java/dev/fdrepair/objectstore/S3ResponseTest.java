@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class S3ResponseTest {
 
   private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
   private final Queue<String> putChecksums = new ConcurrentLinkedQueue<>();
+  private final Map<String, String> uploadMetadata = new ConcurrentHashMap<>();
   private final HttpServer server;
   private final ObjectStore store;
 
@@ -101,15 +103,19 @@ class S3ResponseTest {
   }
 
   @Test
-  void uploadThatHasEndedSucceedsOnlyIfItsObjectExists() throws IOException {
-    var metadata =
-        new Response(200, "", Map.of("Content-Length", Integer.toString(S3Store.PART_BYTES)));
-    responses.addAll(List.of(UPLOAD_START, PART, createError("NoSuchUpload"), metadata));
+  void uploadThatHasEndedSucceedsOnlyIfTheObjectIsItsOwn() throws IOException {
+    responses.addAll(
+        List.of(
+            UPLOAD_START,
+            PART,
+            createError("NoSuchUpload"),
+            new Response(200, "", uploadMetadata)));
     putLargeObject();
 
+    var earlierObject = new Response(200, "", Map.copyOf(uploadMetadata));
     responses.addAll(
-        List.of(UPLOAD_START, PART, createError("NoSuchUpload"), new Response(404, ""), EMPTY));
-    assertThatThrownBy(this::putLargeObject).hasMessageContaining("discarded the upload");
+        List.of(UPLOAD_START, PART, createError("NoSuchUpload"), earlierObject, EMPTY));
+    assertThatThrownBy(this::putLargeObject).hasMessageContaining("without confirming");
   }
 
   @Test
@@ -143,6 +149,9 @@ class S3ResponseTest {
       exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
       Optional.ofNullable(exchange.getRequestHeaders().getFirst("Content-MD5"))
           .ifPresent(putChecksums::add);
+      String tokenHeader = "x-amz-meta-upload-token";
+      Optional.ofNullable(exchange.getRequestHeaders().getFirst(tokenHeader))
+          .ifPresent(token -> uploadMetadata.put(tokenHeader, token));
       Response response = responses.remove();
       response.headers.forEach(exchange.getResponseHeaders()::set);
       byte[] body = response.body.getBytes(UTF_8);
