@@ -219,7 +219,10 @@ public final class TableSnapshot {
         layers,
         mergeOnFirstUse(
             layers,
-            () -> rows.get().withSegments(TransientRowOrder.sortRows(files, getSegments()))));
+            () ->
+                rows.get()
+                    .withSegments(
+                        TransientRowOrder.sortRows(files, layers.base(), getSegments()))));
   }
 
   public List<TableSegment> getSegments() {
