@@ -58,7 +58,7 @@ Later runs are in [the check of resizing](../measurements/resizing-check.md).
 ## Open
 
 - The rate limit of 16 MB/s per core, and its effect on the requests, are not measured. It covers only segments.
-- A new group starts only with all of its initial replicas. If one of their nodes dies just then, the split waits for it, or for `declare-lost`.
+- A new group starts without one initial replica once that has been [rebuilt](../bugs/split-waits-for-dead-node.md). If two of them die just then, the split waits for one.
 - Paged reads of logs, decisions and changes do not continue across the commit.
 - An aborted split leaves empty tables on the new groups until it is repeated.
 - A promoted survivor of the controller that has missed a split refuses the table, which must be dropped and restored.
