@@ -1,4 +1,4 @@
-# A proxy lost its `pgpass` lines when a node moved (partly fixed)
+# A proxy lost its `pgpass` lines when a node moved
 
 **Found by** a developer, as a limit of [an earlier fix](pgpass-takes-foreign-wildcard.md).
 
@@ -8,7 +8,8 @@
 
 **Fix.** `replace-node` has the previous configuration, and removes only the lines of its addresses.
 
-**Open.** After a manual edit of `cluster.properties`, nothing records the previous addresses. Keeping all lines would offer the passwords to
-whichever server takes over a former address, and the order of the lines is the operator's. So the proxy's lines are still removed.
+After a manual edit of `cluster.properties`, nothing recorded the previous addresses. Keeping all lines would offer the passwords to
+whichever server takes over a former address, and the order of the lines is the operator's. Every command therefore records the nodes' addresses in `pgpass.addresses`.
+A directory that is edited before its first command of this release has no record yet, and still follows the earlier rule.
 
-**Tests.** In `PgpassProxyTest`, `replacedNodeKeepsTheProxyLines` failed without the fix, and `editedAddressKeepsTheProxyLines` is an expected failure.
+**Tests.** In `PgpassProxyTest`, `replacedNodeKeepsTheProxyLines` and `editedAddressKeepsTheProxyLines` each failed without their part of the fix.

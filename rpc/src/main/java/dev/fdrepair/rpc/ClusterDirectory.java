@@ -5,6 +5,7 @@ import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.ClusterConfig.NodeState;
@@ -41,6 +42,8 @@ import java.util.stream.Stream;
  *   <li>{@code cluster.properties}: the format version and the {@link ClusterConfig}
  *   <li>{@code ROLE.password}: one random password per {@link Role}
  *   <li>{@code pgpass}: the client roles' passwords for each node, in PostgreSQL's format
+ *   <li>{@code pgpass.addresses}: the addresses of those lines, unlike any that an operator has
+ *       added
  *   <li>{@code cluster.crt}, {@code cluster.key}: the nodes' TLS certificate and private key
  *   <li>{@code ROLE.alternate.password}, {@code alternate.crt}: optional, and also accepted
  * </ul>
@@ -77,6 +80,7 @@ public record ClusterDirectory(Path path) {
     directory.writePasswords();
     directory.writePrivateFile(
         directory.getPgpassFile(), directory.readPgpass(config).formatInitialText());
+    directory.recordPgpassAddresses(directory.readPgpass(config));
     TlsIdentity identity =
         TlsIdentity.generate(nodes.stream().map(node -> node.address().host()).distinct().toList());
     directory.writePrivateFile(directory.getCertificateFile(), identity.certificatePem());
@@ -161,6 +165,7 @@ public record ClusterDirectory(Path path) {
     writePrivateFile(getConfigFile(), text.toString());
     if (Files.exists(getPgpassFile())) {
       writePrivateFile(getPgpassFile(), readPgpass(config).formatText(readPgpass(previous)));
+      recordPgpassAddresses(readPgpass(config));
     }
   }
 
@@ -173,7 +178,11 @@ public record ClusterDirectory(Path path) {
       ClusterConfig config = readConfig();
       Pgpass pgpass = readPgpass(config);
       if (!pgpass.isCurrent()) {
-        writePrivateFile(getPgpassFile(), pgpass.formatText());
+        writePrivateFile(getPgpassFile(), pgpass.formatText(readPgpassAddresses()));
+      }
+      // Every command runs this, also one that frees space.
+      if (!DiskReserve.isFull(DISK, path)) {
+        recordPgpassAddresses(pgpass);
       }
     }
   }
@@ -229,6 +238,21 @@ public record ClusterDirectory(Path path) {
 
   private Path getPgpassFile() {
     return path.resolve("pgpass");
+  }
+
+  private Path getPgpassAddressFile() {
+    return path.resolve("pgpass.addresses");
+  }
+
+  private List<String> readPgpassAddresses() {
+    Path file = getPgpassAddressFile();
+    return Files.isReadable(file) ? readFile(file).lines().toList() : List.of();
+  }
+
+  private void recordPgpassAddresses(Pgpass pgpass) {
+    if (!readPgpassAddresses().equals(pgpass.getAddresses())) {
+      writePrivateFile(getPgpassAddressFile(), String.join("\n", pgpass.getAddresses()) + "\n");
+    }
   }
 
   private void writePasswords() {

@@ -75,12 +75,29 @@ final class Pgpass {
     return formatLines(listStoredRoles()).allMatch(Set.copyOf(lines)::contains);
   }
 
-  /** Returns the adapted file. A role whose lines an operator has removed stays absent. */
-  String formatText() {
-    return formatFile(listStoredRoles(), this::isClusterAddress);
+  List<String> getAddresses() {
+    return addresses;
   }
 
-  /** Like {@link #formatText()}, but the former addresses are those of {@code previous}. */
+  /**
+   * Returns the adapted file. A role whose lines an operator has removed stays absent.
+   *
+   * @param recordedAddresses what {@link #getAddresses} was for the file. If they show no move, the
+   *     file is from an earlier release or another directory, and its lines must show the former
+   *     addresses.
+   */
+  String formatText(List<String> recordedAddresses) {
+    return formatFile(
+        listStoredRoles(),
+        recordedAddresses.isEmpty() || recordedAddresses.equals(addresses)
+            ? this::isClusterAddress
+            : address ->
+                addresses.contains(address)
+                    || recordedAddresses.contains(address)
+                    || (address.equals("*:*") && isClusterAddress(address)));
+  }
+
+  /** Like {@link #formatText(List)}, but the former addresses are those of {@code previous}. */
   String formatText(Pgpass previous) {
     return formatFile(
         listStoredRoles(),

@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
@@ -43,7 +42,6 @@ class PgpassProxyTest {
 
     cluster.migratePgpass();
 
-    assertThat(pgpassFile).content().contains("db2:").doesNotContain("db1:");
-    expectFailure("proxy:7401", () -> assertThat(pgpassFile).hasContent(expectedText));
+    assertThat(pgpassFile).hasContent(expectedText);
   }
 }

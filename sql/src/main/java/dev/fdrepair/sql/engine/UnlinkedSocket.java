@@ -26,13 +26,21 @@ record UnlinkedSocket(ServerSocketChannel server, Path address) {
 
   /** The socket has a file in {@code directory} only during this call. */
   static UnlinkedSocket open(Path directory) throws IOException {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      // Other systems have no path for a descriptor, so the file stays in the working directory.
+      Path file = Path.of("socket");
+      return new UnlinkedSocket(bindSocket(file), file.toAbsolutePath());
+    }
     Path file = openDescriptor(directory).resolve("socket");
-    ServerSocketChannel server =
-        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
-            .bind(UnixDomainSocketAddress.of(file), BACKLOG);
+    ServerSocketChannel server = bindSocket(file);
     Path address = openDescriptor(file);
     Files.delete(file);
     return new UnlinkedSocket(server, address);
+  }
+
+  private static ServerSocketChannel bindSocket(Path file) throws IOException {
+    return ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+        .bind(UnixDomainSocketAddress.of(file), BACKLOG);
   }
 
   /** Returns a path of {@code file} that is valid until this process ends. */

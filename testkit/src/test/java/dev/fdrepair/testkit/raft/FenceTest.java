@@ -1,12 +1,12 @@
 package dev.fdrepair.testkit.raft;
 
-import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -108,9 +108,32 @@ class FenceTest {
 
     fillAndFreeLeaderDisk();
 
-    String description = "leaders after space is freed";
-    expectFailure(
-        description, () -> assertThat(cluster.streamLeaders()).as(description).isNotEmpty());
+    assertRecovery();
+    fillAndFreeLeaderDisk();
+    assertRecovery();
+    cluster.startNode(2);
+    cluster.assertConvergence();
+  }
+
+  /** Only the killed node has the last commands after the files have been replaced. */
+  @Test
+  void stoppedReplicaDoesNotTrustOldFilesWithinItsProcess() {
+    startCluster(3, 3);
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    network.isolateEndpoint(1);
+    cluster.commitCommands(10);
+    cluster.processes[2].kill();
+    cluster.disks[0].setCapacityBytes(cluster.disks[0].getUsedBytes());
+    var _ = cluster.proposeCommand(0);
+    cluster.waitUntil(() -> cluster.getStatus(0).state() == ReplicaState.FAILED);
+
+    cluster.disks[0].setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+    for (Path file : oldDisk.listFiles()) {
+      cluster.disks[0].mount().writeFileAtomically(file, oldDisk.mount().readFile(file));
+    }
+    network.healPartition();
+
     assertGroupWaitsForNode2(ReplicaState.AWAITING_REPORTS);
   }
 

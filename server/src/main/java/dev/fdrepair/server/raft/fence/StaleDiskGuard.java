@@ -38,12 +38,16 @@ import java.util.concurrent.CompletableFuture;
  * none, no log is complete, so the replica neither votes nor campaigns.
  */
 public final class StaleDiskGuard {
-  /** How long {@link RaftOptions#trustDisk} waits for the members that are still reachable. */
+  /**
+   * How long a trusted disk, see {@link RaftOptions#trustDisk} and {@link EarlierRun}, waits for
+   * the members that are still reachable.
+   */
   private static final Duration TRUST_DISK_DELAY = Duration.ofSeconds(3);
 
   private final GroupContext context;
   private final Peers peers;
   private final ReplicaId owner;
+  private final boolean continuesEarlierRun;
   private final boolean mayTrustDisk;
   private final long startNanos;
   private final Map<Integer, Report> reportsByNode = new TreeMap<>();
@@ -63,13 +67,21 @@ public final class StaleDiskGuard {
 
   private boolean usesFence;
 
-  public StaleDiskGuard(GroupContext context, Peers peers, ReplicaId owner, Report localReport) {
+  public StaleDiskGuard(
+      GroupContext context,
+      Peers peers,
+      ReplicaId owner,
+      Report localReport,
+      boolean continuesEarlierRun) {
+    this.continuesEarlierRun = continuesEarlierRun;
     this.context = context;
     this.peers = peers;
     this.owner = owner;
     this.dataLoss = new DataLoss(context.group(), context.membership(), peers, reportsByNode);
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
-    this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
+    this.mayTrustDisk =
+        (continuesEarlierRun || context.options().trustDisk())
+            && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
     reportsByNode.put(
         context.localNode(), peers.mergeRemovalReport(localReport.toBuilder()).build());
@@ -250,6 +262,10 @@ public final class StaleDiskGuard {
   /** Whether the replica may start to exchange Raft messages. */
   public boolean canResume() {
     return getMissingNodes().isEmpty() || (isDiskTrusted() && divergedNodes.isEmpty());
+  }
+
+  boolean continuesEarlierRun() {
+    return continuesEarlierRun;
   }
 
   private boolean isDiskTrusted() {

@@ -350,7 +350,12 @@ public final class GroupHost<R> {
       return;
     }
     var guard =
-        new StaleDiskGuard(context, peers, id, createLocalReport(context.localNode()).build());
+        new StaleDiskGuard(
+            context,
+            peers,
+            id,
+            createLocalReport(context.localNode()).build(),
+            /* continuesEarlierRun= */ false);
     guard.collectReports(() -> {
       boolean isCandidateCurrent =
           guard.hasReport(message.getSender().getNode())

@@ -8,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.server.raft.fence.EarlierRun;
 import dev.fdrepair.server.raft.fence.StaleDiskGuard;
 import dev.fdrepair.server.raft.group.GroupContext;
 import dev.fdrepair.server.raft.group.ReplicaParts;
@@ -87,6 +88,11 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
 
   /** The guard of the latest start. */
   private @Nullable StaleDiskGuard lastGuard;
+
+  private @Nullable EarlierRun earlierRun;
+
+  /** Whether the current instance has stored its fences, and may have sent a message. */
+  private boolean hasStartedInstance;
 
   private sealed interface Phase<R> {}
 
@@ -372,6 +378,7 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private void openLog() {
     parts.files().prepareDirectory();
     if (canDiscardLog) {
+      earlierRun = null;
       LOGGER.warn("{} discards its damaged state and copies the leader's", context.group());
       // A peer has every commit of this replica, so it has lost none.
       LogStore.discard(
@@ -455,7 +462,11 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
           .completePromotion(openLog, parts.id(), context.membership().getLocalStartNumber());
       lastGuard =
           new StaleDiskGuard(
-              context, parts.peers(), parts.id(), openLog.createReport(parts.id()).build());
+              context,
+              parts.peers(),
+              parts.id(),
+              openLog.createReport(parts.id()).build(),
+              earlierRun != null && earlierRun.isContinuedBy(openLog));
       phase = new AwaitingReports<>(openLog, lastGuard);
     });
     runMaintenance();
@@ -502,6 +513,7 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private void discardOldCopy() {
     LOGGER.warn("{} is an old copy; replacing its log with the leader's", context.group());
     stop(new Stopped<>());
+    earlierRun = null;
     LogStore.discard(context.disk(), parts.directory(), /* startNumber= */ 0);
     openLog();
   }
@@ -519,8 +531,10 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     openLog.flush();
     openLog.writeTerm(guard.chooseResumeTerm(parts.id()), null);
     var instance = new RaftInstance<>(parts, openLog, guard, this);
+    hasStartedInstance = false;
     phase = new Running<>(instance);
     instance.start();
+    hasStartedInstance = true;
   }
 
   private void runOrFail(Runnable action) {
@@ -570,6 +584,14 @@ public final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private void stop(Phase<R> nextPhase) {
     if (phase instanceof Running<R>(var instance)) {
       instance.stop();
+      if (hasStartedInstance) {
+        LogStore lastLog = Objects.requireNonNull(log);
+        earlierRun =
+            new EarlierRun(
+                lastLog.getMetadata(),
+                lastLog.getFlushedLogEnd(),
+                Objects.requireNonNull(lastGuard));
+      }
     }
     phase = nextPhase;
     // The log may be discarded, and with it a member change that makes these fences unusable.

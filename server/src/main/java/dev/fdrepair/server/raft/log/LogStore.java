@@ -63,6 +63,9 @@ public final class LogStore implements RaftStore, AutoCloseable {
 
   private long truncatedPosition;
 
+  /** The log's end at the last flush. No later entry has been acknowledged. */
+  private EntryId flushedLogEnd = EntryId.getDefaultInstance();
+
   private record LogSummary(EntryId logEnd, List<MemberList> memberLists) {}
 
   /**
@@ -127,6 +130,10 @@ public final class LogStore implements RaftStore, AutoCloseable {
     return entries.isEmpty()
         ? EntryIds.of(getSnapshot().getTerm(), getSnapshot().getPosition())
         : EntryIds.of(entries.getLast().getTerm(), entries.getLast().getPosition());
+  }
+
+  public EntryId getFlushedLogEnd() {
+    return flushedLogEnd;
   }
 
   /** Returns the size of the active log file, whose entries are also on the heap. */
@@ -279,6 +286,7 @@ public final class LogStore implements RaftStore, AutoCloseable {
   public void startLogFile(Snapshot snapshot, List<Entry> laterEntries) {
     log.finishFile();
     log = createLogFile(snapshot, laterEntries);
+    flushedLogEnd = getLogEnd();
     summary = summarizeLog();
     sealPreviousFile();
     sealedName = createSealedName();
@@ -302,6 +310,7 @@ public final class LogStore implements RaftStore, AutoCloseable {
   public void flush() {
     try {
       log.flush();
+      flushedLogEnd = getLogEnd();
     } catch (Error failure) {
       log.close();
       throw new FdRepairException(
