@@ -33,6 +33,11 @@ One million rows on three nodes of one machine, whose load average was near 100.
 | The same where no cell is a date | 225-244 | 325-348 |
 | `WHERE n > 500::float8`, which is no longer a shard's filter | 52-68 | 106-145 |
 
+## Checks
+
+13,849 new random queries over 200 rows, half of them with binary results, had PostgreSQL 15's results. They drew dirty cells, NULL arrays, extreme dates and mixed-case names.
+On one new node and two of 0.3.0, queries with the new parsers ran over a million rows. That was a manual check; no test covers it.
+
 ## Wrong guesses
 
 - I evaluated the subject of `BETWEEN` once, like that of `CASE`. PostgreSQL evaluates it twice, so I removed that again.
