@@ -10,6 +10,9 @@ completes no handshake with Ed25519, which the check took for a wrong key, and o
 
 **Fix.** Every node checks the files. The check names a type of key other than RSA and EC, also in `alternate.crt`, so the first step reports it.
 
+A first version also refused to start a loopback node without the files, which 0.3.0 allows. `ResizeProcessTest` found that. Such a node starts again,
+and checks the files once it has both.
+
 **Cost.** A loopback node loads the TLS library and runs one handshake in memory at its start. That was not timed.
 
 **Test.** `CredentialsTest`.

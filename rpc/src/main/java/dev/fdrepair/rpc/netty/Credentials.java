@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
 import io.netty.handler.ssl.SslContext;
 import java.io.UncheckedIOException;
@@ -29,7 +30,8 @@ public final class Credentials {
 
   private final ClusterDirectory directory;
   private final List<Role> roles;
-  private final boolean servesTls;
+  private final boolean isNode;
+  private volatile boolean servesTls;
   private volatile Map<Role, List<String>> passwordsByRole;
   private volatile Tls tls;
   private volatile String reloadFailure = "";
@@ -50,24 +52,28 @@ public final class Credentials {
     }
   }
 
-  private Credentials(ClusterDirectory directory, List<Role> roles, boolean servesTls) {
+  private Credentials(
+      ClusterDirectory directory, List<Role> roles, boolean isNode, boolean requiresTls) {
     this.directory = directory;
     this.roles = roles;
-    this.servesTls = servesTls;
+    this.isNode = isNode;
+    this.servesTls = requiresTls;
     this.passwordsByRole = readPasswords();
-    this.tls = createTls(TlsFiles.read(directory));
+    adoptFiles(TlsFiles.read(directory));
   }
 
   static Credentials readForClient(ClusterDirectory directory, Role role) {
-    return new Credentials(directory, List.of(role), false);
+    return new Credentials(directory, List.of(role), /* isNode= */ false, /* requiresTls= */ false);
   }
 
   /**
-   * Throws INVALID_INPUT if a node could not serve with the files. One with a loopback address
-   * needs them too, because its SQL port offers TLS.
+   * Throws INVALID_INPUT if a node at {@code address} could not serve with the files. One with a
+   * loopback address may lack the certificate or the key. If it has both, its SQL port offers TLS
+   * with them.
    */
-  static Credentials readForNode(ClusterDirectory directory) {
-    return new Credentials(directory, List.of(Role.values()), true);
+  static Credentials readForNode(ClusterDirectory directory, NodeAddress address) {
+    return new Credentials(
+        directory, List.of(Role.values()), /* isNode= */ true, address.requiresTls());
   }
 
   /**
@@ -77,7 +83,7 @@ public final class Credentials {
     return passwordsByRole.getOrDefault(role, List.of());
   }
 
-  /** Returns when the presented certificate expires, unless this process is a client. */
+  /** Returns when the presented certificate expires, unless the process serves without TLS. */
   public Optional<Instant> findExpiryTime() {
     return servesTls ? Optional.of(tls.expiryTime().get()) : Optional.empty();
   }
@@ -115,7 +121,7 @@ public final class Credentials {
       passwordsByRole = readPasswords();
       TlsFiles files = TlsFiles.read(directory);
       if (!files.equals(tls.files())) {
-        tls = createTls(files);
+        adoptFiles(files);
         LOGGER.info("Reloaded {}", files);
       }
       reloadFailure = "";
@@ -148,12 +154,15 @@ public final class Credentials {
     return Maps.toMap(roles, directory::readAcceptedPasswords);
   }
 
-  private Tls createTls(TlsFiles files) {
+  private void adoptFiles(TlsFiles files) {
     var created = new Tls(files);
-    if (servesTls) {
+    boolean isServed =
+        servesTls || (isNode && !files.certificate().isEmpty() && !files.privateKey().isEmpty());
+    if (isServed) {
       var _ = created.server().get();
       var _ = created.client().get();
     }
-    return created;
+    tls = created;
+    servesTls = isServed;
   }
 }

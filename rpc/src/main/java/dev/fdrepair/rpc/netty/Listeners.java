@@ -26,7 +26,7 @@ public final class Listeners implements AutoCloseable {
 
   /** Reads the credentials once. */
   public Listeners(ClusterDirectory directory, NodeAddress address) {
-    this(Credentials.readForNode(directory), address);
+    this(Credentials.readForNode(directory, address), address);
   }
 
   public Listeners(Credentials credentials, NodeAddress address) {

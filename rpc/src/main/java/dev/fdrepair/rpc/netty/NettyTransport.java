@@ -66,7 +66,7 @@ public final class NettyTransport implements Transport {
     this.credentials =
         localNode == null
             ? Credentials.readForClient(directory, role)
-            : Credentials.readForNode(directory);
+            : Credentials.readForNode(directory, addresses.getAddress(localNode.nodeId()));
     this.authenticator =
         new Authenticator(
             credentials,

@@ -56,13 +56,29 @@ class CredentialsTest {
         directory.getCertificateFile(),
         StandardCopyOption.REPLACE_EXISTING);
 
-    assertThatThrownBy(() -> Credentials.readForNode(directory))
+    assertThatThrownBy(() -> Credentials.readForNode(directory, ADDRESS))
         .hasMessageContainingAll("cluster.key is not the private key", "cluster.crt");
   }
 
   @Test
+  void onlyALoopbackNodeStartsWithoutTheFiles() throws IOException {
+    Files.delete(directory.getCertificateFile());
+    Files.delete(directory.getPrivateKeyFile());
+
+    assertThatThrownBy(() -> Credentials.readForNode(directory, new NodeAddress("127.1", 7400)))
+        .hasMessageContaining("missing");
+    Credentials credentials = Credentials.readForNode(directory, ADDRESS);
+    assertThat(credentials.describeProblem()).isEmpty();
+
+    Files.copy(other.getCertificateFile(), directory.getCertificateFile());
+    Files.copy(other.getPrivateKeyFile(), directory.getPrivateKeyFile());
+    credentials.reloadFiles();
+    assertThat(credentials.findExpiryTime()).isPresent();
+  }
+
+  @Test
   void halfReplacedIdentityIsReportedAndNotUsed() throws IOException {
-    Credentials credentials = Credentials.readForNode(directory);
+    Credentials credentials = Credentials.readForNode(directory, ADDRESS);
     SslContext initialContext = credentials.getServerContext();
 
     Files.copy(
@@ -85,7 +101,7 @@ class CredentialsTest {
 
   @Test
   void unsupportedKeyTypeIsReportedInTheFirstStepOfARenewal() throws IOException {
-    Credentials credentials = Credentials.readForNode(directory);
+    Credentials credentials = Credentials.readForNode(directory, ADDRESS);
 
     Files.writeString(directory.getAlternateCertificateFile(), ED25519_CERTIFICATE);
     credentials.reloadFiles();
@@ -102,7 +118,7 @@ class CredentialsTest {
     Files.writeString(directory.getCertificateFile(), identity.certificatePem());
     Files.writeString(directory.getPrivateKeyFile(), identity.privateKeyPem());
 
-    assertThat(Credentials.readForNode(directory).describeProblem().orElseThrow())
+    assertThat(Credentials.readForNode(directory, ADDRESS).describeProblem().orElseThrow())
         .contains(expectedText);
   }
 }
