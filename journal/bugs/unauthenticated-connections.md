@@ -14,8 +14,10 @@ Those that have sent over 4 KiB have a smaller bound of their own. A single boun
 closed an ordinary client of the same host after a quarter of a second, which a starting JVM can need. The HTTP port closes after a failed expectation,
 decodes nothing after the first request, and starts a thread only for an authenticated one. A node logs at most 100 refusals a minute.
 
+Clients with a password had no bound on their RPC connections either, which was found by reading. They now have one, and get `OVERLOADED` beyond it.
+
 **Cost.** One volatile read for each read of a socket. A flood from a client's own host can still close that client's login if it is slower than
 the port's whole allowance of new connections.
 
-**Test.** `PendingLoginsTest`, `NettyTransportTest.incompleteHandshakesAreBounded`, `EndpointsProcessTest.pipelinedExpectationsGetOneResponse` and
+**Test.** `PendingLoginsTest`, `NettyTransportTest.incompleteHandshakesAreBounded` and `clientsBeyondTheLimitAreRefusedUntilOneLeaves`, `EndpointsProcessTest.pipelinedExpectationsGetOneResponse` and
 `idleSocketsWithoutAPasswordExcludeNoClient`.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +108,30 @@ class NettyTransportTest {
       assertThat(oldestSocket.getInputStream().readAllBytes()).isNotEmpty();
       assertThat(cluster.connectClient(Role.WRITER).call(0, ECHO, REQUEST, TIMEOUT).join())
           .isEqualTo(REQUEST);
+    }
+  }
+
+  @Test
+  void clientsBeyondTheLimitAreRefusedUntilOneLeaves() throws Exception {
+    startCluster("127.0.0.1");
+    cluster.transports.getFirst().close();
+    cluster.transports.add(
+        NettyTransport.startNode(
+            cluster.directory, 0, cluster.dispatchers.getFirst(), new MemoryBudget(256 << 10)));
+    List<Transport> clients =
+        Stream.generate(() -> cluster.connectClient(Role.WRITER)).limit(3).toList();
+    for (Transport client : clients.subList(0, 2)) {
+      assertThat(client.call(0, ECHO, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+    }
+
+    assertFailure(clients.getLast().call(0, ECHO, REQUEST, TIMEOUT), ErrorCode.OVERLOADED);
+
+    clients.getFirst().close();
+    for (int attempt = 0;
+        clients.getLast().call(0, ECHO, REQUEST, TIMEOUT).exceptionally(_ -> null).join() == null;
+        attempt++) {
+      assertThat(attempt).isLessThan(600);
+      Thread.sleep(100);
     }
   }
 

@@ -20,6 +20,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final Dispatcher dispatcher;
   private final Challenge challenge;
 
+  /** Bounds the connections of clients. Those of other nodes are never refused. */
+  private final Semaphore clientPermits;
+
   /** Holds a client's incomplete request and its unsent responses. */
   private final MemoryAccount memory;
 
@@ -62,7 +66,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       PeerCheck peerCheck,
       Dispatcher dispatcher,
       int nodeId,
+      Semaphore clientPermits,
       MemoryAccount memory) {
+    this.clientPermits = clientPermits;
     this.memory = memory;
     this.resources = resources;
     this.authenticator = authenticator;
@@ -151,6 +157,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     checkedEpoch = peerCheck.getShardMapEpoch();
     ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
     TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
+    if (!hello.getRole().equals(Role.NODE.name())) {
+      admitClient(channel);
+    }
     role = Role.valueOf(hello.getRole());
     callerHello =
         hello.toBuilder().setAddresses(ADDRESS_LISTS.intern(hello.getAddresses())).build();
@@ -175,6 +184,16 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
                   }
                   channel.writeAndFlush(acceptance);
                 }));
+  }
+
+  private void admitClient(Channel channel) {
+    if (!clientPermits.tryAcquire()) {
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED,
+          "node %d has reached its limit on the connections of clients; share one client in each process"
+              .formatted(challenge.getNodeId()));
+    }
+    channel.closeFuture().addListener(_ -> clientPermits.release());
   }
 
   private static FdRepairException logInternalFailure(Throwable cause) {

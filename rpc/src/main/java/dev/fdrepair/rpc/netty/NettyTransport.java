@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.netty;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
@@ -26,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ public final class NettyTransport implements Transport {
   private static final long HEAP_BYTES_PER_LOGIN = 128 << 10;
 
   private static final long HEAP_BYTES_PER_TLS_LOGIN = 512 << 10;
+
+  /** A client's connection holds buffers of up to a quarter of this outside every pool. */
+  private static final long HEAP_BYTES_PER_CLIENT = 128 << 10;
 
   /** Every node of a large cluster may connect at once, for each traffic class. */
   private static final long MAX_LOGIN_COUNT = 8_192;
@@ -196,6 +201,12 @@ public final class NettyTransport implements Transport {
         new PendingLogins(
             Math.min(MAX_LOGIN_COUNT, memory.getHeapBytes() / bytesPerLogin),
             memory.getHeapBytes());
+    var clientPermits =
+        new Semaphore(
+            Ints.saturatedCast(
+                Math.min(
+                    memory.getHeapBytes() / HEAP_BYTES_PER_CLIENT,
+                    PendingLogins.getMaxFileDescriptorCount() / 2)));
     ChannelResources.bindPort(
         resources.getGroup(TrafficClass.BULK),
         address.getBindAddress(address.port()),
@@ -213,6 +224,7 @@ public final class NettyTransport implements Transport {
                       peerCheck,
                       dispatcher,
                       nodeId,
+                      clientPermits,
                       memory.openAccount(MemoryPool.REQUESTS)));
         });
   }

@@ -42,7 +42,9 @@ public final class PendingLogins {
   private final BoundedLogins largeLogins;
 
   public PendingLogins(long maxLoginCount, long heapBytes) {
-    this.logins = new BoundedLogins(Math.min(maxLoginCount, getFileDescriptorShare()));
+    this.logins =
+        new BoundedLogins(
+            Math.min(maxLoginCount, getMaxFileDescriptorCount() / FILE_DESCRIPTORS_PER_LOGIN));
     this.largeLogins = new BoundedLogins(heapBytes / HEAP_BYTES_PER_LARGE_LOGIN);
   }
 
@@ -69,9 +71,9 @@ public final class PendingLogins {
     }
   }
 
-  private static long getFileDescriptorShare() {
+  static long getMaxFileDescriptorCount() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? system.getMaxFileDescriptorCount() / FILE_DESCRIPTORS_PER_LOGIN
+        ? system.getMaxFileDescriptorCount()
         : Long.MAX_VALUE;
   }
 
