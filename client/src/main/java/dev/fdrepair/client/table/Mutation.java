@@ -90,14 +90,6 @@ public final class Mutation {
     return key;
   }
 
-  Mutation copyMutation() {
-    var copy = new Mutation(kind, key);
-    copy.cells.putAll(cells);
-    copy.condition = condition;
-    copy.skippable = skippable;
-    return copy;
-  }
-
   RowMutation toMessage(Schema schema) {
     // A row that an earlier release stored under an invalid key can be updated and deleted.
     if (kind == Kind.PUT || kind == Kind.INSERT) {

@@ -1,10 +1,13 @@
 package dev.fdrepair.client.table;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.core.FdRepairException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mutations of any rows of any tables of one client, which apply atomically and in order:
@@ -26,8 +30,16 @@ import java.util.function.BinaryOperator;
 public final class WriteBatch {
   private final List<TableMutations> groups = new ArrayList<>();
 
+  /**
+   * An invalid mutation fails the commit, so that an asynchronous write reports it in its future.
+   */
+  private @Nullable FdRepairException encodingFailure;
+
   private record TableMutations(
-      TableContext table, ViewSelector requiredView, List<Mutation> mutations) {}
+      TableContext table, ViewSelector requiredView, List<EncodedMutation> mutations) {}
+
+  /** It is immutable, and takes a fraction of the heap of a copied {@link Mutation}. */
+  private record EncodedMutation(Key key, RowMutation message) {}
 
   private record PartKey(long tableId, int shard) {}
 
@@ -53,13 +65,16 @@ public final class WriteBatch {
   public WriteResult commit() {
     return groups.isEmpty()
         ? commitAsync().resultNow()
-        : groups.getFirst().table().awaitWrite(() -> commitGroups(groups));
+        : groups.getFirst().table().awaitWrite(this::commitAsync);
   }
 
   /** Has the timeout of the first table. */
   public CompletableFuture<WriteResult> commitAsync() {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(true, List.of()));
+    }
+    if (encodingFailure != null) {
+      return CompletableFuture.failedFuture(encodingFailure);
     }
     // The caller may add further groups, which a split makes this commit read again.
     return commitGroups(List.copyOf(groups));
@@ -95,9 +110,15 @@ public final class WriteBatch {
   private WriteBatch addAll(
       TableContext table, ViewSelector requiredView, List<Mutation> mutations) {
     if (!mutations.isEmpty()) {
-      groups.add(
-          new TableMutations(
-              table, requiredView, mutations.stream().map(Mutation::copyMutation).toList()));
+      List<EncodedMutation> encoded = new ArrayList<>(mutations.size());
+      groups.add(new TableMutations(table, requiredView, encoded));
+      try {
+        for (Mutation mutation : mutations) {
+          encoded.add(new EncodedMutation(mutation.getKey(), mutation.toMessage(table.schema())));
+        }
+      } catch (FdRepairException failure) {
+        encodingFailure = requireNonNullElse(encodingFailure, failure);
+      }
     }
     return this;
   }
@@ -112,10 +133,10 @@ public final class WriteBatch {
               .table()
               .withShardCount(
                   requireNonNull(tablesById.get(group.table().getTableId())).getShardCount());
-      for (Mutation mutation : group.mutations()) {
+      for (EncodedMutation mutation : group.mutations()) {
         Part part =
             parts.computeIfAbsent(
-                new PartKey(table.getTableId(), table.getShard(mutation.getKey())),
+                new PartKey(table.getTableId(), table.getShard(mutation.key())),
                 key ->
                     new Part(
                         table,
@@ -125,7 +146,7 @@ public final class WriteBatch {
                             .setColumnNamesHash(table.schema().hashColumnNames())
                             .setTableId(key.tableId()),
                         new ArrayList<>()));
-        part.request().addMutations(mutation.toMessage(table.schema()));
+        part.request().addMutations(mutation.message());
         part.indexes().add(index++);
         requireView(part.request(), group.requiredView());
       }
