@@ -10,7 +10,8 @@ An overwritten cell counted as the cause of every later rewrite. Exceptions were
 
 **Fix.** A deleted row is read from a retained snapshot or from the record of changes, and an undo leaves the votes that it has removed in its patch
 ([design](../design/load-undo.md#votes-that-are-gone)). A vote's group is the one before later writes. An overwritten cell causes only the rewrites before that write.
-A cell with an exception stays, with its loaded determinants, and so does one that a reviewer has resolved.
+A cell with an exception stays, with its loaded determinants, and so does one that a reviewer has resolved. The first version kept a resolved cell also when the
+undo restored its determinant, which left the row with another group's value; a random run showed that, and `rowThatLeavesAResolvedGroupLosesItsValue` does now.
 
 **Cost.** The record has the cells of recently loaded rows that clients delete, for 8 days.
 

@@ -51,7 +51,9 @@ public final class Loads {
 
   /** Sets what the shards need to know about the history, for the undo of {@code load}. */
   public static void describeHistory(LoadHistory history, LoadRecord load, LoadUndo.Builder undo) {
-    undo.clearLoads().setHasDuplicates(load.getCounts().getDuplicates() > 0);
+    undo.clearLoads()
+        .setHasDuplicates(load.getCounts().getDuplicates() > 0)
+        .setIsLastFile(load.getUndosCount() + 1 == load.getFileCount());
     for (LoadRecord later : history.getLoadsList()) {
       if (later.getNumber() < load.getNumber()) {
         continue;

@@ -132,7 +132,9 @@ final class LoadUndoService {
         new UndoneLoad.Request(
             undo.getOperationId(),
             loads.getFirst(),
-            request.hasFileIndex() ? OptionalInt.of(request.getFileIndex()) : OptionalInt.empty(),
+            request.hasFileIndex() && !request.getIsLastFile()
+                ? OptionalInt.of(request.getFileIndex())
+                : OptionalInt.empty(),
             loads.subList(1, loads.size()),
             request.getHasDuplicates(),
             request.getDependenciesList().stream()

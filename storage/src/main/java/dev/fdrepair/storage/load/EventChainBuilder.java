@@ -41,6 +41,9 @@ final class EventChainBuilder {
   private int firstFile = -1;
   private boolean hasSeveralFiles;
 
+  /** Whether a file's row has lost to those of other files, without which it would apply. */
+  private boolean hasDiscardedFile;
+
   /** Whether an event stays although an event of another file replaces it. */
   private boolean separatesFiles;
 
@@ -103,7 +106,7 @@ final class EventChainBuilder {
   }
 
   private boolean hasMergedFiles() {
-    return hasSeveralFiles && !separatesFiles;
+    return hasDiscardedFile || (hasSeveralFiles && !separatesFiles);
   }
 
   private List<Step> selectSteps() {
@@ -157,6 +160,11 @@ final class EventChainBuilder {
       }
       if (conflict.isEmpty() && !followsDeletion) {
         selected.add(row);
+      } else {
+        hasDiscardedFile |=
+            selected.stream()
+                .skip(firstTiedIndex)
+                .noneMatch(kept -> kept.getFile() == row.getFile());
       }
       followsDeletion |= row.isDeleting();
     }

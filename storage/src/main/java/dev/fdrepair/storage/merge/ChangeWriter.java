@@ -127,7 +127,8 @@ final class ChangeWriter {
   }
 
   /** Notes that the undo of one file cannot compute the next row. */
-  void addMergedFiles() {
+  void addMergedFiles(boolean isFromOneFile) {
+    row.addNumber(StoredRowChange.IS_FROM_ONE_FILE_FIELD_NUMBER, isFromOneFile ? 1 : 0);
     row.addNumber(StoredRowChange.HAS_MERGED_FILES_FIELD_NUMBER, 1);
   }
 

@@ -25,6 +25,7 @@ final class LoadedEvents {
   private final EventReplay replay;
   private final int rowFile;
   private final boolean hasSeveralFiles;
+  private final boolean hasMergedFiles;
 
   LoadedEvents(LoadedRow lastEvent, @Nullable MergedRow storedRow, TombstoneSlot tombstone) {
     this.lastEvent = lastEvent;
@@ -40,6 +41,7 @@ final class LoadedEvents {
             tombstone.findTombstone());
     int file = lastEvent.actions().getFile(lastEvent.location().row());
     rowFile = file;
+    hasMergedFiles = lastEvent.actions().hasMergedFiles(lastEvent.location().row());
     hasSeveralFiles = Iterables.any(replay.getAppliedEvents(), event -> event.file() != file);
   }
 
@@ -71,8 +73,8 @@ final class LoadedEvents {
     if (replay.hasDeletion()) {
       changes.addDeletion(tombstone.findTombstone());
     }
-    if (lastEvent.actions().hasMergedFiles(lastEvent.location().row())) {
-      changes.addMergedFiles();
+    if (hasMergedFiles) {
+      changes.addMergedFiles(/* isFromOneFile= */ !hasSeveralFiles);
     } else if (hasSeveralFiles) {
       changes.addEvents(load, replay.getAppliedEvents());
     }
@@ -100,7 +102,8 @@ final class LoadedEvents {
       if (changes != null) {
         Value oldValue = row.getValue(column);
         // A file can have changed a cell that a later file has changed back.
-        if (!Objects.equals(oldValue, value) || (hasSeveralFiles && value != null)) {
+        if (!Objects.equals(oldValue, value)
+            || (hasSeveralFiles && !hasMergedFiles && value != null)) {
           changes.addCell(column, oldValue, value, replay.getFile(column), rowFile);
         }
       }

@@ -122,10 +122,23 @@ final class CellRestorer {
       if (exception != null) {
         columns.set(cell.column());
         exception.determinantColumns().forEach(columns::set);
-      } else if (isResolved(cell.column())) {
-        columns.set(cell.column());
       }
     }
+    var restoredColumns = new BitSet();
+    loadedCells.stream()
+        .mapToInt(ChangedCell::column)
+        .filter(
+            column -> !columns.get(column) && writePositions[column] <= load.getCommit().position())
+        .forEach(restoredColumns::set);
+    // A resolution is that of a group, so it does not hold for a row that the undo takes out of it.
+    restoredColumns.stream()
+        .filter(this::isResolved)
+        .filter(column ->
+            load.getDependencies().stream()
+                .noneMatch(dependency ->
+                    dependency.dependent() == column
+                        && dependency.hasDeterminantIn(restoredColumns)))
+        .forEach(columns::set);
     return columns;
   }
 
@@ -154,10 +167,9 @@ final class CellRestorer {
         overwrittenColumns.stream()
             .filter(cause -> hadLoadedValue(cause, later.pass()))
             .forEach(causes::set);
-        if (later.rewrite().reason().isRepair()
-            && (spreadCells.contains(new LoggedCell(later.pass().log().getOperationId(), column))
-                || load.getDependencies().stream()
-                    .anyMatch(dependency -> followsFrom(later.rewrite(), dependency, causes)))) {
+        if (spreadCells.contains(new LoggedCell(later.pass().log().getOperationId(), column))
+            || load.getDependencies().stream()
+                .anyMatch(dependency -> followsFrom(later.rewrite(), dependency, causes))) {
           consequences.add(later);
           retractedColumns.set(column);
         }
@@ -177,7 +189,7 @@ final class CellRestorer {
   }
 
   private static boolean followsFrom(CellRewrite rewrite, Dependency dependency, BitSet columns) {
-    return rewrite.reason() == RewriteReason.VOTE
+    return (rewrite.reason() == RewriteReason.VOTE || rewrite.reason() == RewriteReason.RESOLVE)
         ? dependency.dependent() == rewrite.column() && dependency.hasDeterminantIn(columns)
         : dependency.determinant().contains(rewrite.column())
             && columns.get(dependency.dependent());

@@ -131,7 +131,9 @@ public final class UndoneLoad {
             action.accept(
                 KeyChange.compareReplays(stored, columnCount, commit.time(), appliesNow, remains));
           } else if (stored.getHasMergedFiles() && request.file().isPresent()) {
-            inseparableKeyListener.run();
+            if (!stored.getIsFromOneFile() || includesFile(stored.getFileNumber())) {
+              inseparableKeyListener.run();
+            }
           } else if (stored.getHasMergedFiles()
               || hasCombinedCells(stored)
               || (includesFile(stored.getFileNumber())

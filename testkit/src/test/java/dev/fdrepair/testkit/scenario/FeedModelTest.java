@@ -8,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class FeedModelTest {
   private static final int KEY_COUNT = 10;
+  private static final int MAX_FILE_COUNT = 3;
   private static final int STEP_COUNT = 70;
   private static final int ORIGINAL_ROW_COUNT = 2;
   private static final int FEED_ROW_COUNT = 5;
@@ -145,7 +147,7 @@ class FeedModelTest {
   private void loadFeed() {
     var options =
         new KeyModel.Options(random.nextInt(3) > 0, random.nextInt(6) == 0, random.nextInt(6) == 0);
-    int fileCount = random.nextInt(1, 4);
+    int fileCount = random.nextInt(1, MAX_FILE_COUNT + 1);
     List<List<List<String>>> rowsByFile = new ArrayList<>();
     ListMultimap<String, KeyModel.Event> eventsById =
         MultimapBuilder.treeKeys().arrayListValues().build();
@@ -265,8 +267,12 @@ class FeedModelTest {
     checkCommitted(
         fixture.passes.startLoadUndo(
             TABLE, load, isWhole ? "" : FileRowSource.getFileName(file), false));
-    keys.values().forEach(model -> model.undoFiles(load, files));
     remainingFiles.removeAll(files);
+    Set<Integer> undoneFiles =
+        Set.copyOf(
+            Sets.difference(
+                Set.copyOf(IntStream.range(0, MAX_FILE_COUNT).boxed().toList()), remainingFiles));
+    keys.values().forEach(model -> model.undoFiles(load, undoneFiles, remainingFiles.isEmpty()));
     remainingFilesByLoad.values().removeIf(Set::isEmpty);
     for (Group group : List.copyOf(groups)) {
       if (group.load == load && files.contains(group.file)) {

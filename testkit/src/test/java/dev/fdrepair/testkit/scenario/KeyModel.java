@@ -58,7 +58,11 @@ final class KeyModel {
   private record Write(int author, OptionalInt file, Set<String> columns) {}
 
   private record AppliedLoad(
-      State before, List<Event> events, Options options, Set<Integer> undoneFiles) {}
+      State before,
+      List<Event> events,
+      Options options,
+      boolean hasDiscardedFile,
+      Set<Integer> undoneFiles) {}
 
   @Nullable Map<String, String> getCells() {
     return state.cells;
@@ -90,17 +94,20 @@ final class KeyModel {
   void applyLoad(int load, List<Event> input, Options options) {
     ToIntFunction<Event> order = event -> options.isIfNewer ? event.getSequence() : 0;
     List<Event> events = new ArrayList<>();
+    boolean hasDiscardedFile = false;
     for (Event event : input.stream().sorted(Comparator.comparingInt(order)).toList()) {
       if (!options.keepsFirst
           || events.isEmpty()
           || order.applyAsInt(events.getLast()) != order.applyAsInt(event)) {
         events.add(event);
+      } else {
+        hasDiscardedFile |= event.file != events.getLast().file;
       }
     }
     State before = state;
     List<Event> applied =
         events.stream().dropWhile(event -> !isNewer(event, before, options)).toList();
-    loads.put(load, new AppliedLoad(before, applied, options, new HashSet<>()));
+    loads.put(load, new AppliedLoad(before, applied, options, hasDiscardedFile, new HashSet<>()));
     state = replayLoad(load);
     for (Event event : applied) {
       writes.add(
@@ -119,8 +126,12 @@ final class KeyModel {
     writes.add(new Write(load, OptionalInt.empty(), Set.of()));
   }
 
-  void undoFiles(int load, Set<Integer> files) {
-    if (!loads.containsKey(load)) {
+  /**
+   * {@code files} are all that have been undone, including now. A key that has lost a file's row as
+   * a duplicate is skipped until those are all of the load's files.
+   */
+  void undoFiles(int load, Set<Integer> files, boolean areAllFiles) {
+    if (!loads.containsKey(load) || (loads.get(load).hasDiscardedFile && !areAllFiles)) {
       return;
     }
     State current = replayLoad(load);

@@ -216,6 +216,23 @@ class LoadUndoTest {
   }
 
   @Test
+  void undoOfOneFileSkipsTheKeysWhoseOtherRowsWereDiscarded() {
+    createTable("1,a,A");
+    int load =
+        loadFiles(
+            REQUEST.withOnDuplicate(OnDuplicate.FIRST),
+            splitRows("1,a,east,u", "2,a,east,c", "3,a,east,c"),
+            splitRows("1,a,west,u", "2,a,west,c"),
+            splitRows("4,a,north,c"));
+
+    assertThat(undoFile(load, 2).getStatistics().getLoadUndo().getSkippedRows()).isZero();
+    assertThat(undoFile(load, 0).getStatistics().getLoadUndo().getSkippedRows()).isEqualTo(2);
+    assertThat(readRows()).containsExactly("1,a,east", "2,a,east");
+    undoFile(load, 1);
+    assertThat(readRows()).containsExactly("1,a,A");
+  }
+
+  @Test
   void correctedFeedLoadsWithTheIdAndTheSequenceValuesOfTheUndoneOne() {
     createTable("1,1,A");
     LoadRequest request = REQUEST.withIfNewerColumn("zip").withLoadId("night");
@@ -350,6 +367,20 @@ class LoadUndoTest {
   }
 
   @Test
+  void rowThatLeavesAResolvedGroupLosesItsValue() {
+    createTable("1,b,B", "2,b,B", "3,a,A");
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip");
+    int load = loadFeed("1,a,A,u", "2,a,B,u");
+    var _ =
+        fixture.awaitPass(
+            fixture.passes.startResolve(TABLE, "zip -> city", List.of("a"), "chosen"));
+
+    undoLoad(load);
+
+    assertThat(readRows()).containsExactly("1,b,B", "2,b,B", "3,a,chosen");
+  }
+
+  @Test
   void provenanceNamesALoadOnlyForItsOwnValue() {
     createTable("1,a,1");
     IntStream.rangeClosed(2, 6).forEach(load -> loadFeed("1,a," + load + ",u"));
@@ -382,11 +413,13 @@ class LoadUndoTest {
         .number();
   }
 
-  private void undoFile(int load, int file) {
+  @CanIgnoreReturnValue
+  private Pass undoFile(int load, int file) {
     Pass pass =
         fixture.awaitPass(
             fixture.passes.startLoadUndo(TABLE, load, FileRowSource.getFileName(file), false));
     assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+    return pass;
   }
 
   private void createTable(String... rows) {
