@@ -14,5 +14,5 @@ upload has already ended, a random token in the object's metadata decides. The f
 
 **Cost.** A record of over 4 MiB can be restored only after `cluster upgrade finalize`.
 
-**Test.** `BackupConsistencyTest.restoresTheBackupsOfRelease030`, whose fixture has a record of 4.5 MB that 0.3.0 refused, and
+**Test.** `BackupConsistencyTest.restoresTheBackupsOfRelease030`, whose fixture has a record of 4.5 MB that 0.3.0 refused, `restoresABackupThatLacksAReferenceTable` and
 `backupThatWaitsForAPassBlocksNoOtherTableAndHasItsNewReferenceTable`; `S3ResponseTest`. The fixture reaches that size with long index names, so that it compresses to 22 kB.

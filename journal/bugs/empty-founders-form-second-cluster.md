@@ -11,4 +11,4 @@
 **Cost.** Until an added node calls, the start is exactly a cluster's first, so nothing can prevent that interval. A cluster that was founded again on purpose,
 with the old directory, exits while a former node runs; the message says which.
 
-**Test.** `TimelineOriginTest`, for the rule. The exit was checked on processes.
+**Test.** `SecondClusterTest` and `TimelineOriginTest`. The exit itself was checked on processes.

@@ -4,7 +4,9 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.backup.BackupClient;
@@ -23,12 +25,14 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.WriteBatch;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.server.backup.proto.BackupManifest;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -235,6 +239,33 @@ class BackupConsistencyTest {
         assertThat(table.get(Key.of("7")).orElseThrow().getText("city")).isEqualTo("edited");
         assertThat(table.getRewriteLog().readPass(1)).isNotEmpty();
       }
+    }
+  }
+
+  /** Release 0.3.0 could omit a reference table that was created during the backup. */
+  @Test
+  void restoresABackupThatLacksAReferenceTable() throws IOException {
+    extractFixture();
+    BackupSummary backup = backups.verifyBackups().getFirst();
+    Path file = backups.getManifestFile(backup);
+    byte[] stored = Files.readAllBytes(file);
+    BackupManifest.Builder manifest =
+        BackupManifest.parser().parseFrom(stored, 0, stored.length - 32).toBuilder();
+    assertThat(backup.getTables(1).getName()).isEqualTo("zips");
+    manifest.removeTables(1).getSummaryBuilder().removeTables(1);
+    byte[] content = manifest.build().toByteArray();
+    byte[] key = backups.path().relativize(file).toString().getBytes(StandardCharsets.UTF_8);
+    Files.write(
+        file,
+        Bytes.concat(content, Hashing.sha256().hashBytes(Bytes.concat(key, content)).asBytes()));
+
+    try (var fixture = new ClusterFixture(1, 1)) {
+      backups.restoreBackup(fixture, RestoreOptions.newBuilder().setBackupId(backup.getId()));
+
+      assertThat(countRows(fixture, TABLE)).isEqualTo(99);
+      assertThat(
+              fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance()).getAbortReason())
+          .contains("zips");
     }
   }
 
