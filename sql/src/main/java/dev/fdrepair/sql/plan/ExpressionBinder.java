@@ -369,9 +369,8 @@ final class ExpressionBinder {
     }
     Term array = bind(quantified.right());
     if (array.type().isString()) {
-      array =
-          casts.cast(
-              array, left.type().isString() ? SqlType.TEXT_ARRAY : left.type().getArrayType());
+      boolean isText = left.type().isString() && left.type() != SqlType.UUID;
+      array = casts.cast(array, isText ? SqlType.TEXT_ARRAY : left.type().getArrayType());
     }
     SqlType elementType = array.type().getElementType();
     if (array instanceof Term.Constant constant) {
@@ -397,12 +396,21 @@ final class ExpressionBinder {
     }
     checkComparison(operator);
     SqlType common = Casts.findCommonType(List.of(left, new Term.Constant(null, elementType)));
+    Term subject =
+        elementType == SqlType.UUID
+            ? new Comparisons(casts, false)
+                .unifyOperands(operator, left, new Term.Constant(null, elementType))
+                .getFirst()
+            : casts.cast(left, common);
+    if (left.type() == SqlType.UUID && elementType != SqlType.UUID) {
+      throw SqlException.ofUnsupported("comparing a uuid with a computed array of text");
+    }
     // The engine takes a NULL array for an empty one.
     return Operator.of(
             "($0 %s %s (coalesce($1, [NULL])))"
                 .formatted(operator, quantified.isAll() ? "ALL" : "ANY"),
             Operator.Kind.SESSION)
-        .apply(SqlType.BOOLEAN, casts.cast(left, common), array);
+        .apply(SqlType.BOOLEAN, subject, array);
   }
 
   private static void checkComparison(String operator) {

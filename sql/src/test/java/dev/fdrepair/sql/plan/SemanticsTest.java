@@ -42,6 +42,8 @@ class SemanticsTest {
           v = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | A0EEBC999C0B4EF8BB6D6BB9BD380A11;x | A0EEBC999C0B4EF8BB6D6BB9BD380A11
           v <> 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid | A0EEBC999C0B4EF8BB6D6BB9BD380A11;x;b0eebc999c0b4ef8bb6d6bb9bd380a11 | b0eebc999c0b4ef8bb6d6bb9bd380a11
           v::uuid = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11' | {a0eebc999c0b4ef8bb6d6bb9bd380a11} | {a0eebc999c0b4ef8bb6d6bb9bd380a11}
+          v = ANY (ARRAY[lower(v)::uuid]) | A0EEBC999C0B4EF8BB6D6BB9BD380A11 | A0EEBC999C0B4EF8BB6D6BB9BD380A11
+          v::uuid = ANY ('{A0eebc999c0b4ef8bb6d6bb9bd380a11}') | A0EEBC999C0B4EF8BB6D6BB9BD380A11 | A0EEBC999C0B4EF8BB6D6BB9BD380A11
           id <> 17 | 17;017;18 | 18
           id NOT IN (17, 19) | 17;017;18 | 18
           id NOT IN (SELECT 17) | 17;017;18 | 18
@@ -141,6 +143,12 @@ class SemanticsTest {
           SELECT timestamptz '2026-03-09 03:30' - interval '1 day 2 hours' @ 2026-03-08 00:30:00-05
           SELECT regexp_replace('a-' || chr(233) || '_1', '\\W', '', 'g') = 'a' || chr(233) || '_1' @ t
           SELECT regexp_replace('a-_' || chr(233), '[\\W_]', '', 'g') = 'a' || chr(233) @ t
+          SELECT length(regexp_replace('a ' || chr(233) || chr(7) || chr(133), '[^[:print:]]', '', 'g')) @ 3
+          SELECT length(regexp_replace('a_ ' || chr(191) || chr(233) || chr(133), '[[:punct:][:cntrl:]]', '', 'g')) @ 3
+          SELECT length(regexp_replace(chr(953) || chr(2306) || chr(769), '\\W', '', 'gi')) @ 2
+          SELECT date_trunc('hour', timestamptz '2026-11-01 01:30-04') @ 2026-11-01 01:00:00-04
+          SELECT date_trunc('minute', timestamptz '2026-11-01 01:30:20-05') @ 2026-11-01 01:30:00-05
+          SELECT date_trunc('hour', timestamptz 'infinity') @ infinity
           SELECT ascii(upper(chr(223))) @ 223
           SELECT to_char(date 'infinity', 'YYYY') @ null
           SELECT make_date(-44, 3, 15) @ 0044-03-15 BC

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -105,6 +106,26 @@ class PurgeRedactionTest {
 
     assertThat(fixture.passes.getPass(TABLE, 1).getAbortReason())
         .isEqualTo(reason.replaceFirst("<\\d+>[^']*", "[purged]"));
+  }
+
+  @Test
+  void decisionKeepsAValueThatOnlyBeginsLikeAPurgedOne() {
+    String prefix = "x".repeat(130);
+    Table table = loadTable("name", "zip99", prefix + "person");
+    for (int index = 0; index < 5; index++) {
+      table.put(Key.of("1-" + index), Map.of("city", prefix + "others"));
+    }
+    Pass pass = fixture.passes.repairTable(TABLE, REPAIR);
+
+    fixture.admin.purgeRow(TABLE, PERSON.values());
+
+    expectFailure(
+        "[purged]",
+        () ->
+            assertThat(table.getReviewReader().readDecisions(pass, 1))
+                .singleElement()
+                .asString()
+                .doesNotContain("[purged]"));
   }
 
   @Test
