@@ -33,11 +33,17 @@ public record LaterPasses(Pass pass, List<Pass> passes) {
   }
 
   /**
-   * Returns the ids that were rejected since, also in other passes that have the same decisions.
+   * Returns the ids that were rejected since, also in other passes that have the same decisions. A
+   * reject in another pass that restored no cell, as in a dry run, leaves committed rewrites
+   * standing.
    */
   List<Long> listRejectedIds() {
     return passes.stream()
         .filter(other -> isCommitted(other, PassKind.REJECT))
+        .filter(reject ->
+            pass.getState() != Pass.State.COMMITTED
+                || reject.getUndonePass() == pass.getNumber()
+                || reject.getStatistics().getRewrites() > 0)
         .flatMap(other -> other.getReviewedDecisionIdsList().stream())
         .toList();
   }

@@ -74,6 +74,19 @@ class ReviewQueueTest {
   }
 
   @Test
+  void rejectInAnEarlierDryRunLeavesTheCommittedDecisionPending() {
+    fixture.loadDirtyTable(12);
+    int dryRun = fixture.passes.repairTable(TABLE, DRY_RUN).getNumber();
+    int repair = fixture.passes.repairTable(TABLE, REPAIR).getNumber();
+    List<DecisionRecord> decisions = listPending(repair);
+
+    fixture.awaitPass(
+        fixture.passes.startReject(TABLE, dryRun, List.of(decisions.getFirst().getId())));
+
+    assertThat(listPending(repair)).isEqualTo(decisions);
+  }
+
+  @Test
   void resolveOfOtherRulesThanTheExpectedOnesIsRefused() {
     fixture.loadDirtyTable(12);
     int version = fixture.admin.getTable(TABLE).getRulesVersion();
