@@ -12,5 +12,6 @@ A query that still runs a second after its cancellation gets the lowest priority
 queries have accumulated. Killing it at the first would let any cancelled report fail the other sessions' queries.
 
 **Not fixed.** The valid query of the second row still gets XX000: DuckDB cannot decorrelate a subquery beside an aggregate in another subquery's select list.
+`NestedAggregateProcessTest` has the query, and is expected to fail. No rewrite of it was tried.
 
 **Tests.** `EngineIsolationTest.cancelledPlanningStopsWithoutFailingOtherQueries` and `internalErrorLeavesTheSpillFilesOfOtherQueries`; `DatabaseTest`.

@@ -60,6 +60,7 @@ No process was killed in those runs, and every result was right.
 
 With 60 sessions on a node of 256 MiB, nine of ten aggregates failed with 53000, before and after the change: fragments started until the pool was full, and then their scans got no pages.
 `FragmentAdmission` lets them compute their first page in line. A fragment gives its permit back before it waits for its reader, so that queries cannot wait for each other in a cycle.
-None failed with 60 or 120 sessions afterwards.
+None failed with 60 or 120 sessions afterwards. On four busy cores, 4 sessions completed 3.85 aggregates of 500,000 rows per second, and 40 sessions 3.55 (one run each).
 
-Sorts on the session's node have no such line. With 60 of them on 256 MiB, or 64 on 4 GiB, about three quarters failed with 53200.
+**Open.** Sorts on the session's node have no such line. In the same runs, `row_number() OVER (ORDER BY note)` fell from 1.23 to 0.40 per second, a third, because 78 of 90 failed with 53200 after they had
+begun. With 64 sessions on 4 GiB, 98 of 135 failed. The same admission should work where `Inputs.limitRows` has gathered many rows, with a longer stall timeout. It was not built.
