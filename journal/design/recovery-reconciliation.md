@@ -23,6 +23,13 @@ would have done the same without asking. Until `cluster upgrade finalize`, the c
 Catching every exception in `apply` was rejected. An exception may be one replica's own, from its disk or a race, and that replica would then skip a write that the others have.
 Stopping it is the safe reaction. Instead, the entries whose content a lagging sender chooses are validated first: markers, retentions and writes. `RecoveryScenario` looks for others.
 
+## Simulation
+
+Seeds 200,001 to 202,100 of `SimulatorMain --recover` pass. Each has one recovery, and together they have 6,632 backups, 3,215 restores, 1,044 of either that the loss interrupts, 1,364 added
+columns, 1,341 indexes, 1,322 purges, 919 splits and 1,448 drops. Earlier seeds found three bugs: the one above, a bound that was off by the new term's first entry, and
+[a write that a lagging replica refused](../bugs/handle-outlives-its-columns.md). If shards may remove committed columns again, seed 1 fails, as the only one of the first 40.
+The scenario has no concurrent writers, and no split that the survivor misses.
+
 ## What stays open
 
 - **Partial transactions are not named.** A commit record is deleted once all shards have applied it, and the survivor has never seen the transaction, so no one knows it.
