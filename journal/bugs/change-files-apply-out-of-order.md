@@ -7,9 +7,12 @@
 **Cause.** Names were compared as text. The nodes divided the objects in the order of whole keys, in which `-` precedes `/`.
 
 **Fix.** `FileOrder` sorts both directories and objects. It compares numbers by value, in file names too. A plain natural sort was the first idea, but it reverses padded
-hexadecimal counters, ULIDs and fractions of a second, which the order of text had right: `0000000A` would precede `00000009`. So where all names with a common prefix
+hexadecimal counters, ULIDs and fractions of a second, which the order of text had right: `0000000A` would precede `00000009`. So where names with a common prefix
 continue with codes of one length, those are compared as text.
 
-**Cost.** Timestamps of digits only and of different precisions, such as `2027010912` beside `20270110`, now sort as numbers. Files that are passed one by one keep the given order.
+The first version asked whether *all* names did. A test of that fix found that one `0-snapshot.csv` then reordered the hexadecimal counters beside it, and that `2027010923` followed `20270110`, and
+`1767225600.25` followed `1767225600.5`. 0.3.0 had all of these right. Now two codes of one length with different numbers of leading digits suffice, and so do timestamps of two precisions.
+
+**Cost.** `9x` beside `10` cannot be told from two codes, so it sorts as text, as it did before. Files that are passed one by one keep the given order.
 
 **Test.** `DirectoryInputTest.ordersNumbersByValueAndCodesAsText`, `S3FeedProcessTest.nodesApplyPartitionsInOrderIncludingAMultipartObject`.

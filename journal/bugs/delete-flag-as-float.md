@@ -6,7 +6,8 @@
 
 **Cause.** The check for near matches knew only spaces and letter case.
 
-**Fix.** `FlagSpellings` also compares numbers by value, and the words for a boolean. Such a row is a bad row, whose message names the `--delete-if` to add. Two single characters, such as `T` and `Y`, stay different.
+**Fix.** `FlagSpellings` also compares numbers by value, and the words for a boolean. Such a row is a bad row, whose message names the `--delete-if` to add. Two single letters, such as `T` and `Y`, stay different.
+The first version exempted all single characters, and a test of it found that PostgreSQL's `t` under `--delete-if deleted=1` still overwrote the row.
 
 **Cost.** Each split folds the first 16 different flags once, and any further one per row.
 

@@ -10,6 +10,9 @@
 that it replaces, and an `UNDO_TOMBSTONE` entry restores it. The restored one expires from the files by the time of the undo: by its own older time, a compaction would
 drop it first and uncover the undone one.
 
+A test of this fix found the tombstones of a load from before `finalize` still in force. Its undo now finds them by their time. Before `finalize`, 0.3.0 could not apply such an entry, so the undo
+counts those keys as skipped (`LoadEventsTest.undoRemovesTheUnrecordedTombstonesOfAnEarlierRelease`).
+
 **Cost.** One more patch entry per deleted key. A late retry of the bad feed with its old id now loads it again.
 
 **Test.** `LoadUndoTest.correctedFeedLoadsWithTheIdAndTheSequenceValuesOfTheUndoneOne` and `LoadEventsTest.undoneTombstoneStaysHiddenUntilItHasExpired`.

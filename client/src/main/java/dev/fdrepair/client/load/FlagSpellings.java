@@ -21,11 +21,15 @@ final class FlagSpellings {
   static boolean canBeEqual(String firstText, String secondText) {
     String first = normalizeText(firstText);
     String second = normalizeText(secondText);
-    // Two single characters, such as T and Y, can be codes of different operations.
+    // Two single letters, such as T and Y, can be codes of different operations.
     return first.equals(second)
-        || (Math.max(first.length(), second.length()) > 1
+        || (!(isLetter(first) && isLetter(second))
             && ((TRUE_TEXTS.contains(first) && TRUE_TEXTS.contains(second))
                 || (FALSE_TEXTS.contains(first) && FALSE_TEXTS.contains(second))));
+  }
+
+  private static boolean isLetter(String text) {
+    return text.length() == 1 && Character.isLetter(text.charAt(0));
   }
 
   private static String normalizeText(String text) {

@@ -19,8 +19,6 @@ import java.util.Set;
  * interprets placeholders and delete conditions. Not thread-safe.
  */
 final class RowMapper {
-  /** Debezium's column of operations, which a load may ignore. */
-  private static final Set<String> OPERATION_COLUMN_NAMES = Set.of("op", "__op");
 
   private static final Set<String> INSERT_OPERATIONS = Set.of("c", "create", "i", "insert");
   private static final int MAX_CACHED_TEXT_COUNT = 16;
@@ -84,8 +82,9 @@ final class RowMapper {
       }
     }
     for (int index = 0; index < sourceNames.size(); index++) {
-      if (OPERATION_COLUMN_NAMES.contains(sourceNames.get(index).toLowerCase(Locale.ROOT))
-          && cellsBySourceIndex[index] < 0) {
+      // Both are Debezium's names for the operation, but a stored "op" can be the table's own data.
+      String name = sourceNames.get(index).toLowerCase(Locale.ROOT);
+      if (name.equals("__op") || (name.equals("op") && cellsBySourceIndex[index] < 0)) {
         operationSourceIndexes.set(index);
       }
     }

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
@@ -40,6 +39,8 @@ public final class CsvFile implements TableFile {
       new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstJoinedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final LongAccumulator firstUnescapedLine = new LongAccumulator(Math::min, Long.MAX_VALUE);
+
+  private boolean suggestsQuotedScope;
 
   public CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -208,17 +209,18 @@ public final class CsvFile implements TableFile {
         && !input.options().hasOption(CsvOptions.ESCAPE_SCOPE);
   }
 
-  private void checkEscapeScope(EscapeScopeEvidence evidence, long precedingLineCount) {
-    OptionalLong line = evidence.findAmbiguousLine(header.fields().size());
-    if (line.isEmpty()) {
-      return;
-    }
-    if (evidence.suggestsQuotedScope()) {
+  /** Of two ranges that are ambiguous only together, the one that ends later refuses the file. */
+  private synchronized void checkEscapeScope(
+      EscapeScopeEvidence evidence, long precedingLineCount) {
+    evidence
+        .findAmbiguousLine(header.fields().size())
+        .ifPresent(line -> firstUnescapedLine.accumulate(precedingLineCount + line));
+    suggestsQuotedScope |= evidence.suggestsQuotedScope();
+    if (suggestsQuotedScope && firstUnescapedLine.get() != Long.MAX_VALUE) {
       throw FileErrors.createError(
-          input.describeLine(precedingLineCount + line.getAsLong()),
+          input.describeLine(firstUnescapedLine.get()),
           "an escape character in an unquoted field can be literal or not" + ESCAPE_SCOPE_HINT);
     }
-    firstUnescapedLine.accumulate(precedingLineCount + line.getAsLong());
   }
 
   private void checkQuotingIsDeclared(long ambiguousLine) {

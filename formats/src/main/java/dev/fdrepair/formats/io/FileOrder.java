@@ -1,24 +1,35 @@
 package dev.fdrepair.formats.io;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
  * The order in which the files below a directory apply: by name within each directory, and with
- * numbers by value, so that hour=9 precedes hour=10. Codes of one length, such as hexadecimal
- * counters, and fractions of a second are compared as text.
+ * numbers by value, so that hour=9 precedes hour=10. Hexadecimal counters and other codes,
+ * timestamps of several precisions, and fractions of a second are compared as text.
  */
 public final class FileOrder {
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher ALPHANUMERIC =
       DIGIT.or(CharMatcher.inRange('a', 'z')).or(CharMatcher.inRange('A', 'Z'));
-  private static final Pattern BEFORE_FRACTION = Pattern.compile("(:|%3A)\\d\\d\\.\\z");
+  private static final Pattern BEFORE_FRACTION =
+      Pattern.compile("((:|%3A)\\d\\d|[T_ ]\\d\\d-\\d\\d-\\d\\d|T\\d{6}|\\d{10})\\.\\z");
+
+  /** A date with any further digits, or a Unix time in seconds or a smaller unit. */
+  private static final Pattern TIMESTAMP =
+      Pattern.compile(
+          "(19|20)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])\\d*|1\\d{9}(\\d{3}){0,3}");
 
   /**
    * The next characters of a path.
@@ -65,15 +76,8 @@ public final class FileOrder {
   }
 
   private static <T> Map<Token, List<Entry<T>>> groupByToken(List<Entry<T>> entries, int offset) {
-    long codeLengthCount =
-        entries.stream()
-            .filter(entry -> !readRun(entry.path(), offset, DIGIT).isEmpty())
-            .map(entry -> readRun(entry.path(), offset, ALPHANUMERIC).length())
-            .distinct()
-            .count();
-    boolean isNumeric =
-        codeLengthCount > 1
-            && !BEFORE_FRACTION.matcher(entries.getFirst().path().substring(0, offset)).find();
+    boolean isNumeric = hasNumbers(Lists.transform(entries, Entry::path), offset);
+
     Map<Token, List<Entry<T>>> groups = new TreeMap<>(Token.ORDER);
     for (Entry<T> entry : entries) {
       groups
@@ -81,6 +85,29 @@ public final class FileOrder {
           .add(entry);
     }
     return groups;
+  }
+
+  /**
+   * Whether the digits at {@code offset} are counters, for which the order of text can be wrong.
+   */
+  private static boolean hasNumbers(List<String> paths, int offset) {
+    SetMultimap<Integer, Integer> digitCountsByCodeLength = HashMultimap.create();
+    Set<Integer> timestampLengths = new HashSet<>();
+    for (String path : paths) {
+      String digits = readRun(path, offset, DIGIT);
+      if (!digits.isEmpty()) {
+        digitCountsByCodeLength.put(readRun(path, offset, ALPHANUMERIC).length(), digits.length());
+      }
+      if (TIMESTAMP.matcher(digits).matches()) {
+        timestampLengths.add(digits.length());
+      }
+    }
+    // Among codes of one length, a letter is a further digit.
+    boolean hasCodes = digitCountsByCodeLength.size() > digitCountsByCodeLength.keySet().size();
+    return digitCountsByCodeLength.keySet().size() > 1
+        && !hasCodes
+        && timestampLengths.size() <= 1
+        && !BEFORE_FRACTION.matcher(paths.getFirst().substring(0, offset)).find();
   }
 
   private static Token readToken(String path, int offset, boolean isNumeric) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.formats.csv;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,6 +45,33 @@ class EscapeScopeTest {
 
     assertThatThrownBy(() -> readCells(file))
         .hasMessageContainingAll("input.csv:2:", "--escape-scope quoted", "--escape-scope all");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,\"a,b\"\n2,plain\n3,^^host\n", "1,^^host\n2,plain\n3,\"a,b\"\n"})
+  void evidenceOfAllRangesCounts(String rows) throws IOException {
+    CsvFile file = openFile(rows, null, 1);
+
+    assertThatThrownBy(() -> readCells(file)).hasMessageContaining("--escape-scope quoted");
+  }
+
+  /** Each node of {@code --on-nodes} opens a shared file by itself, and reads only some ranges. */
+  @Test
+  void evidenceOfAllReadersCounts() throws IOException {
+    String rows = "1,\"a,b\"\n2,plain\n3,^^host\n";
+    List<CsvFile> readers = new ArrayList<>();
+    for (int count = openFile(rows, null, 1).getSplitCount(); count > 0; count--) {
+      readers.add(openFile(rows, null, 1));
+    }
+
+    expectFailure(
+        "Expecting code to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> {
+              for (int split = 0; split < readers.size(); split++) {
+                readers.get(split).readSplit(split, (_, _, _, _) -> {});
+              }
+            }));
   }
 
   @Test

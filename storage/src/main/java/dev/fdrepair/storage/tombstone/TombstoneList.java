@@ -4,6 +4,7 @@ import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,20 @@ public record TombstoneList(List<TombstoneSegment> segments) {
       }
     }
     return null;
+  }
+
+  /** Passes on each key whose latest tombstone is that of a delete at the logical {@code time}. */
+  public void forEachKeyDeletedAt(long time, Consumer<PrimaryKey> action) {
+    for (int index = 0; index < segments.size(); index++) {
+      TombstoneSegment tombstones = segments.get(index);
+      var later = new TombstoneList(segments.subList(index + 1, segments.size()));
+      for (int row = 0; tombstones.latestTime() >= time && row < tombstones.getRowCount(); row++) {
+        if (tombstones.readTombstone(row).stored().getTime() == time
+            && later.findEntry(tombstones.segment().getKey(row)) == null) {
+          action.accept(tombstones.segment().getKey(row));
+        }
+      }
+    }
   }
 
   /** Returns the time of the latest delete, or 0. */

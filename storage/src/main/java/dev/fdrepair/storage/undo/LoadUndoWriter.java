@@ -83,6 +83,9 @@ public final class LoadUndoWriter {
 
   private Result writeEntries() {
     load.forEachChange(this::undoChange, () -> skippedRowCount++);
+    // Before the upgrade is finalized, such a tombstone must stay.
+    load.forEachUnrecordedDeletion(
+        writesUnloggedEntries ? this::undoChange : _ -> skippedRowCount++);
     for (List<Value> key :
         List.copyOf(Sets.union(spread.spreadByKey().keySet(), spread.supportByKey().keySet()))) {
       undoChange(new KeyChange(key, StoredRowChange.Type.NONE, List.of(), false, null));

@@ -18,6 +18,7 @@ import dev.fdrepair.storage.log.LogEntry;
 import dev.fdrepair.storage.log.RewriteLog;
 import dev.fdrepair.storage.patch.CellRewrite;
 import dev.fdrepair.storage.row.MergedRow;
+import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.snapshot.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,6 +142,33 @@ public final class UndoneLoad {
             action.accept(KeyChange.decodeChange(stored));
           }
         });
+  }
+
+  /**
+   * Passes on the deletions of keys without a row that a load of an earlier release has not
+   * recorded. Their files are unknown, so only the undo of the whole load has them.
+   */
+  void forEachUnrecordedDeletion(Consumer<KeyChange> action) {
+    long loadId = request.load().operationId();
+    if (changes.recordsReplacedWrites(loadId) || request.file().isPresent()) {
+      return;
+    }
+    try (var recordedKeys = new HashCounts(getFiles())) {
+      changes.forEachRecordedLoadChange(
+          loadId, change -> recordedKeys.add(PrimaryKey.of(change.key()).hash(), 1));
+      recordedKeys.finish();
+      snapshot
+          .getTombstones()
+          .forEachKeyDeletedAt(
+              commit.time(),
+              key -> {
+                if (recordedKeys.getCount(key.hash()) == 0) {
+                  action.accept(
+                      new KeyChange(
+                          key.values(), StoredRowChange.Type.NONE, List.of(), true, null));
+                }
+              });
+    }
   }
 
   /** Passes on each later rewrite that gave a dependent cell the value of its group. */

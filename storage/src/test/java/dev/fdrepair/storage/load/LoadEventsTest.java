@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import dev.fdrepair.core.ClusterVersion;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.StoreFixture;
 import dev.fdrepair.storage.base.DuplicatePolicy;
 import dev.fdrepair.storage.base.LoadOptions;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.merge.Load;
 import dev.fdrepair.storage.merge.UnmergedLookup;
+import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.undo.LoadStatus;
 import dev.fdrepair.storage.undo.LoadUndoWriter;
 import dev.fdrepair.storage.undo.UndoneLoad;
@@ -233,6 +237,30 @@ class LoadEventsTest {
     loadLines("0 u a,5,Ann,DE1");
 
     assertRows("a,5,Ann,DE1", "k1,5,Bob,DE2");
+  }
+
+  @Test
+  void undoRemovesTheUnrecordedTombstonesOfAnEarlierRelease() {
+    loadLines("0 u a,1,Ann,DE1", "0 d c,9,?,?");
+    SegmentListMetadata list =
+        fixture
+            .files
+            .openFile(
+                stageLines(Stream.of("0 d a,5,?,?", "0 d b,5,?,?")).fileName(),
+                FileKind.SEGMENT_LIST)
+            .parseMetadata(SegmentListMetadata.parser());
+    try (FramedFile.Writer file =
+        fixture
+            .files
+            .createFile(FileKind.SEGMENT_LIST)
+            .setFormatVersion(ClusterVersion.V8.getNumber())) {
+      fixture.commitLoad(new StagedLoad(file.finishDurably(list), List.of(), 2));
+    }
+    var _ = undoLoad(fixture.position - 1, OptionalInt.empty(), Set.of());
+
+    loadLines("0 u b,5,Bob,DE2", "0 u c,5,Cora,DE3");
+
+    assertRows("a,1,Ann,DE1", "b,5,Bob,DE2");
   }
 
   private LoadUndoWriter.Result undoLoad(long loadId, OptionalInt file, Set<Integer> undoneFiles) {

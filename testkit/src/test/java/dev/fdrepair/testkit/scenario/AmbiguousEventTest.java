@@ -38,6 +38,8 @@ class AmbiguousEventTest {
         "1|01",
         "1|True",
         "true|t",
+        "1|t",
+        "n|0",
         "true|1.0",
         "0|false",
         "d|D"
@@ -67,6 +69,22 @@ class AmbiguousEventTest {
     assertThatThrownBy(() -> loadEvents(request, events))
         .hasMessageContainingAll("row 2", "\"note\"", "no value to keep");
     assertThat(loadEvents(request, List.of(List.of("A", PLACEHOLDER, "u"))).rowCount()).isOne();
+  }
+
+  @Test
+  void changedKeyWithAPlaceholderFailsAlsoIfTheTableStoresTheOperation() {
+    LoadRequest request =
+        REQUEST
+            .withAddedColumns()
+            .withDeleteCondition("__deleted", "true")
+            .withUnchangedValue(PLACEHOLDER);
+    var events =
+        new ListRowSource(
+            List.of("id", "note", "__op", "__deleted"),
+            List.of(List.of("A", "", "d", "true"), List.of("B", PLACEHOLDER, "c", "false")));
+
+    assertThatThrownBy(() -> fixture.client.getLoader().loadRows(request, events, _ -> {}))
+        .hasMessageContaining("no value to keep");
   }
 
   @Test
