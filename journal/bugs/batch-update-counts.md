@@ -33,6 +33,6 @@ The counts are exact with `preferQueryMode=simple`, where the driver secures eac
 **Fix.** The setting no longer applies to pgjdbc's extended protocol: each window is one transaction, as it is by default and in PostgreSQL. The setting exists for
 batches of over 10,000 rows, which the windows already divide. Refusing it would also have stopped the batches that succeed.
 
-**Cost.** With `reWriteBatchedInserts`, a window of over 10,000 rows is refused with 54000. A program that resumed after the entry that the exception's message names must use `getUpdateCounts`.
+**Cost.** A window beyond a transaction's limits is refused with 54000, as with 12,000 rows under `reWriteBatchedInserts` or 255 rows of 15 KB, and one with several schema changes with 0A000. 0.3.0 accepted those with the setting off. A program that resumed after the entry that the exception's message names must use `getUpdateCounts`.
 
 **Test.** `TransactionsProcessTest.updateCountsOfANonAtomicBatchMatchWhatWasCommitted` compares the counts with the rows. It used to require three committed rows and three reported ones, which the steps above rule out.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import dev.fdrepair.testkit.read.ReadHistory;
 import dev.fdrepair.testkit.read.ReadWorkload;
@@ -146,6 +147,44 @@ class StatementOutcomeProcessTest {
     other.execute("DROP TABLE jobs");
 
     SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void repeatedKeyOfAnInsertIsNoConflictAfterALoad() throws Exception {
+    sql.execute("SELECT * FROM jobs");
+    other.copyIn("COPY jobs FROM STDIN CSV", "1,loaded\n");
+
+    assertThat(
+            sql.selectRows(
+                "INSERT INTO jobs VALUES (7, 'a'), (7, 'b'), (1, 'c') ON CONFLICT DO NOTHING RETURNING *"))
+        .containsExactly("7,a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES (1, (SELECT state::int + 1 FROM jobs WHERE id = '1'))",
+        "SELECT id, state::int + 1 FROM jobs WHERE id = '1'"
+      })
+  void cellThatTheSourceOfAnUpsertNamesIsAConditionOfTheWrite(String source) throws SQLException {
+    String upsert =
+        "INSERT INTO jobs " + source + " ON CONFLICT (id) DO UPDATE SET state = excluded.state";
+    sql.connection().setAutoCommit(false);
+    sql.execute(upsert);
+    other.execute(upsert);
+
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+    assertThat(other.selectRows("SELECT * FROM jobs")).containsExactly("1,1", "2,0");
+  }
+
+  @Test
+  void uncorrelatedSubqueryOfAnUpsertRunsOnce() throws SQLException {
+    sql.execute(
+        "INSERT INTO jobs VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET state = (SELECT random())");
+    List<String> states = sql.selectRows("SELECT DISTINCT state FROM jobs");
+
+    ExpectedFailure.expectFailure(
+        "values of the subquery", () -> assertThat(states).as("values of the subquery").hasSize(1));
   }
 
   @Test

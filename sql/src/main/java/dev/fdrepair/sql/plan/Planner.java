@@ -131,6 +131,15 @@ public final class Planner implements AutoCloseable {
     relationsByName.values().forEach(Relation::close);
   }
 
+  /** Returns the columns of {@code table} that the bound scans name. */
+  public List<Integer> listReferencedColumns(Relation table) {
+    return scans.stream()
+        .filter(scan -> scan.getRelation().hasSameTable(table))
+        .flatMap(scan -> scan.listReferencedColumns().stream())
+        .distinct()
+        .toList();
+  }
+
   /** Returns {@code scan}, and the other scans of its table. */
   List<ScanSource> listScansOfTable(ScanSource scan) {
     return scans.stream()

@@ -181,6 +181,12 @@ final class TableReader implements Relation, StatementCut.Reader {
     return table;
   }
 
+  /** The rows of a write can take several requests per shard. */
+  @Override
+  public int getShardReadCount() {
+    return isWriteTarget ? 2 : 1;
+  }
+
   @Override
   public boolean hasOwnCut() {
     return isSplit;

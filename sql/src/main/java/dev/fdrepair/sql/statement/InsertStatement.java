@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,7 @@ public record InsertStatement(
     } else {
       var _ = planner.planQuery(source);
     }
-    describeUpdate(session, table, planner);
+    describeConflict(session, table, planner);
     return List.of();
   }
 
@@ -93,36 +94,59 @@ public record InsertStatement(
   public int writeRows(
       Session session, List<Datum> arguments, OpenTable table, @Nullable ReturnedRows returning) {
     checkConflictTarget(table.columns());
-    if (!(source.body() instanceof QueryTree.Values)) {
-      retainCutForUpdate(session, arguments, table);
+    if (onConflict != null && !(source.body() instanceof QueryTree.Values)) {
+      retainCut(
+          session,
+          arguments,
+          describer -> {
+            var _ = describeResult(session, describer);
+          });
     }
-    List<NewRow> rows = evaluateRows(session, arguments, table.columns());
+    List<NewRow> rows;
+    List<Integer> sourceColumns;
     RowChanger updater = findUpdater(session, table);
+    try (Planner planner = session.createPlanner(arguments)) {
+      rows = evaluateRows(session, planner, table.columns());
+      sourceColumns =
+          updater == null
+              ? List.of()
+              : planner.listReferencedColumns(session.openWriteTarget(table));
+    }
     var changes = new ChangeSet(table);
     for (NewRow row : rows) {
       List<RowChange> alternatives =
-          returning == null ? createChanges(row, updater, arguments) : List.of();
+          returning == null && sourceColumns.isEmpty()
+              ? createChanges(row, updater, arguments)
+              : List.of();
       if (alternatives.isEmpty()) {
-        return writeAfterReads(session, arguments, table, rows, returning);
+        return writeAfterReads(session, arguments, table, rows, sourceColumns, returning);
       }
       alternatives.forEach(changes::addChange);
     }
     return session.changeRows(changes);
   }
 
-  private void describeUpdate(Session session, OpenTable table, Planner describer) {
+  /** Binds the read of the rows that may conflict. */
+  private void describeConflict(Session session, OpenTable table, Planner describer) {
     RowChanger updater = findUpdater(session, table);
     if (updater != null) {
       Map<String, @Nullable Value> excludedRow = new HashMap<>();
       table.columns().getSchema().columnNames().forEach(name -> excludedRow.put(name, null));
       var _ = updater.planChange(describer, requireNonNull(onConflict).where(), excludedRow);
+    } else if (onConflict != null) {
+      var _ =
+          describer.planProjection(
+              session.openWriteTarget(table), target.alias(), List.of(), Expression.TRUE, Map.of());
     }
   }
 
-  /** The reads that precede the plan of DO UPDATE must have the state of its subqueries. */
-  private void retainCutForUpdate(Session session, List<Datum> arguments, OpenTable table) {
+  /**
+   * Gives the statement one cut if {@code binder} binds several reads, which have separate
+   * planners.
+   */
+  private static void retainCut(Session session, List<Datum> arguments, Consumer<Planner> binder) {
     Planner describer = session.createDescriber(arguments);
-    describeUpdate(session, table, describer);
+    binder.accept(describer);
     if (describer.listReads().size() > 1) {
       session.retainCut();
     }
@@ -148,22 +172,20 @@ public record InsertStatement(
     }
   }
 
-  private List<NewRow> evaluateRows(Session session, List<Datum> arguments, Columns columns) {
+  private List<NewRow> evaluateRows(Session session, Planner planner, Columns columns) {
     List<List<@Nullable Value>> values = new ArrayList<>();
-    try (Planner planner = session.createPlanner(arguments)) {
-      if (source.body() instanceof QueryTree.Values list && source.equals(QueryTree.of(list))) {
-        list.rows().forEach(row -> values.add(planner.evaluateCells(row)));
-      } else {
-        values.addAll(
-            session
-                .getMemory()
-                .collectRows(
-                    planner
-                        .planQuery(source)
-                        .castToText()
-                        .readRows()
-                        .limitRows(ChangeSet.MAX_CHANGE_COUNT + 1L)));
-      }
+    if (source.body() instanceof QueryTree.Values list && source.equals(QueryTree.of(list))) {
+      list.rows().forEach(row -> values.add(planner.evaluateCells(row)));
+    } else {
+      values.addAll(
+          session
+              .getMemory()
+              .collectRows(
+                  planner
+                      .planQuery(source)
+                      .castToText()
+                      .readRows()
+                      .limitRows(ChangeSet.MAX_CHANGE_COUNT + 1L)));
     }
     ChangeSet.checkChangeCount(values.size());
     List<Integer> targetColumns = columns.resolveDistinctColumns(columnNames);
@@ -232,11 +254,13 @@ public record InsertStatement(
     }
   }
 
+  /** {@code sourceColumns} are those of {@code table} that the source of {@code rows} has read. */
   private int writeAfterReads(
       Session session,
       List<Datum> arguments,
       OpenTable table,
       List<NewRow> rows,
+      List<Integer> sourceColumns,
       @Nullable ReturnedRows returning) {
     Schema schema = table.columns().getSchema();
     RowChanger updater = findUpdater(session, table);
@@ -246,24 +270,28 @@ public record InsertStatement(
     if (updater == null) {
       existingKeys = session.findExistingKeys(table, keys);
     } else {
-      retainCutForUpdate(session, arguments, table);
+      retainCut(session, arguments, describer -> describeConflict(session, table, describer));
       PrefetchedRows prefetched = session.prefetchWriteTarget(table, keys);
       storedRows = prefetched.relation();
       existingKeys = prefetched.existingKeys();
     }
     // A subquery of a later row must not see the changes of the earlier ones.
     List<RowChange> changes = new ArrayList<>();
+    Set<Key> insertedKeys = new HashSet<>();
     for (NewRow row : rows) {
       if (existingKeys.add(row.key())) {
         RowChange insertion = row.toChange(RowChange.Kind.INSERT);
         changes.add(insertion);
+        insertedKeys.add(row.key());
         if (returning != null) {
           returning.rows().add(requireNonNull(insertion.applyTo(schema, null)));
         }
       } else if (onConflict == null) {
         throw session.createDuplicateKeyError(table, row.toChange(RowChange.Kind.INSERT));
       } else if (updater == null) {
-        session.addSkippedChange(table, row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
+        if (!insertedKeys.contains(row.key())) {
+          session.addSkippedChange(table, row.toChange(RowChange.Kind.INSERT_IF_ABSENT));
+        }
       } else {
         try (Planner planner = session.createPlanner(arguments)) {
           QueryPlan plan =
@@ -272,7 +300,7 @@ public record InsertStatement(
                   requireNonNull(storedRows),
                   restrictToKey(onConflict.where(), schema, row.key()),
                   row.toNamedCells(schema));
-          changes.addAll(updater.computeChanges(plan, returning));
+          changes.addAll(updater.computeChanges(plan, sourceColumns, returning));
         }
       }
     }

@@ -63,19 +63,21 @@ record RowChanger(
    * Adds the result of {@link #computeChanges} to the transaction, and returns the number of rows.
    */
   int changeSelectedRows(QueryPlan plan, @Nullable ReturnedRows returning) {
-    List<RowChange> changes = computeChanges(plan, returning);
+    List<RowChange> changes = computeChanges(plan, List.of(), returning);
     changes.forEach(change -> session.addCheckedChange(table, change));
     return changes.size();
   }
 
   /**
    * Reads the rows of {@code plan}, and returns a change of each. It applies only if the cells that
-   * the statement names are then unchanged.
+   * the plan, {@code otherColumns} and {@code returning} name are then unchanged.
    */
-  List<RowChange> computeChanges(QueryPlan plan, @Nullable ReturnedRows returning) {
+  List<RowChange> computeChanges(
+      QueryPlan plan, List<Integer> otherColumns, @Nullable ReturnedRows returning) {
     Schema schema = table.columns().getSchema();
     Set<Integer> columnSet = new LinkedHashSet<>(schema.keyColumns());
     columnSet.addAll(plan.listReferencedColumns());
+    columnSet.addAll(otherColumns);
     columnSet.addAll(returning == null ? List.of() : returning.columns());
     List<Integer> columns = List.copyOf(columnSet);
     int valueCount = assignments.values().size();

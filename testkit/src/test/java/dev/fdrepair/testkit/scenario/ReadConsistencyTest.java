@@ -37,6 +37,8 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that take several requests, beside writes, splits and new columns. */
 class ReadConsistencyTest {
@@ -268,6 +270,47 @@ class ReadConsistencyTest {
 
     assertThat(readCount).hasValueLessThanOrEqualTo(table.getShardCount());
     assertThat(table.count(Filter.equalTo("zip", "upserted"))).isEqualTo(keys.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DO NOTHING",
+        "DO UPDATE SET zip = 'upserted' WHERE contacts.city <> excluded.city"
+      })
+  void upsertReadsItsSourceAndItsTargetInOneCut(String action) {
+    Key key = Key.of("1");
+    Table sources =
+        fixture.client.openTable(
+            fixture.admin.createTable(
+                "sources", Schema.of(List.of("id", "city"), List.of("id"), List.of())));
+    sources.put(key, Map.of("city", "city0"));
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("rows.get") ? 100 : 0));
+    // The transaction commits while the second read, which is that of the target, is in flight.
+    fixture.runOnNextRequest(
+        "rows.get",
+        () ->
+            fixture.runOnNextRequest(
+                "rows.get",
+                () -> {
+                  var _ =
+                      new WriteBatch()
+                          .addAll(sources, List.of(Mutation.delete(key)))
+                          .addAll(table, List.of(Mutation.delete(key)))
+                          .commitAsync();
+                }));
+
+    new EmbeddedSessionPool(fixture.client)
+        .executeStatements(
+            List.of(
+                "INSERT INTO contacts (id, city) SELECT id, city FROM sources WHERE id = '1' ON CONFLICT (id) "
+                    + action));
+
+    assertThat(sources.get(key)).isEmpty();
+    assertThat(table.get(key)).isEmpty();
   }
 
   /** Commits a load of {@code rows} between the reads of {@code statement} and its write. */
