@@ -119,6 +119,6 @@ final class PendingWrites {
   private static SqlException createOperationError() {
     return SqlException.ofUnsupported(
         "a transaction that combines COPY FROM, CREATE TABLE or DROP TABLE with another write or a later read",
-        "commit each by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off");
+        "commit each by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off, or with pgjdbc preferQueryMode=simple");
   }
 }
